@@ -1,0 +1,1 @@
+"""Disaster recovery replicator for parallel file systems."""

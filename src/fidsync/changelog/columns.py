@@ -1,0 +1,42 @@
+"""Column schemas that the source and the repository share, and FID set conversions."""
+
+import array
+
+import numpy as np
+import polars as pl
+from pyroaring import BitMap64
+
+ENTRY_SCHEMA = pl.Schema({"parent_fid": pl.UInt64, "name": pl.Binary, "fid": pl.UInt64})
+WEIGHT_SCHEMA = pl.Schema({**ENTRY_SCHEMA, "weight": pl.Int32()})
+RANGE_SCHEMA = pl.Schema({"fid": pl.UInt64, "offset": pl.Int64, "length": pl.Int64})
+INODE_SCHEMA = pl.Schema(
+    {
+        "fid": pl.UInt64,
+        "mode": pl.UInt32,  # Includes the file type.
+        "uid": pl.UInt32,
+        "gid": pl.UInt32,
+        "link_count": pl.UInt32,
+        "size": pl.Int64,
+        "device": pl.UInt64,
+        "atime_ns": pl.Int64,
+        "mtime_ns": pl.Int64,
+        "ctime_ns": pl.Int64,
+        "data_version": pl.UInt64,  # Equal versions imply equal data. 0 unless a regular file.
+        "symlink_target": pl.Binary,  # Null unless a symlink.
+        "xattrs": pl.Binary,  # MessagePack map of bytes to bytes, sorted by name. Null if empty.
+    }
+)
+
+
+def to_bitmap(fids: pl.Series) -> BitMap64:
+    # pyroaring copies an array.array in bulk, but iterates over any other sequence.
+    return BitMap64(array.array("Q", np.sort(fids.to_numpy()).tobytes()))
+
+
+def to_series(fids: BitMap64) -> pl.Series:
+    return pl.Series("fid", np.frombuffer(fids.to_array(), np.uint64))
+
+
+def has_file_type(file_type: int, mode_column: str = "mode") -> pl.Expr:
+    """Match rows whose mode has `file_type`, such as `stat.S_IFDIR`."""
+    return (pl.col(mode_column) & 0o170000) == file_type

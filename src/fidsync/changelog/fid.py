@@ -1,0 +1,45 @@
+"""File identifiers, packed into 64 bits so that they fit one column and one bitmap.
+
+Lustre grants sequences in ranges of 2^30 per server, and at most 2^17 object IDs per sequence.
+44 bits of sequence therefore cover 16,000 servers.
+"""
+
+from fidsync.errors import FidsyncError
+
+OBJECT_ID_BITS = 20
+SEQUENCE_BITS = 64 - OBJECT_ID_BITS
+
+
+class InvalidFidError(FidsyncError):
+    """A FID is malformed or outside the supported range."""
+
+
+def pack_fid(sequence: int, object_id: int) -> int:
+    if sequence >> SEQUENCE_BITS or object_id >> OBJECT_ID_BITS:
+        raise InvalidFidError(
+            f"FID with sequence {sequence:#x} and object ID {object_id:#x} exceeds the limit of "
+            f"{SEQUENCE_BITS} sequence bits and {OBJECT_ID_BITS} object ID bits"
+        )
+    return sequence << OBJECT_ID_BITS | object_id
+
+
+def unpack_fid(fid: int) -> tuple[int, int]:
+    """Return the sequence and the object ID."""
+    return divmod(fid, 1 << OBJECT_ID_BITS)
+
+
+def format_fid(fid: int) -> str:
+    sequence, object_id = unpack_fid(fid)
+    return f"{sequence:#x}:{object_id:#x}:0x0"
+
+
+def parse_fid(text: str) -> int:
+    """Parse Lustre's notation, with or without brackets."""
+    try:
+        sequence, object_id, _version = (int(part, 16) for part in text.strip("[]").split(":"))
+    except ValueError:
+        raise InvalidFidError(f"FID {text!r} is not of the form 0x200000400:0x1:0x0") from None
+    return pack_fid(sequence, object_id)
+
+
+ROOT_FID = pack_fid(0x200000007, 1)

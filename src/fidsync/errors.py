@@ -1,0 +1,20 @@
+"""Base classes of the errors that are reported to the operator without a traceback."""
+
+
+class FidsyncError(Exception):
+    """An operating error.
+
+    Subclasses take only a message, so that a remote caller can raise the same class.
+    """
+
+
+class ConfigurationError(FidsyncError):
+    """The configuration file or a command line argument is invalid."""
+
+
+class UnreachableError(FidsyncError):
+    """A server did not reply. The request may or may not have been executed."""
+
+
+class CorruptDataError(FidsyncError):
+    """A record, message or stored object is malformed or fails its checksum."""

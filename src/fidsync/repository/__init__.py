@@ -1,0 +1,1 @@
+"""The backup on durable storage: objects, tables, packs, manifests and their maintenance."""

@@ -1,0 +1,1 @@
+"""Typed request-reply calls over mutual TLS."""

@@ -1,0 +1,110 @@
+"""Message types and framing.
+
+A frame is a kind byte, a 32-bit length and a MessagePack body; TLS protects its integrity. A
+connection carries one call at a time. While a call executes, the server sends heartbeat frames,
+so one short inactivity timeout detects a dead, paused or isolated peer during a call of any length.
+"""
+
+import enum
+import functools
+import socket
+import ssl
+import struct
+import typing
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from fidsync.config import TlsConfig
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+
+HEARTBEAT_INTERVAL_SECONDS = 0.5
+INACTIVITY_TIMEOUT_SECONDS = 4.0
+MAX_FRAME_BYTES = 256 << 20
+
+_HEADER = struct.Struct("<BI")
+_TLS_RECORD_BYTES = 16 << 10
+
+ReplyT = TypeVar("ReplyT")
+
+
+class Request(msgspec.Struct, Generic[ReplyT], tag=True):
+    """Base class of requests. The type argument is the type of the reply."""
+
+
+class Ping(Request[None]):
+    """Answered by every server."""
+
+
+class Failure(msgspec.Struct):
+    error_class: str
+    message: str
+
+
+class FrameKind(enum.IntEnum):
+    MESSAGE = 1
+    FAILURE = 2
+    HEARTBEAT = 3
+
+
+@functools.cache
+def get_reply_type(request_type: Any) -> Any:
+    return typing.get_args(request_type.__orig_bases__[0])[0]
+
+
+def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") -> None:
+    if len(body) > MAX_FRAME_BYTES:
+        raise FidsyncError(f"message of {len(body)} bytes exceeds the limit of {MAX_FRAME_BYTES}")
+    # A small frame takes one TLS record, and a large body is not copied.
+    prefix_length = _TLS_RECORD_BYTES - _HEADER.size
+    connection.sendall(_HEADER.pack(kind, len(body)) + body[:prefix_length])
+    # The socket timeout applies to each write, so a slow link needs writes of bounded size.
+    write_length = 16 * _TLS_RECORD_BYTES
+    for offset in range(prefix_length, len(body), write_length):
+        connection.sendall(memoryview(body)[offset : offset + write_length])
+
+
+def receive_frame(connection: socket.socket) -> tuple[int, bytearray]:
+    """Return the kind and the body of the next frame that is not a heartbeat."""
+    while True:
+        kind, length = _HEADER.unpack(_receive_bytes(connection, _HEADER.size))
+        if length > MAX_FRAME_BYTES:
+            raise CorruptDataError(f"frame length {length} exceeds the limit of {MAX_FRAME_BYTES}")
+        if kind != FrameKind.HEARTBEAT:
+            return kind, _receive_bytes(connection, length)
+
+
+def _receive_bytes(connection: socket.socket, length: int) -> bytearray:
+    buffer = bytearray(length)
+    remaining = memoryview(buffer)
+    while remaining:
+        received_length = connection.recv_into(remaining)
+        if not received_length:
+            raise ConnectionResetError("connection closed by peer")
+        remaining = remaining[received_length:]
+    return buffer
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ConfigurationError(f"address {address!r} is not of the form HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+@functools.cache
+def create_tls_context(tls: TlsConfig, *, is_server: bool) -> ssl.SSLContext:
+    """Accept exactly the peers whose certificate the deployment's private CA has signed."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # Certificates identify a site, not a host.
+    context.verify_mode = ssl.CERT_REQUIRED
+    try:
+        context.load_verify_locations(tls.ca_file)
+        context.load_cert_chain(tls.certificate_file, tls.key_file)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load ca_file {tls.ca_file}, certificate_file {tls.certificate_file} "
+            f"and key_file {tls.key_file}: {error}"
+        ) from error
+    return context

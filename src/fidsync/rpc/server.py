@@ -1,0 +1,116 @@
+"""Server with one thread per connection."""
+
+import contextlib
+import functools
+import logging
+import operator
+import socket
+import sys
+import threading
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from fidsync.config import TlsConfig
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.rpc.protocol import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    INACTIVITY_TIMEOUT_SECONDS,
+    Failure,
+    FrameKind,
+    Ping,
+    create_tls_context,
+    parse_address,
+    receive_frame,
+    send_frame,
+)
+
+logger = logging.getLogger(__name__)
+
+Handlers = Mapping[type, Callable[[Any], object]]
+
+_IDLE_TIMEOUT_SECONDS = 120.0
+# A TLS read reacquires the GIL every 16 KiB. At the default interval of 5 ms, one busy thread
+# would limit every connection of the process to 3 MB/s.
+_THREAD_SWITCH_INTERVAL_SECONDS = 0.0002
+
+
+class Server:
+    """Serves `handlers`, keyed by request type, from construction until `close`."""
+
+    def __init__(self, address: str, tls: TlsConfig, handlers: Handlers) -> None:
+        self._context = create_tls_context(tls, is_server=True)
+        self._handlers: Handlers = {Ping: lambda _request: None, **handlers}
+        self._request_type: Any = functools.reduce(operator.or_, self._handlers)
+        self._executing_connections: set[socket.socket] = set()
+        self._heartbeat_lock = threading.Lock()
+        self._closed = threading.Event()
+        host, port = parse_address(address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            self._listener = socket.create_server((host, port), family=family, backlog=1024)
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on {address}: {error}") from error
+        self.port: int = self._listener.getsockname()[1]
+        sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_SECONDS)
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+        threading.Thread(target=self._send_heartbeats, daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept_connections(self) -> None:
+        while True:
+            try:
+                plain, _ = self._listener.accept()
+            except OSError as error:
+                if self._closed.wait(0.1):
+                    return
+                logger.warning("cannot accept a connection: %s", error)
+            else:
+                threading.Thread(target=self._serve_connection, args=[plain], daemon=True).start()
+
+    def _serve_connection(self, plain: socket.socket) -> None:
+        try:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            plain.settimeout(INACTIVITY_TIMEOUT_SECONDS)
+            with self._context.wrap_socket(plain, server_side=True) as connection:
+                connection.settimeout(_IDLE_TIMEOUT_SECONDS)
+                while True:
+                    _, body = receive_frame(connection)
+                    if self._closed.is_set():
+                        return
+                    with self._heartbeat_lock:
+                        self._executing_connections.add(connection)
+                    try:
+                        reply = self._execute_request(body)
+                    finally:
+                        with self._heartbeat_lock:
+                            self._executing_connections.remove(connection)
+                    send_frame(connection, *reply)
+                    del body, reply  # An idle connection must not retain large buffers.
+        except FidsyncError as error:
+            logger.warning("connection closed: %s", error)
+        except OSError as error:
+            logger.debug("connection closed: %s", error)
+
+    def _execute_request(self, body: bytearray) -> tuple[FrameKind, bytes]:
+        try:
+            request = decode_msgpack(body, self._request_type, "request")
+            return FrameKind.MESSAGE, encode_msgpack(self._handlers[type(request)](request))
+        except FidsyncError as error:
+            failure = Failure(type(error).__name__, str(error))
+        except Exception as error:
+            logger.exception("request failed")
+            failure = Failure(FidsyncError.__name__, f"{type(error).__name__}: {error}")
+        return FrameKind.FAILURE, encode_msgpack(failure)
+
+    def _send_heartbeats(self) -> None:
+        while not self._closed.wait(HEARTBEAT_INTERVAL_SECONDS):
+            with self._heartbeat_lock:
+                for connection in self._executing_connections:
+                    # The connection's own thread reports the error when it sends the reply.
+                    with contextlib.suppress(OSError):
+                        send_frame(connection, FrameKind.HEARTBEAT)

@@ -1,0 +1,1 @@
+"""The primary site's node. `cycle` is the replication cycle; start reading there."""

@@ -1,0 +1,1 @@
+"""The interface through which the replicator sees a file system, and its adapters."""

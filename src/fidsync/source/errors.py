@@ -1,0 +1,19 @@
+"""Errors of the source interface, importable without the columnar libraries."""
+
+from fidsync.errors import FidsyncError
+
+
+class BarrierError(FidsyncError):
+    """The barrier could not be established, or did not hold."""
+
+
+class ConsumerMissingError(FidsyncError):
+    """The change log consumer is not registered."""
+
+
+class SnapshotMissingError(FidsyncError):
+    """The snapshot does not exist on a server."""
+
+
+class UnreadableFileError(FidsyncError):
+    """A file exists but cannot be read. The message contains its FID."""

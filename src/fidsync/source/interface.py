@@ -1,0 +1,158 @@
+"""What the replicator requires of a file system. It is limited to what Lustre offers.
+
+All methods are thread-safe. A server that does not reply raises `UnreachableError`; no method
+reports a failure as an absent file or an empty result.
+"""
+
+from collections.abc import Iterator
+from typing import Protocol
+
+import msgspec
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.encoding import Buffer
+
+
+class Consumer(msgspec.Struct, frozen=True):
+    registration_id: int  # The N of Lustre's "clN"; differs after every new registration.
+    position: int  # Highest index that this consumer has cleared.
+
+
+class LogState(msgspec.Struct, frozen=True):
+    current_index: int  # Records up to this index are committed.
+    consumer: Consumer | None  # None if not registered.
+
+
+class Barrier(msgspec.Struct, frozen=True):
+    generation: int
+    indexes: list[int]  # Current index of each shard while frozen.
+
+
+class UnloggedChanges(msgspec.Struct, frozen=True):
+    fids: BitMap64 | None  # None if unknown, which forces a full comparison.
+    cursor: bytes
+
+
+class StateStore(Protocol):
+    """Small durable objects on one shard. Neither logged, frozen nor replicated."""
+
+    def get(self, key: str) -> bytes | None: ...
+
+    def list_keys(self, prefix: str) -> list[str]:
+        """Return the keys that start with `prefix`, sorted."""
+
+    def create(self, key: str, value: bytes) -> bool:
+        """Store `value` atomically and durably. Return False if `key` exists."""
+
+    def delete(self, key: str) -> None:
+        """Delete `key` if it exists."""
+
+
+class Shard(Protocol):
+    """The change log and the state store of one metadata server."""
+
+    @property
+    def state_store(self) -> StateStore: ...
+
+    def register_consumer(self, consumer: str) -> None:
+        """Register `consumer` at the current index, unless it is registered."""
+
+    def deregister_consumer(self, consumer: str) -> None:
+        """Deregister `consumer` if it is registered."""
+
+    def get_log_state(self, consumer: str) -> LogState: ...
+
+    def read_records(self, start_index: int, end_index: int) -> Buffer:
+        """Return the `changelog_rec` structures with `start_index < index <= end_index`.
+
+        Purged records are omitted without an error.
+        """
+
+    def clear_records(self, consumer: str, end_index: int) -> None:
+        """Advance the position of `consumer`. An `end_index` of 0 clears every record.
+
+        Does nothing if the position is past `end_index`.
+        Raises `ConsumerMissingError` if `consumer` is not registered.
+        """
+
+
+class Snapshot(Protocol):
+    """The file system at one cut. Methods raise `SnapshotMissingError` once it is destroyed.
+
+    The schemas are those of `fidsync.changelog.columns`.
+    """
+
+    def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
+        """Return `INODE_SCHEMA` rows by ascending FID, omitting absent and unlinked inodes."""
+
+    def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
+        """Yield pages of `ENTRY_SCHEMA` rows in any order. An absent directory has no rows."""
+
+    def list_parents(self, fids: BitMap64) -> BitMap64:
+        """Return the directories that contain a link to any of `fids`."""
+
+    def list_extents(self, fids: BitMap64) -> pl.DataFrame:
+        """Return `RANGE_SCHEMA` rows that cover all data of regular files; the rest is holes."""
+
+    def list_changed_ranges(self, versions: pl.DataFrame) -> pl.DataFrame | None:
+        """Return `RANGE_SCHEMA` rows, or None if the source does not track changed ranges.
+
+        `versions` has the `fid` and `data_version` of files in an earlier snapshot. The ranges
+        cover every byte that was written or truncated since. They may overlap and pass the end.
+        """
+
+    def read_data(self, ranges: pl.DataFrame) -> Buffer:
+        """Return the bytes of the `RANGE_SCHEMA` rows, concatenated in order. Holes are zeros.
+
+        Raises `UnreadableFileError` on an I/O error.
+        """
+
+
+class Source(Protocol):
+    @property
+    def shards(self) -> list[Shard]: ...
+
+    def get_identity(self) -> str:
+        """Return an ID that is unique to this file system and changes when it is reformatted."""
+
+    def freeze(self, timeout_seconds: float) -> Barrier:
+        """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
+
+        Raises `BarrierError` if another barrier is active.
+        """
+
+    def thaw(self, barrier: Barrier) -> bool:
+        """End `barrier`. Return whether it held on every server, with unchanged indexes."""
+
+    def create_snapshot(self, name: str, barrier: Barrier) -> None: ...
+
+    def list_snapshots(self) -> list[str]:
+        """Return all names, including those of snapshots that only some servers have."""
+
+    def destroy_snapshot(self, name: str) -> None:
+        """Destroy the snapshot if it exists."""
+
+    def open_snapshot(self, name: str) -> Snapshot:
+        """Return a handle without contacting a server."""
+
+    def list_open_files(self) -> BitMap64:
+        """Return at least the files that are open for writing or are being truncated."""
+
+    def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
+        """Return the files whose data may have changed without a record or an open handle.
+
+        The interval starts at the snapshot that returned `cursor` (None at the first cut) and
+        ends at `snapshot_name`. A cursor is passed again if its successor is never published.
+        """
+
+    def release_unlogged_changes(self, cursor: bytes | None) -> None:
+        """Free the tracking state that precedes the published `cursor`, or all of it if None."""
+
+    def resolve_fids(self, fids: BitMap64) -> dict[int, bytes]:
+        """Return one live absolute path for each FID that has one."""
+
+    def resolve_path(self, path: bytes) -> int | None:
+        """Return the FID at the live absolute `path`, without following a final symlink."""
+
+    def close(self) -> None: ...
