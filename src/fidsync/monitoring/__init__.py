@@ -1,0 +1,1 @@
+"""Status, metrics, alerts, the dashboard and structured logs."""
