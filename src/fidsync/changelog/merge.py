@@ -1,0 +1,80 @@
+"""The order-free merge of namespace records.
+
+A record gives the weight +1 to each directory entry `(parent_fid, name, fid)` that it adds, and
+-1 to each that it removes. Between two consistent cuts, the sum for an entry is its presence at
+the second cut minus its presence at the first. Addition is commutative, so the order of the
+records is irrelevant, within a shard and between shards.
+"""
+
+import polars as pl
+
+from fidsync.changelog.columns import ENTRY_SCHEMA
+from fidsync.changelog.fid import format_fid
+from fidsync.changelog.records import RecordType
+from fidsync.errors import FidsyncError
+
+CREATING_TYPES = (RecordType.CREATE, RecordType.MKDIR, RecordType.SOFTLINK, RecordType.MKNOD)
+UNLINKING_TYPES = (RecordType.UNLINK, RecordType.RMDIR, RecordType.RENAME)
+
+# Record types, their weight, and the columns that hold the entry's parent, name and FID.
+_WEIGHT_RULES = (
+    ((*CREATING_TYPES, RecordType.HARDLINK), +1, "parent_fid", "name", "fid"),
+    (UNLINKING_TYPES, -1, "parent_fid", "name", "fid"),
+    ((RecordType.RENAME,), +1, "parent_fid", "name", "source_fid"),
+    ((RecordType.RENAME,), -1, "source_parent_fid", "source_name", "source_fid"),
+    # MIGRT has its two parents in the opposite order of RENME.
+    ((RecordType.MIGRATE,), +1, "source_parent_fid", "name", "fid"),
+    ((RecordType.MIGRATE,), -1, "parent_fid", "source_name", "source_fid"),
+)
+
+
+class MissingRecordsError(FidsyncError):
+    """The records of a window are incomplete, so it must not be published."""
+
+
+def has_record_type(*record_types: RecordType) -> pl.Expr:
+    return pl.any_horizontal(pl.col("type") == int(record_type) for record_type in record_types)
+
+
+def compute_weights(records: pl.DataFrame) -> pl.DataFrame:
+    """Return the nonzero partial sums of any subset of a window's records."""
+    terms = (
+        records.lazy()
+        .filter(has_record_type(*record_types), pl.col(fid) != 0)
+        .select(parent_fid=parent_fid, name=name, fid=fid, weight=pl.lit(weight, pl.Int32))
+        for record_types, weight, parent_fid, name, fid in _WEIGHT_RULES
+    )
+    return _sum_weights(pl.concat(terms).collect())
+
+
+def merge_weights(weights: pl.DataFrame) -> pl.DataFrame:
+    """Turn all partial sums for a set of names into one row per changed name.
+
+    The columns are `parent_fid`, `name`, `old_fid` and `new_fid`; a FID of 0 means no entry.
+    """
+    weight, fid = pl.col("weight"), pl.col("fid")
+    changes = (
+        _sum_weights(weights)
+        .select(
+            "parent_fid",
+            "name",
+            old_fid=fid * (weight < 0),
+            new_fid=fid * (weight > 0),
+            removed_count=-weight.clip(upper_bound=0),
+            added_count=weight.clip(lower_bound=0),
+        )
+        .group_by("parent_fid", "name")
+        .sum()
+    )
+    invalid = changes.filter(pl.max_horizontal("removed_count", "added_count") > 1)
+    if not invalid.is_empty():
+        parent_fid, name, _, _, removed_count, added_count = invalid.row(0)
+        raise MissingRecordsError(
+            f"records are missing: name {name!r} in directory {format_fid(parent_fid)} has "
+            f"{added_count} net additions and {removed_count} net removals"
+        )
+    return changes.drop("removed_count", "added_count")
+
+
+def _sum_weights(weights: pl.DataFrame) -> pl.DataFrame:
+    return weights.group_by(ENTRY_SCHEMA.names()).sum().filter(pl.col("weight") != 0)
