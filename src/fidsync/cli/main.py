@@ -1,0 +1,112 @@
+"""Entry point. Command `a b` is the function `run_command` of module `fidsync.cli.a_b`."""
+
+import importlib
+import sys
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.output import ExitCode, print_error
+from fidsync.errors import ConfigurationError, FidsyncError
+
+# Help panel to command to summary. A name that prefixes other names is a command group.
+COMMANDS = {
+    "Setup": {
+        "demo": "Replicate a simulated file system, destroy it and restore it.",
+        "init": "Write a commented configuration and the certificates of both sites.",
+        "check": "Test the configuration, certificates, connectivity and repository.",
+    },
+    "Nodes": {
+        "sender": "Run a sender at the primary site.",
+        "receiver": "Run a receiver at the backup site.",
+        "agent": "Run an agent on a Lustre server.",
+    },
+    "Replication": {
+        "status": "Show the replication state and the recovery point age.",
+        "dashboard": "Serve the read-only dashboard.",
+        "sync": "Wait until all changes made so far are in a recovery point.",
+        "pause": "Stop publishing recovery points.",
+        "resume": "Continue after a pause.",
+        "limit": "Set the bandwidth limit.",
+        "resync": "Compare a subtree with the backup and send the differences.",
+        "exclude": "Publish recovery points without the data of an unreadable file.",
+        "deregister": "Release everything that replication holds on the source.",
+    },
+    "Recovery": {
+        "points": "List the recovery points.",
+        "ls": "List a directory of a recovery point.",
+        "diff": "List the changes between two recovery points.",
+        "history": "List the versions of a path.",
+        "restore": "Copy a recovery point to a directory.",
+        "mount": "Mount a recovery point.",
+        "mirror": "Keep a directory equal to the newest recovery point.",
+        "promote": "Fence the primary site, so that it can no longer publish.",
+        "failback": "Fill a new source and resume replication from it.",
+    },
+    "Repository": {
+        "verify": "Check the checksums and the tree structure of the backup.",
+        "hold": "Exempt a recovery point from retention.",
+        "release": "Remove a hold.",
+        "prune": "Apply the retention policy now.",
+    },
+    "Simulation": {
+        "cluster": "Run both sites as processes on this host.",
+        "cluster up": "Create the cluster, or start the nodes that are down.",
+        "cluster ps": "List the nodes.",
+        "cluster link": "Show or change the emulated link between the sites.",
+        "cluster down": "Stop all nodes and keep their data.",
+        "sim": "Use the simulated file system.",
+        "sim server": "Run a metadata or storage server.",
+        "sim replay": "Execute a trace of file system operations.",
+        "sim load": "Generate changes at a fixed rate.",
+        "sim mount": "Mount the simulated file system.",
+        "sim stats": "Show the log indexes and the read counters.",
+    },
+}
+
+
+def create_app(arguments: list[str]) -> typer.Typer:
+    """Import only the command that `arguments` select; the columnar libraries load slowly."""
+    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    app.callback()(_declare_global_options)
+    groups = {"": app}
+    for panel, summaries in COMMANDS.items():
+        for name, summary in summaries.items():
+            group_name, _, command_name = name.rpartition(" ")
+            if any(other.startswith(f"{name} ") for other in summaries):
+                groups[name] = typer.Typer(no_args_is_help=True)
+                app.add_typer(groups[name], name=name, help=summary, rich_help_panel=panel)
+                continue
+            register = groups[group_name].command(
+                command_name, short_help=summary, rich_help_panel=panel
+            )
+            words = name.split()
+            if [word for word in arguments if word != "--"][: len(words)] == words:
+                register(importlib.import_module(f"fidsync.cli.{'_'.join(words)}").run_command)
+            else:
+                register(lambda: None)
+    return app
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"fidsync {version('fidsync')}")
+        raise typer.Exit
+
+
+def _declare_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    """Disaster recovery replicator for parallel file systems."""
+
+
+def main() -> None:
+    try:
+        create_app(sys.argv[1:])(prog_name="fidsync")
+    except (FidsyncError, OSError) as error:
+        print_error(str(error))
+        sys.exit(ExitCode.USAGE if isinstance(error, ConfigurationError) else ExitCode.FAILURE)
