@@ -1,14 +1,23 @@
 """The TOML configuration that all nodes and commands share."""
 
+import os
+import tomllib
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
 from fidsync.errors import ConfigurationError
 
 Seconds = Annotated[float, msgspec.Meta(gt=0)]
+SecondsOrZero = Annotated[float, msgspec.Meta(ge=0)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
+NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+
+# A relative value of these keys starts at the directory of the configuration file.
+_PATH_KEYS = {"repository", "ca_file", "certificate_file", "key_file", "data_directory"}
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -22,14 +31,14 @@ class TlsConfig(Section):
 
 
 class NodeConfig(Section):
-    name: str
+    name: NodeName
     address: str  # HOST:PORT that peers connect to.
     listen_address: str | None = None  # If it differs from `address`, as behind a proxy.
     metrics_address: str | None = None
 
 
 class SimulatorNodeConfig(Section):
-    name: str
+    name: NodeName
     address: str
     data_directory: str
     listen_address: str | None = None
@@ -50,7 +59,7 @@ class LustreConfig(Section, tag="lustre", tag_field="type"):
 
 
 class ReplicationConfig(Section):
-    consumer: Annotated[str, msgspec.Meta(pattern="^[a-z][a-z0-9]{0,14}$")] = "fidsync"
+    consumer: Annotated[str, msgspec.Meta(pattern=r"^[a-z][a-z0-9]{0,14}\Z")] = "fidsync"
     min_interval_seconds: Seconds = 1.0
     barrier_timeout_seconds: Seconds = 2.0
     max_barrier_timeout_seconds: Seconds = 2.0  # The timeout grows to this if snapshots are slow.
@@ -63,14 +72,14 @@ class ReplicationConfig(Section):
 
 
 class RetentionConfig(Section):
-    keep_all_seconds: float = 3600.0
-    keep_hourly_seconds: float = 2 * 86400.0
-    keep_daily_seconds: float = 30 * 86400.0
+    keep_all_seconds: SecondsOrZero = 3600.0
+    keep_hourly_seconds: SecondsOrZero = 2 * 86400.0
+    keep_daily_seconds: SecondsOrZero = 30 * 86400.0
 
 
 class MonitoringConfig(Section):
     max_point_age_seconds: Seconds = 300.0
-    webhook_url: str | None = None
+    webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
 
 
 class Config(Section):
@@ -84,9 +93,75 @@ class Config(Section):
     retention: RetentionConfig = RetentionConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
 
+    def __post_init__(self) -> None:
+        nodes = self.list_nodes()
+        for key in ("name", "address"):
+            for value, node_count in Counter(getattr(node, key) for node in nodes).items():
+                if node_count > 1:
+                    raise ConfigurationError(f"{node_count} nodes have the {key} {value!r}")
+        for node in nodes:
+            for key in ("address", "listen_address", "metrics_address"):
+                if (address := getattr(node, key, None)) is not None:
+                    parse_address(address)
+
+    def list_source_nodes(self) -> Sequence[NodeConfig | SimulatorNodeConfig]:
+        if isinstance(self.source, LustreConfig):
+            return self.source.agents
+        return self.source.metadata_servers + self.source.storage_servers
+
+    def list_nodes(self) -> list[NodeConfig | SimulatorNodeConfig]:
+        return [*self.list_source_nodes(), *self.senders, *self.receivers]
+
+
+NodeT = TypeVar("NodeT", bound=NodeConfig | SimulatorNodeConfig)
+
+
+def find_node(nodes: Sequence[NodeT], name: str) -> NodeT:
+    for node in nodes:
+        if node.name == name:
+            return node
+    names = ", ".join(node.name for node in nodes) or "none"
+    raise ConfigurationError(f"no node of this role is named {name!r}; configured names: {names}")
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ConfigurationError(f"address {address!r} is not of the form HOST:PORT")
+    return host.strip("[]"), int(port)
+
 
 def load_config(path: Path) -> Config:
+    return parse_config(read_settings(path), path)
+
+
+def read_settings(path: Path) -> dict[str, Any]:
+    """Return the keys that the file sets, without validation or defaults."""
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        raise ConfigurationError(f"cannot load configuration {path}: {error}") from error
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except (OSError, ValueError, RecursionError) as error:
+        raise ConfigurationError(f"cannot read configuration {path}: {error}") from error
+
+
+def parse_config(settings: dict[str, Any], path: Path) -> Config:
+    try:
+        return msgspec.convert(_resolve_paths(settings, path.absolute().parent), Config)
+    except (msgspec.ValidationError, ConfigurationError) as error:
+        raise ConfigurationError(f"configuration {path} is invalid: {error}") from error
+
+
+def resolve_location(location: str, base_directory: Path) -> str:
+    """Return a URL unchanged, and a path as an absolute path."""
+    if not location:
+        raise ConfigurationError("a path is empty")
+    return location if "://" in location else str(base_directory / os.path.expanduser(location))
+
+
+def _resolve_paths(value: Any, base_directory: Path, key: str = "") -> Any:
+    if isinstance(value, dict):
+        return {key: _resolve_paths(item, base_directory, key) for key, item in value.items()}
+    if isinstance(value, list):
+        return [_resolve_paths(item, base_directory) for item in value]
+    if isinstance(value, str) and key in _PATH_KEYS:
+        return resolve_location(value, base_directory)
+    return value
