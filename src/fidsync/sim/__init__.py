@@ -1,0 +1,1 @@
+"""A simulated sharded file system: servers, client library and workloads."""

@@ -1,0 +1,244 @@
+"""Runs many client tasks on one thread, and batches their operations per server.
+
+A task is a generator. It yields a call, or a list of concurrent calls, and receives the result; a
+failed call raises `OSError` in it. Each server has at most one batch in flight, and the calls that
+accumulate meanwhile form its next batch.
+"""
+
+import errno
+import heapq
+import itertools
+import math
+import random
+import secrets
+import select
+import threading
+import time
+from collections import deque
+from collections.abc import Generator, Iterable
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.rpc.client import Client, PendingCall
+from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
+from fidsync.sim.connections import Connections, try_calls
+from fidsync.sim.messages import ExecuteBatch, RenewLease
+from fidsync.sim.operations import AnyOperation, Read, Write, create_os_error
+
+T = TypeVar("T")
+Call = tuple[int, AnyOperation]  # The index is into `Connections.servers`.
+Task = Generator[Call | list[Call], Any, T]
+
+_MAX_BATCH_OPERATIONS = 2000
+_MAX_BATCH_BYTES = 16 << 20
+_MAX_CONFLICT_DELAY_SECONDS = 0.03
+_RESEND_INTERVAL_SECONDS = 0.1
+_LEASE_RENEWAL_INTERVAL_SECONDS = 5.0
+
+# The operation, its task, and the time at which retries after lock conflicts end.
+_QueuedCall = tuple[AnyOperation, Task[object], float]
+
+
+@dataclass(eq=False)
+class _Channel:
+    server: Client
+    queue: deque[_QueuedCall] = field(default_factory=deque)
+    batch: ExecuteBatch | None = None
+    batch_calls: list[_QueuedCall] = field(default_factory=list)
+    batch_deadline: float = 0.0
+    pending_call: PendingCall[list[object]] | None = None
+    resend_time: float = 0.0
+
+
+class Driver:
+    """Not thread-safe.
+
+    A batch is resent until its server replies, so a server restart only delays tasks. After
+    `timeout_seconds` the driver raises `UnreachableError` and stays unusable: if it continued, a
+    delayed write could arrive after the close of its file, and no record would cover that write.
+    """
+
+    def __init__(self, connections: Connections, timeout_seconds: float) -> None:
+        self.task_count = 0
+        self._connections = connections
+        self._timeout_seconds = timeout_seconds
+        self._client_id = secrets.randbits(63)
+        self._sequences = itertools.count(1)
+        self._channels = [_Channel(server) for server in connections.servers]
+        self._delayed_calls: list[tuple[float, int, _Channel, _QueuedCall]] = []
+        self._failure: FidsyncError | None = None
+        self._closed = threading.Event()
+        threading.Thread(target=self._renew_leases, daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+        for channel in self._channels:
+            if channel.pending_call:
+                channel.pending_call.close()
+        self._connections.close()
+
+    def run_task(self, task: Task[T]) -> T:
+        (outcome,) = self.run_tasks([task])
+        if isinstance(outcome, OSError):
+            raise outcome
+        return outcome
+
+    def run_tasks(self, tasks: Iterable[Task[T]]) -> list[T | OSError]:
+        """Run `tasks` concurrently, and return the result or the error of each."""
+        outcomes: dict[int, T | OSError] = {}
+
+        def store_outcome(index: int, task: Task[T]) -> Task[None]:
+            try:
+                outcomes[index] = yield from task
+            except OSError as error:
+                outcomes[index] = error
+
+        wrappers = list(itertools.starmap(store_outcome, enumerate(tasks)))
+        for wrapper in wrappers:
+            self.submit_task(wrapper)
+        while len(outcomes) < len(wrappers):
+            self.poll_tasks()
+        return [outcomes[index] for index in range(len(wrappers))]
+
+    def submit_task(self, task: Task[object]) -> None:
+        """Start `task`, which must handle its own errors. `poll_tasks` advances it."""
+        self.task_count += 1
+        self._resume_task(task, None)
+
+    def poll_tasks(self, timeout_seconds: float = 1.0) -> None:
+        """Send queued calls, wait up to `timeout_seconds` for replies, and resume their tasks."""
+        if self._failure:
+            raise self._failure
+        try:
+            self._exchange_batches(time.monotonic() + timeout_seconds)
+        except FidsyncError as error:
+            self._failure = error
+            raise
+
+    def _exchange_batches(self, wake_time: float) -> None:
+        now = time.monotonic()
+        while self._delayed_calls and self._delayed_calls[0][0] <= now:
+            _, _, channel, call = heapq.heappop(self._delayed_calls)
+            channel.queue.appendleft(call)
+        if self._delayed_calls:
+            wake_time = min(wake_time, self._delayed_calls[0][0])
+
+        poller = select.poll()
+        busy_channels = [channel for channel in self._channels if channel.batch or channel.queue]
+        for channel in busy_channels:
+            if not channel.pending_call and channel.resend_time <= now:
+                self._send_batch(channel)
+            if channel.pending_call:
+                poller.register(channel.pending_call, select.POLLIN)
+            wake_time = min(wake_time, channel.resend_time)
+
+        readable = dict(poller.poll(max(0.0, wake_time - time.monotonic()) * 1000))
+        for channel in busy_channels:
+            if channel.pending_call and channel.pending_call.fileno() in readable:
+                self._receive_results(channel, channel.pending_call)
+            elif channel.pending_call and channel.resend_time <= now:
+                channel.pending_call.close()
+                error = UnreachableError(f"no reply from {channel.server.address}: timed out")
+                self._schedule_resend(channel, error)
+
+    def _send_batch(self, channel: _Channel) -> None:
+        if not channel.batch:
+            channel.batch_calls = _take_calls(channel.queue)
+            channel.batch_deadline = time.monotonic() + self._timeout_seconds
+            operations = [call[0] for call in channel.batch_calls]
+            sequence = next(self._sequences)
+            channel.batch = ExecuteBatch(self._client_id, sequence, time.time_ns(), operations)
+        try:
+            channel.pending_call = channel.server.send_request(channel.batch)
+            channel.resend_time = time.monotonic() + INACTIVITY_TIMEOUT_SECONDS
+        except UnreachableError as error:
+            self._schedule_resend(channel, error)
+
+    def _schedule_resend(self, channel: _Channel, error: UnreachableError) -> None:
+        channel.pending_call = None
+        channel.resend_time = time.monotonic() + _RESEND_INTERVAL_SECONDS
+        if channel.resend_time > channel.batch_deadline:
+            raise error
+
+    def _receive_results(self, channel: _Channel, pending_call: PendingCall[list[object]]) -> None:
+        try:
+            results = pending_call.receive_reply()
+        except UnreachableError as error:
+            self._schedule_resend(channel, error)
+            return
+        channel.batch = channel.pending_call = None
+        channel.resend_time = 0.0
+        calls, channel.batch_calls = channel.batch_calls, []
+        conflict = -errno.EAGAIN
+        for call, result in zip(calls, results, strict=True):
+            if result == conflict:
+                self._delay_call(channel, call)
+            else:
+                self._resume_task(call[1], result)
+
+    def _delay_call(self, channel: _Channel, call: _QueuedCall) -> None:
+        operation, task, deadline = call
+        now = time.monotonic()
+        if now > deadline:
+            raise UnreachableError(
+                f"{operation} on {channel.server.address} waited for another metadata server "
+                f"for {self._timeout_seconds} seconds"
+            )
+        retry_time = now + random.uniform(0, _MAX_CONFLICT_DELAY_SECONDS)
+        call = operation, task, min(deadline, now + self._timeout_seconds)
+        heapq.heappush(self._delayed_calls, (retry_time, id(task), channel, call))
+
+    def _resume_task(self, task: Task[object], result: object) -> None:
+        try:
+            if type(result) is int and result < 0:
+                call = task.throw(create_os_error(-result))
+            else:
+                call = task.send(result)
+        except StopIteration:
+            self.task_count -= 1
+            return
+        if isinstance(call, tuple):
+            self._channels[call[0]].queue.append((call[1], task, math.inf))
+        else:
+            self._submit_concurrent_calls(task, call)
+
+    def _submit_concurrent_calls(self, task: Task[object], calls: list[Call]) -> None:
+        results: dict[int, object] = {}
+        failures: list[int] = []
+
+        def resume_if_complete() -> None:
+            if len(results) + len(failures) == len(calls):
+                ordered_results = [results[index] for index in sorted(results)]
+                self._resume_task(task, failures[0] if failures else ordered_results)
+
+        def execute_call(index: int) -> Task[None]:
+            try:
+                results[index] = yield calls[index]
+            except OSError as error:
+                failures.append(-error.args[0])
+            resume_if_complete()
+
+        for index in range(len(calls)):
+            self.submit_task(execute_call(index))
+        resume_if_complete()
+
+    def _renew_leases(self) -> None:
+        request = RenewLease(self._client_id)
+        while not self._closed.wait(_LEASE_RENEWAL_INTERVAL_SECONDS) and not self._failure:
+            try_calls((server, request) for server in self._connections.metadata_servers)
+
+
+def _take_calls(queue: deque[_QueuedCall]) -> list[_QueuedCall]:
+    calls = []
+    byte_count = 0
+    for _ in range(min(len(queue), _MAX_BATCH_OPERATIONS)):
+        calls.append(call := queue.popleft())
+        operation = call[0]
+        if type(operation) is Write:
+            byte_count += len(operation.data)
+        elif type(operation) is Read:
+            byte_count += operation.length
+        if byte_count >= _MAX_BATCH_BYTES:
+            break
+    return calls

@@ -1,0 +1,58 @@
+"""RPC clients for all servers of one simulated file system."""
+
+from collections.abc import Iterable
+
+from fidsync.config import Config, SimulatorConfig
+from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.rpc.client import Client, PendingCall
+from fidsync.rpc.protocol import ReplyT, Request
+
+
+def get_simulator_config(config: Config) -> SimulatorConfig:
+    if not isinstance(config.source, SimulatorConfig):
+        raise ConfigurationError('this command requires source.type = "simulator"')
+    return config.source
+
+
+class Connections:
+    def __init__(self, config: Config) -> None:
+        source = get_simulator_config(config)
+        tls = config.primary_tls
+        self.metadata_servers = [Client(node.address, tls) for node in source.metadata_servers]
+        self.storage_servers = [Client(node.address, tls) for node in source.storage_servers]
+        self.servers = self.metadata_servers + self.storage_servers
+
+    def close(self) -> None:
+        for server in self.servers:
+            server.close()
+
+
+def try_calls(calls: Iterable[tuple[Client, Request[ReplyT]]]) -> list[ReplyT | FidsyncError]:
+    """Execute `calls` concurrently, and return the reply or the error of each."""
+    pending_calls: list[PendingCall[ReplyT] | FidsyncError] = []
+    for server, request in calls:
+        try:
+            pending_calls.append(server.send_request(request))
+        except FidsyncError as error:
+            pending_calls.append(error)
+    outcomes: list[ReplyT | FidsyncError] = []
+    for call in pending_calls:
+        try:
+            outcomes.append(call if isinstance(call, FidsyncError) else call.receive_reply())
+        except FidsyncError as error:
+            outcomes.append(error)
+    return outcomes
+
+
+def execute_calls(calls: Iterable[tuple[Client, Request[ReplyT]]]) -> list[ReplyT]:
+    """Execute `calls` concurrently. Raise the first error once all have ended."""
+    replies = []
+    for outcome in try_calls(calls):
+        if isinstance(outcome, FidsyncError):
+            raise outcome
+        replies.append(outcome)
+    return replies
+
+
+def broadcast_request(servers: Iterable[Client], request: Request[ReplyT]) -> list[ReplyT]:
+    return execute_calls((server, request) for server in servers)

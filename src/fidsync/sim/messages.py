@@ -1,0 +1,236 @@
+"""Requests to the simulator's servers.
+
+Bulk arguments and results are packed 64-bit integers, which NumPy reads without a copy.
+"""
+
+import msgspec
+
+from fidsync.errors import FidsyncError
+from fidsync.rpc.protocol import Request
+from fidsync.sim.operations import AnyOperation, NamespaceOperation
+
+DIRECTORY_BYTES = 4096
+INODE_COLUMNS = (
+    "fid",
+    "mode",
+    "uid",
+    "gid",
+    "link_count",
+    "device",
+    "atime_ns",
+    "mtime_ns",
+    "ctime_ns",
+    "utime_ns",
+)
+OBJECT_COLUMNS = ("fid", "size", "data_version", "write_time_ns", "is_striped")
+
+# Transaction ID to the batch indexes of its committed operations.
+Decisions = dict[int, list[int]]
+
+
+class ClientEvictedError(FidsyncError):
+    """The client's lease expired while it had open files."""
+
+
+# Requests to any server.
+
+
+class ExecuteBatch(Request[list[object]]):
+    """Executes concurrent operations exactly once, however often the batch is sent."""
+
+    client_id: int
+    sequence: int
+    time_ns: int  # File times come from the client's clock, as in Lustre.
+    operations: list[AnyOperation]
+
+
+class FrozenState(msgspec.Struct):
+    current_index: int = 0
+    decisions: Decisions = {}
+
+
+class Freeze(Request[FrozenState]):
+    generation: int
+    timeout_seconds: float
+
+
+class Thaw(Request[bool]):
+    generation: int
+
+
+class CreateSnapshot(Request[None]):
+    name: str
+    generation: int
+    decisions: Decisions
+
+
+class ListSnapshots(Request[list[str]]):
+    pass
+
+
+class DestroySnapshot(Request[None]):
+    name: str
+
+
+class ServerStats(msgspec.Struct):
+    snapshot_names: list[str] = []
+    inodes_read: int = 0
+    bytes_read: int = 0
+    frozen_seconds: float = 0.0
+    barrier_count: int = 0
+    current_index: int = 0
+    cleared_index: int = 0
+
+
+class GetStats(Request[ServerStats]):
+    pass
+
+
+# Requests to a metadata server.
+
+
+class RenewLease(Request[None]):
+    client_id: int
+
+
+class AllocateGeneration(Request[int]):
+    """Returns a barrier generation above all that this server has returned."""
+
+
+class PrepareTransaction(Request[dict[int, int]]):
+    """Returns the errno of each refused operation, by batch index."""
+
+    transaction_id: int
+    coordinator_index: int
+    time_ns: int
+    operations: dict[int, NamespaceOperation]
+
+
+class FinishTransaction(Request[None]):
+    transaction_id: int
+    committed_indexes: list[int]
+
+
+class ListTransactions(Request[set[int]]):
+    """Returns the unfinished transactions that this server coordinates."""
+
+
+class RegisterConsumer(Request[None]):
+    consumer: str
+
+
+class DeregisterConsumer(Request[None]):
+    consumer: str
+
+
+class GetLogState(Request[tuple[int, tuple[int, int] | None]]):
+    """Returns the current index, and the consumer's registration ID and position."""
+
+    consumer: str
+
+
+class ReadRecords(Request[memoryview]):
+    start_index: int
+    end_index: int
+
+
+class ClearRecords(Request[None]):
+    consumer: str
+    end_index: int
+
+
+class GetState(Request[bytes | None]):
+    key: str
+
+
+class ListStateKeys(Request[list[str]]):
+    prefix: str
+
+
+class CreateState(Request[bool]):
+    key: str
+    value: bytes
+
+
+class DeleteState(Request[None]):
+    key: str
+
+
+class ListOpenFiles(Request[list[int]]):
+    pass
+
+
+class GetLinks(Request[dict[int, tuple[int, bytes]]]):
+    """Returns one live parent FID and name for each FID that has a link."""
+
+    fids: bytes
+
+
+class InodeRows(msgspec.Struct):
+    rows: bytes  # INODE_COLUMNS
+    variable_fields: list[tuple[int, bytes | None, bytes | None]]  # FID, symlink target, xattrs.
+
+
+class ReadInodes(Request[InodeRows]):
+    snapshot_name: str
+    fids: bytes
+
+
+class EntryPage(msgspec.Struct):
+    parent_fids: bytes
+    names: list[bytes]
+    fids: bytes
+    cursor: int | None  # For `ContinueListing`. None on the last page.
+
+
+class ListEntries(Request[EntryPage]):
+    snapshot_name: str
+    fids: bytes
+
+
+class ContinueListing(Request[EntryPage]):
+    snapshot_name: str
+    cursor: int
+
+
+class ListParents(Request[set[int]]):
+    snapshot_name: str
+    fids: bytes
+
+
+# Requests to a storage server. A range is a FID, an offset and a length.
+
+
+class EvictClient(Request[None]):
+    client_id: int
+
+
+class DestroyObjects(Request[list[int]]):
+    """Returns the striped files among `fids`, which are destroyed only if `includes_striped`."""
+
+    fids: list[int]
+    includes_striped: bool
+
+
+class ReadObjects(Request[memoryview]):
+    """Returns OBJECT_COLUMNS."""
+
+    snapshot_name: str
+    fids: bytes
+
+
+class Ranges(msgspec.Struct):
+    ranges: bytes
+    striped_fids: list[int]
+
+
+class ListRanges(Request[Ranges]):
+    """Returns the ranges changed after each version or, for a version of -1, the data extents."""
+
+    snapshot_name: str
+    versions: bytes  # Pairs of FID and data version.
+
+
+class ReadData(Request[memoryview]):
+    snapshot_name: str
+    ranges: bytes
