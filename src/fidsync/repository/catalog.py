@@ -1,0 +1,136 @@
+"""The points and runs of a manifest.
+
+New items are inline. Once there are enough, they move to an immutable page, so a commit writes
+little however large the repository is. Removing an item clears a bit in the page's reference.
+"""
+
+import threading
+from collections.abc import Iterator, Sequence, Set
+from typing import Any, TypeVar
+
+import cachetools
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.encoding import decode_json, encode_json
+from fidsync.errors import FidsyncError
+from fidsync.repository.manifest import Manifest, Page, Point, generate_key
+from fidsync.repository.runs import Run
+from fidsync.repository.store import Store, compute_checksum, verify_checksum
+
+POINTS_PER_PAGE = 32
+RUNS_PER_PAGE = 256
+
+_CACHED_PAGE_COUNT = 1024
+
+T = TypeVar("T")
+
+
+class PointMissingError(FidsyncError):
+    """The requested recovery point was pruned or has not been published."""
+
+
+class Catalog:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._pages = cachetools.LRUCache[str, Any](_CACHED_PAGE_COUNT)
+        self._lock = threading.Lock()
+
+    def scan_points(self, manifest: Manifest) -> Iterator[Point]:
+        """Yield the retained points, newest first."""
+        if manifest.newest_point:
+            yield manifest.newest_point
+        yield from reversed(manifest.inline_points)
+        for page in reversed(manifest.point_pages):
+            points = self._read_page(page, list[Point])
+            yield from (point for point in reversed(points) if point.point_id in page.live_ids)
+
+    def list_points(self, manifest: Manifest) -> list[Point]:
+        """Return the retained points, oldest first."""
+        return list(self.scan_points(manifest))[::-1]
+
+    def find_point(self, manifest: Manifest, point_id: int | None) -> Point:
+        """Return a retained point, or the newest if `point_id` is None."""
+        if manifest.newest_point is None:
+            raise PointMissingError(f"repository {self._store.url} has no recovery point yet")
+        if point_id is None:
+            return manifest.newest_point
+        if 0 <= point_id <= manifest.last_point_id:
+            pages = [page for page in manifest.point_pages if point_id in page.live_ids]
+            for point in self.scan_points(replace(manifest, point_pages=pages)):
+                if point.point_id == point_id:
+                    return point
+        raise PointMissingError(
+            f"recovery point {point_id} does not exist or was pruned; "
+            "`fidsync points` lists the retained points"
+        )
+
+    def add_point(self, manifest: Manifest, point: Point, plan_id: int) -> Manifest:
+        points, pages = manifest.inline_points, manifest.point_pages
+        if manifest.newest_point:
+            points = [*points, manifest.newest_point]
+        if len(points) >= POINTS_PER_PAGE:
+            point_ids = BitMap64(point.point_id for point in points)
+            points, pages = [], [*pages, self._write_page(points, point_ids, plan_id, "points")]
+        return replace(manifest, newest_point=point, inline_points=points, point_pages=pages)
+
+    def remove_points(self, manifest: Manifest, point_ids: BitMap64) -> Manifest:
+        pages = [replace(page, live_ids=page.live_ids - point_ids) for page in manifest.point_pages]
+        points = [point for point in manifest.inline_points if point.point_id not in point_ids]
+        return replace(
+            manifest, inline_points=points, point_pages=[page for page in pages if page.live_ids]
+        )
+
+    def list_runs(self, manifest: Manifest) -> list[Run]:
+        """Return the live runs of all tables and epochs."""
+        pages = [self._read_live_runs(page) for page in manifest.run_pages]
+        return [run for page in pages for run in page.values()] + manifest.inline_runs
+
+    def add_runs(self, manifest: Manifest, added_runs: Sequence[Run], plan_id: int) -> Manifest:
+        runs, pages = [*manifest.inline_runs, *added_runs], list(manifest.run_pages)
+        while len(runs) >= RUNS_PER_PAGE:
+            indexes = BitMap64(range(RUNS_PER_PAGE))
+            pages.append(self._write_page(runs[:RUNS_PER_PAGE], indexes, plan_id, "runs"))
+            del runs[:RUNS_PER_PAGE]
+        return replace(manifest, inline_runs=runs, run_pages=pages)
+
+    def remove_runs(self, manifest: Manifest, keys: Set[str]) -> Manifest:
+        runs = [run for run in manifest.inline_runs if run.key not in keys]
+        pages = []
+        for page in manifest.run_pages:
+            live_runs = self._read_live_runs(page)
+            indexes = [index for index, run in live_runs.items() if run.key not in keys]
+            if len(indexes) < RUNS_PER_PAGE // 4:  # Keeps the page count proportional to the runs.
+                runs += [live_runs[index] for index in indexes]
+            else:
+                pages.append(replace(page, live_ids=BitMap64(indexes)))
+        return replace(manifest, inline_runs=runs, run_pages=pages)
+
+    def _read_live_runs(self, page: Page) -> dict[int, Run]:
+        runs = self._read_page(page, list[Run])
+        return {index: run for index, run in enumerate(runs) if index in page.live_ids}
+
+    def _read_page(self, page: Page, page_type: type[T]) -> T:
+        with self._lock:
+            items: T | None = self._pages.get(page.checksum)
+        if items is None:
+            data = self._store.get(page.key)
+            verify_checksum(page.key, data, page.checksum)
+            items = decode_json(data, page_type, f"object {page.key}")
+            with self._lock:
+                self._pages[page.checksum] = items
+        return items
+
+    def _write_page(self, items: Sequence[object], ids: BitMap64, plan_id: int, kind: str) -> Page:
+        key, data = generate_key(plan_id, f"{kind}.json"), encode_json(items)
+        self._store.put(key, data)
+        return Page(key=key, checksum=compute_checksum(data), live_ids=ids)
+
+
+def get_point_ids(manifest: Manifest) -> BitMap64:
+    """Return the IDs of the retained points, without reading a page."""
+    points = filter(None, [*manifest.inline_points, manifest.newest_point])
+    point_ids = BitMap64(point.point_id for point in points)
+    for page in manifest.point_pages:
+        point_ids |= page.live_ids
+    return point_ids
