@@ -1,0 +1,1 @@
+"""Synthetic load for the simulated file system."""

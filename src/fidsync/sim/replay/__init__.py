@@ -1,0 +1,1 @@
+"""Execution of recorded operations against the simulated file system."""
