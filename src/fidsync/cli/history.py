@@ -1,0 +1,57 @@
+"""`fidsync history`."""
+
+import os
+import stat
+from typing import Annotated
+
+import typer
+
+from fidsync.changelog.fid import format_fid
+from fidsync.cli.options import JsonOption
+from fidsync.cli.output import print_json, print_table
+from fidsync.cli.recovery_options import (
+    OptionalConfigOption,
+    RepositoryOption,
+    describe_inode,
+    open_repository,
+)
+from fidsync.recovery.history import Version, list_versions
+from fidsync.recovery.times import format_time, to_datetime
+from fidsync.recovery.tree import PathNotFoundError
+
+
+def run_command(
+    path: Annotated[
+        str, typer.Argument(metavar="PATH", help="A path within the source file system.")
+    ],
+    config_path: OptionalConfigOption = None,
+    url: RepositoryOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """List the versions of PATH, oldest first, with the recovery points that contain each."""
+    versions = list_versions(open_repository(config_path, url), os.fsencode(path))
+    if not versions:
+        raise PathNotFoundError(f"{path} does not exist in any retained recovery point")
+    if is_json:
+        print_json(list(map(_describe_version, versions)))
+    else:
+        header = ["FIRST POINT", "LAST POINT", "SINCE", "MODE", "OWNER", "SIZE", "FID"]
+        print_table(header, map(_format_row, versions))
+
+
+def _describe_version(version: Version) -> dict[str, object]:
+    return {
+        "first_point_id": version.first_point.point_id,
+        "last_point_id": version.last_point.point_id,
+        "cut_time": to_datetime(version.first_point.first_cut_time_ns),
+        "inode": describe_inode(version.inode) if version.inode else None,
+    }
+
+
+def _format_row(version: Version) -> list[object]:
+    first, last, inode = version
+    row = [first.point_id, last.point_id, format_time(first.first_cut_time_ns)]
+    if inode is None:
+        return [*row, "absent", None, None, None]
+    owner = f"{inode.uid}:{inode.gid}"
+    return [*row, stat.filemode(inode.mode), owner, inode.size, format_fid(inode.fid)]

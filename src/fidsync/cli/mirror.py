@@ -1,0 +1,98 @@
+"""`fidsync mirror`."""
+
+import os
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import JsonOption
+from fidsync.cli.output import ExitCode, print_json, print_line
+from fidsync.cli.recovery_options import (
+    DestinationArgument,
+    OptionalConfigOption,
+    PathOption,
+    RepositoryOption,
+    WorkersOption,
+    open_repository,
+    show_progress,
+    warn_of_omissions,
+)
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.update import Report
+from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
+
+_POLL_INTERVAL_SECONDS = 0.5
+
+
+def run_command(
+    destination: DestinationArgument,
+    config_path: OptionalConfigOption = None,
+    url: RepositoryOption = None,
+    path: PathOption = "/",
+    is_once: Annotated[
+        bool, typer.Option("--once", help="Exit when DESTINATION equals the newest point.")
+    ] = False,
+    is_status: Annotated[
+        bool, typer.Option("--status", help="Only print the point that DESTINATION equals.")
+    ] = False,
+    index_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--index",
+            metavar="FILE",
+            help="The mirror's state.",
+            show_default="DESTINATION.fidsync-index",
+        ),
+    ] = None,
+    worker_count: WorkersOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Keep DESTINATION equal to the newest recovery point, by applying only the changes.
+
+    Nothing else may write to DESTINATION. After an interruption, repeat the command.
+    """
+    index_path = index_path or get_default_index_path(destination)
+    if is_status:
+        _print_status(index_path, is_json)
+        return
+    if is_json and not is_once:
+        raise ConfigurationError("--json requires --once or --status")
+    repository = open_repository(config_path, url)
+    with open_mirror(
+        repository, destination, index_path, os.fsencode(path), worker_count
+    ) as mirror:
+        while True:
+            if not mirror.is_current():
+                with show_progress() as report_progress:
+                    report = mirror.update_tree(report_progress)
+                warn_of_omissions(report)
+                if not is_json:
+                    _print_update(report)
+            if is_once:
+                break
+            time.sleep(_POLL_INTERVAL_SECONDS)
+    _print_status(index_path, is_json)
+
+
+def _print_update(report: Report) -> None:
+    print(
+        f"Applied point {report.point_id} (entries written: {report.written_entry_count:,}, "
+        f"removed: {report.removed_entry_count:,}).",
+        flush=True,
+    )
+
+
+def _print_status(index_path: Path, is_json: bool) -> None:
+    status = read_mirror_status(index_path)
+    if is_json:
+        print_json(status)
+    elif status.point_id is not None:
+        print_line(f"The mirror equals point {status.point_id}.")
+    else:
+        base = "an empty tree" if status.base_point_id is None else f"point {status.base_point_id}"
+        target = "the next" if status.target_point_id is None else f"point {status.target_point_id}"
+        print_line(f"The mirror is between {base} and {target}.")
+    if status.point_id is None:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)

@@ -1,0 +1,52 @@
+"""`fidsync points`."""
+
+from fidsync.cli.options import JsonOption
+from fidsync.cli.output import print_json, print_table
+from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
+from fidsync.recovery.times import format_time, to_datetime
+
+
+def run_command(
+    config_path: OptionalConfigOption = None,
+    url: RepositoryOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """List the retained recovery points, oldest first."""
+    repository = open_repository(config_path, url)
+    manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    labels: dict[int, list[str]] = {point.point_id: [] for point in points}
+    for label, point_id in sorted(manifest.holds.items()):
+        labels.setdefault(point_id, []).append(label)
+    if is_json:
+        print_json(
+            [
+                {
+                    "point_id": point.point_id,
+                    "cut_time": to_datetime(point.cut_time_ns).isoformat(timespec="microseconds"),
+                    "cut_time_ns": point.cut_time_ns,
+                    "indexes": point.indexes,
+                    "epoch": point.epoch,
+                    "entry_count": point.entry_count,
+                    "open_file_count": len(point.open_fids),
+                    "excluded_file_count": len(point.excluded_fids),
+                    "holds": labels[point.point_id],
+                }
+                for point in points
+            ]
+        )
+        return
+    print_table(
+        ["POINT", "CUT TIME", "EPOCH", "ENTRIES", "ADDED", "REMOVED", "HOLDS"],
+        (
+            [
+                point.point_id,
+                format_time(point.cut_time_ns),
+                point.epoch,
+                f"{point.entry_count:,}",
+                f"{point.stats.inserted_entry_count:,}",
+                f"{point.stats.deleted_entry_count:,}",
+                ", ".join(labels[point.point_id]) or None,
+            ]
+            for point in points
+        ),
+    )

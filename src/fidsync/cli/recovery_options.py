@@ -1,0 +1,128 @@
+"""Parameters and output that the recovery commands share."""
+
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+from rich.progress import Progress
+
+from fidsync.changelog.fid import format_fid
+from fidsync.cli.output import print_warning
+from fidsync.config import load_config
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.update import Report
+from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.times import find_point_at, parse_time
+from fidsync.recovery.tree import Inode
+from fidsync.repository.repository import Repository
+
+_MAX_LISTED_PATH_COUNT = 20
+
+OptionalConfigOption = Annotated[
+    Path | None, typer.Option("--config", "-c", metavar="FILE", help="The TOML configuration.")
+]
+RepositoryOption = Annotated[
+    str | None,
+    typer.Option(
+        "--repository", metavar="URL", help="A directory or s3://BUCKET/PREFIX, in place of -c."
+    ),
+]
+PointOption = Annotated[
+    int | None,
+    typer.Option("--point", metavar="ID", help="The recovery point.", show_default="the newest"),
+]
+TimeOption = Annotated[
+    str | None,
+    typer.Option(
+        "--at",
+        metavar="TIME",
+        help="Use the last point before 14:05, 2027-01-08T14:05+09:00 or '30m ago'.",
+    ),
+]
+PathOption = Annotated[
+    str, typer.Option("--path", metavar="PATH", help="A path within the source file system.")
+]
+WorkersOption = Annotated[
+    int | None,
+    typer.Option(
+        "--workers",
+        metavar="N",
+        min=1,
+        max=1024,
+        help="The number of worker processes.",
+        show_default="one per core, up to 16",
+    ),
+]
+DestinationArgument = Annotated[
+    Path, typer.Argument(metavar="DESTINATION", help="A new or empty directory.")
+]
+
+
+def open_repository(config_path: Path | None, url: str | None) -> Repository:
+    if url is not None:
+        return Repository.open(url)
+    if config_path is None:
+        raise ConfigurationError("select the backup with -c FILE or --repository URL")
+    return Repository.open(load_config(config_path).repository)
+
+
+def select_point(repository: Repository, point_id: int | None, time_text: str | None) -> int | None:
+    """Return the point ID that --point or --at selects, or None if neither is given."""
+    if time_text is None:
+        return point_id
+    if point_id is not None:
+        raise ConfigurationError("--point and --at cannot be combined")
+    moment = parse_time(time_text, datetime.now(UTC))
+    return find_point_at(repository.list_points(), moment).point_id
+
+
+@contextmanager
+def show_progress() -> Iterator[ReportProgress]:
+    """Display the current step on standard error, if that is a terminal."""
+    console = Console(stderr=True)
+    with Progress(
+        console=console, transient=True, redirect_stdout=False, disable=not console.is_terminal
+    ) as progress:
+
+        def report_progress(step: str, completed: float, total: float | None) -> None:
+            if progress.tasks and progress.tasks[0].description != step:
+                progress.remove_task(progress.task_ids[0])
+            if not progress.tasks:
+                progress.add_task(step, total=total)
+            progress.update(progress.task_ids[0], completed=completed)
+
+        yield report_progress
+
+
+def describe_inode(inode: Inode) -> dict[str, object]:
+    """Return the JSON fields of an inode."""
+    return {
+        "fid": format_fid(inode.fid),
+        "mode": stat.filemode(inode.mode),
+        "link_count": inode.link_count,
+        "uid": inode.uid,
+        "gid": inode.gid,
+        "size": inode.size,
+        "mtime_ns": inode.mtime_ns,
+        "symlink_target": inode.symlink_target,
+        "is_excluded": inode.is_excluded,
+    }
+
+
+def warn_of_paths(reason: str, paths: list[bytes]) -> None:
+    for path in paths[:_MAX_LISTED_PATH_COUNT]:
+        print_warning(f"{reason}: {os.fsdecode(path)}")
+    if len(paths) > _MAX_LISTED_PATH_COUNT:
+        print_warning(f"{reason}: {len(paths) - _MAX_LISTED_PATH_COUNT:,} more; --json lists all")
+
+
+def warn_of_omissions(report: Report) -> None:
+    warn_of_paths("excluded from replication, so empty and with mode 000", report.excluded_files)
+    for cause, count in report.failure_counts.items():
+        print_warning(f"{cause} (count: {count:,})")

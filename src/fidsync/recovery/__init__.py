@@ -1,0 +1,1 @@
+"""Reading recovery points: restore, mirror, mount, verify and queries."""

@@ -1,0 +1,133 @@
+"""Opening the directories of a destination by FID.
+
+Every operation on the destination uses a descriptor from here and a single path component, and
+none follows a symlink. So depth is not limited by PATH_MAX, and nothing outside is reachable.
+"""
+
+import abc
+import os
+import stat
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from fidsync.recovery.destination.attributes import IS_PRIVILEGED
+from fidsync.recovery.destination.index import Disposal, Index, Origin
+from fidsync.recovery.tree import Link
+
+DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
+_MAX_DESCRIPTOR_COUNT = 512  # Half of the usual RLIMIT_NOFILE.
+
+
+@contextmanager
+def close_descriptor(descriptor: int) -> Iterator[int]:
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def make_writable(descriptor: int) -> None:
+    if not IS_PRIVILEGED and not (mode := os.fstat(descriptor).st_mode) & stat.S_IWUSR:
+        os.chmod(descriptor, stat.S_IMODE(mode) | stat.S_IWUSR)
+
+
+def get_staged_name(fid: int) -> str:
+    return f"{fid:x}"
+
+
+class Directories(abc.ABC):
+    """A cache of descriptors. A returned descriptor is valid until the next call."""
+
+    def __init__(self, index: Index, root_fid: int, root: int, staging: int) -> None:
+        self._index = index
+        self._root_fid = root_fid
+        self._root = root
+        self.staging = staging
+        self._descriptors: OrderedDict[int, int] = OrderedDict()
+
+    def open_directory(self, fid: int) -> int:
+        chain = []
+        while fid != self._root_fid and fid not in self._descriptors:
+            parent_fid, name = self._find_link(fid)
+            chain.append((fid, name))
+            fid = parent_fid
+        descriptor = self._root
+        if fid != self._root_fid:
+            self._descriptors.move_to_end(fid)
+            descriptor = self._descriptors[fid]
+        for fid, name in reversed(chain):
+            descriptor = self._descriptors[fid] = self._open_child(descriptor, name, fid)
+            if len(self._descriptors) > _MAX_DESCRIPTOR_COUNT:
+                os.close(self._descriptors.popitem(last=False)[1])
+        return descriptor
+
+    def open_writable(self, fid: int) -> int:
+        """Open a directory to modify or move it. The update's last step resets its mode."""
+        descriptor = self.open_directory(fid)
+        make_writable(descriptor)
+        return descriptor
+
+    def close(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+
+    @abc.abstractmethod
+    def _find_link(self, fid: int) -> Link: ...
+
+    @abc.abstractmethod
+    def _open_child(self, parent: int, name: bytes, fid: int) -> int: ...
+
+
+class BaseDirectories(Directories):
+    """The base tree, while workers move its removed directories to the staging directory."""
+
+    def _find_link(self, fid: int) -> Link:
+        return (self._index.list_links("removed", fid) or self._index.list_links("target", fid))[0]
+
+    def _open_child(self, parent: int, name: bytes, fid: int) -> int:
+        # Directories only move from the first location to the second, so this order cannot miss.
+        try:
+            return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
+        except FileNotFoundError:
+            return os.open(get_staged_name(fid), DIRECTORY_FLAGS, dir_fd=self.staging)
+
+
+class TargetDirectories(Directories):
+    """The target tree. Opening a directory first attaches it, and its ancestors before it.
+
+    A directory therefore moves only below a parent that is in its final location, which cannot
+    form a cycle, and workers need no coordination.
+    """
+
+    def _find_link(self, fid: int) -> Link:
+        return self._index.list_links("target", fid)[0]
+
+    def _open_child(self, parent: int, name: bytes, fid: int) -> int:
+        with suppress(FileNotFoundError):
+            return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
+        # Attaching may open other directories, and evict `parent` from the cache.
+        with close_descriptor(os.dup(parent)) as parent:
+            with suppress(FileExistsError, FileNotFoundError):  # Another worker attached it.
+                self._attach_directory(parent, name, fid)
+            return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
+
+    def _attach_directory(self, parent: int, name: bytes, fid: int) -> None:
+        query = """
+            SELECT origin, disposal, removed.parent_fid, removed.name
+            FROM pending LEFT JOIN removed USING (fid) WHERE fid = ?
+        """
+        row = self._index.connection.execute(query, [fid]).fetchone()
+        if row is None:
+            return
+        origin, disposal, old_parent_fid, old_name = row
+        make_writable(parent)
+        if origin == Origin.ABSENT:
+            os.mkdir(name, 0o700, dir_fd=parent)
+        elif disposal == Disposal.STAGE:
+            os.rename(get_staged_name(fid), name, src_dir_fd=self.staging, dst_dir_fd=parent)
+        elif disposal == Disposal.RENAME:
+            old_parent = self.open_writable(old_parent_fid)
+            with close_descriptor(os.open(old_name, DIRECTORY_FLAGS, dir_fd=old_parent)) as moved:
+                make_writable(moved)
+            os.rename(old_name, name, src_dir_fd=old_parent, dst_dir_fd=parent)

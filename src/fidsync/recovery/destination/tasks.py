@@ -1,0 +1,118 @@
+"""The units of work of an update, and the resources that a worker opens for one."""
+
+import itertools
+import os
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import polars as pl
+
+from fidsync.recovery.destination.directories import (
+    DIRECTORY_FLAGS,
+    BaseDirectories,
+    Directories,
+    TargetDirectories,
+    close_descriptor,
+)
+from fidsync.recovery.destination.index import Index, Key, Origin, Tree, open_index
+from fidsync.recovery.handle import ViewHandle, open_cached_view
+from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.tables import CHUNKS
+
+# The data of one task. A larger file is written by several tasks.
+TASK_BYTES = 64 << 20
+# Creating an entry costs about as much as writing this many bytes.
+ENTRY_COST = 8 << 10
+
+
+class Update(NamedTuple):
+    view: ViewHandle
+    destination: Path
+    staging_name: str
+    index_path: Path
+    base: Tree | None
+    target: Tree
+
+
+class EntryTask(NamedTuple):
+    """The rows of a step with `first_fid <= fid <= last_fid`."""
+
+    update: Update
+    first_fid: int
+    last_fid: int
+    cost: int
+
+    @property
+    def end_key(self) -> Key:
+        return self.last_fid + 1, 0
+
+
+class RangeTask(NamedTuple):
+    """Bytes `start` to `end` of a large file."""
+
+    update: Update
+    fid: int
+    is_new: bool
+    start: int
+    end: int
+    cost: int
+
+    @property
+    def end_key(self) -> Key:
+        return self.fid, self.end
+
+
+FailureCounts = Counter[str]
+
+
+def split_entries(update: Update, rows: Iterator[tuple[int, int]]) -> Iterator[EntryTask]:
+    """Group `rows` of FID and cost, in FID order. The links of an inode stay together."""
+    first_fid = last_fid = task_cost = 0
+    for fid, cost in rows:
+        if task_cost >= TASK_BYTES and fid != last_fid:
+            yield EntryTask(update, first_fid, last_fid, task_cost)
+            task_cost = 0
+        if task_cost == 0:
+            first_fid = fid
+        last_fid = fid
+        task_cost += cost
+    if task_cost:
+        yield EntryTask(update, first_fid, last_fid, task_cost)
+
+
+def split_large_file(update: Update, index: Index, fid: int) -> Iterator[RangeTask]:
+    """Cover the file with ranges of bounded chunk count, so that holes cost nothing."""
+    query = "SELECT max(size), max(origin) FROM pending WHERE fid = ?"
+    size, origin = index.connection.execute(query, [fid]).fetchone()
+    is_new = origin == Origin.ABSENT
+    offsets = itertools.chain([0], _list_range_offsets(update, fid, size, is_new), [size])
+    for start, end in itertools.pairwise(offsets):
+        yield RangeTask(update, fid, is_new, start, end, end - start)
+
+
+def is_in_base(update: Update) -> pl.Expr:
+    """Match the chunks that a file of the base tree already has."""
+    return pl.col("point_id") <= (update.base.point_id if update.base else -1)
+
+
+@contextmanager
+def open_destination(update: Update, tree: Tree) -> Iterator[tuple[Index, Directories]]:
+    """Open the index, and the directories of `tree`: the base or the target of `update`."""
+    with ExitStack() as stack:
+        index = stack.enter_context(open_index(update.index_path))
+        root = stack.enter_context(close_descriptor(os.open(update.destination, DIRECTORY_FLAGS)))
+        staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
+        stack.callback(os.close, staging)
+        directories_class = TargetDirectories if tree == update.target else BaseDirectories
+        with closing(directories_class(index, tree.root_fid, root, staging)) as directories:
+            yield index, directories
+
+
+def _list_range_offsets(update: Update, fid: int, size: int, is_new: bool) -> Iterator[int]:
+    for page in open_cached_view(update.view).scan_table(CHUNKS, (fid, 0), (fid, size)):
+        missing = page if is_new else page.filter(~is_in_base(update))
+        offsets = {page["offset"][0], *missing["offset"].gather_every(TASK_BYTES // CHUNK_BYTES)}
+        yield from sorted(offsets - {0})

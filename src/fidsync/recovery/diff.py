@@ -1,0 +1,74 @@
+"""The changes between two recovery points."""
+
+import stat
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import to_bitmap
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.tree import Inode, Link, find_paths, iterate_inodes
+from fidsync.repository.tables import ENTRIES, INODES
+from fidsync.repository.view import View
+
+
+class Change(msgspec.Struct, frozen=True):
+    change: Literal["added", "deleted", "renamed", "modified", "attributes"]
+    path: bytes
+    is_directory: bool
+    old_path: bytes | None = None  # Of a rename.
+
+
+def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
+    """Return the changes below the directory `path`. A renamed directory is one change."""
+    if old.point.epoch != new.point.epoch:
+        raise ConfigurationError(
+            f"points {old.point_id} and {new.point_id} have unrelated FIDs, because a failback "
+            "separates them; mount both and compare the trees"
+        )
+    fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
+    old_paths, new_paths = find_paths(old, fids, path), find_paths(new, fids, path)
+    changes = []
+    old_inodes, new_inodes = (
+        {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
+        for view, paths in ((old, old_paths), (new, new_paths))
+    )
+    for fid, inode in (old_inodes | new_inodes).items():
+        is_directory = stat.S_ISDIR(inode.mode)
+        changes += _compare_links(old_paths.get(fid, {}), new_paths.get(fid, {}), is_directory)
+        if kind := _compare_inodes(old_inodes.get(fid, inode), inode):
+            changes += [Change(kind, path, is_directory) for path in new_paths[fid].values()]
+    return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+
+
+def _find_changed_fids(earlier: View, later: View) -> BitMap64:
+    fids = BitMap64()
+    for rows in later.scan_changes(INODES, earlier.point_id):
+        fids |= to_bitmap(rows["fid"])
+    for rows in later.scan_changes(ENTRIES, earlier.point_id):
+        fids |= to_bitmap(rows["fid"].drop_nulls()) | to_bitmap(earlier.lookup_entries(rows)["fid"])
+    return fids
+
+
+def _compare_links(
+    old: dict[Link, bytes], new: dict[Link, bytes], is_directory: bool
+) -> Iterator[Change]:
+    removed = sorted(old[link] for link in old.keys() - new.keys())
+    added = sorted(new[link] for link in new.keys() - old.keys())
+    for old_path, new_path in zip(removed, added, strict=False):
+        yield Change("renamed", new_path, is_directory, old_path)
+    yield from (Change("deleted", path, is_directory) for path in removed[len(added) :])
+    yield from (Change("added", path, is_directory) for path in added[len(removed) :])
+
+
+def _compare_inodes(old: Inode, new: Inode) -> Literal["modified", "attributes"] | None:
+    is_directory = stat.S_ISDIR(new.mode)
+    if not is_directory and (old.size, old.data_version) != (new.size, new.data_version):
+        return "modified"
+    # The time of a directory changes with its entries, which are listed themselves.
+    fields = ["mode", "uid", "gid", "xattrs", *([] if is_directory else ["mtime_ns"])]
+    return (
+        "attributes" if any(getattr(old, name) != getattr(new, name) for name in fields) else None
+    )

@@ -1,0 +1,98 @@
+"""Restore: one update of an empty destination, with its index in the staging directory."""
+
+import posixpath
+import stat
+from pathlib import Path
+
+from fidsync.recovery.destination.index import (
+    SYNTHETIC_ROOT_FID,
+    Index,
+    State,
+    Tree,
+    open_index,
+    read_saved_state,
+)
+from fidsync.recovery.destination.plan import plan_copy, plan_single_entry
+from fidsync.recovery.destination.steps import STEPS
+from fidsync.recovery.destination.update import (
+    DestinationError,
+    Report,
+    create_report,
+    lock_destination,
+)
+from fidsync.recovery.handle import ViewHandle
+from fidsync.recovery.progress import ReportProgress, ignore_progress
+from fidsync.recovery.tree import Inode, normalize_path, resolve_path
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.repository import Repository
+from fidsync.repository.view import View
+from fidsync.text import escape_text
+
+
+def restore_point(
+    repository: Repository,
+    destination_path: Path,
+    point_id: int | None = None,
+    path: bytes = b"/",
+    worker_count: int | None = None,
+    report_progress: ReportProgress = ignore_progress,
+) -> Report:
+    """Make an empty directory equal to the directory `path`, or contain the file `path`.
+
+    An interrupted restore resumes. A `point_id` of None selects its point, or else the newest.
+    """
+    path = normalize_path(path)
+    with (
+        repository.pin_manifest() as manifest,
+        lock_destination(destination_path) as destination,
+        WorkerPool(worker_count) as pool,
+    ):
+        index_path = destination.staging_path / "index.sqlite"
+        if state := read_saved_state(index_path):
+            point_id = _check_resumption(state, manifest.repository_id, point_id, path)
+        else:
+            destination.check_empty()
+        view = repository.open_view(manifest, point_id)
+        root = resolve_path(view, path)
+        destination.create_staging()
+        with open_index(index_path) as index:
+            if state is None:
+                report_progress("Listing files", 0, None)
+                if stat.S_ISDIR(root.mode):
+                    destination.remove_default_acl()
+                state = State(
+                    repository_id=manifest.repository_id,
+                    path=path,
+                    target=_plan_restore(index, view, path, root),
+                )
+                index.commit_state(state)
+            handle = ViewHandle(repository.store.url, manifest.sequence, view.point_id)
+            destination.run_steps(STEPS, index, state, handle, pool, report_progress)
+            report = create_report(index, state, view.point)
+        destination.remove_staging()
+        if stat.S_ISDIR(root.mode):
+            destination.write_root_attributes(root, report.failure_counts)
+        return report
+
+
+def _plan_restore(index: Index, view: View, path: bytes, root: Inode) -> Tree:
+    index.create_tables()
+    if not stat.S_ISDIR(root.mode):
+        plan_single_entry(index, posixpath.basename(path), root)
+        return Tree(view.point_id, view.point.epoch, SYNTHETIC_ROOT_FID)
+    target = Tree(view.point_id, view.point.epoch, root.fid)
+    plan_copy(index, view, target)
+    return target
+
+
+def _check_resumption(state: State, repository_id: str, point_id: int | None, path: bytes) -> int:
+    """Return the point of the interrupted restore, if the arguments select the same tree."""
+    assert state.target is not None
+    is_same_path = (state.repository_id, state.path) == (repository_id, path)
+    if not is_same_path or point_id not in (None, state.target.point_id):
+        raise DestinationError(
+            f"the destination holds an interrupted restore of --point {state.target.point_id} "
+            f"--path {escape_text(state.path)} of repository {state.repository_id}; "
+            "repeat that command, or choose an empty directory"
+        )
+    return state.target.point_id

@@ -1,0 +1,197 @@
+"""Path resolution and traversal of one recovery point.
+
+Everything read here is validated, because a repository may have been tampered with: a name is
+one path component, each entry has an inode, and a traversal reaches a directory only once.
+"""
+
+import posixpath
+import stat
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, to_bitmap, to_series
+from fidsync.changelog.fid import OBJECT_ID_BITS, ROOT_FID, SEQUENCE_BITS, format_fid
+from fidsync.encoding import decode_msgpack
+from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.view import View
+from fidsync.text import escape_text
+
+# Inode lookups decode whole row groups, so large batches are much cheaper per row.
+BATCH_ROW_COUNT = 500_000
+
+
+class PathNotFoundError(FidsyncError):
+    """A path does not exist in a recovery point."""
+
+
+class Link(NamedTuple):
+    parent_fid: int
+    name: bytes
+
+
+class Inode(NamedTuple):
+    """One row of the inode table."""
+
+    fid: int
+    mode: int
+    uid: int
+    gid: int
+    link_count: int
+    size: int
+    device: int
+    atime_ns: int
+    mtime_ns: int
+    ctime_ns: int
+    data_version: int | None
+    symlink_target: bytes | None
+    xattrs: bytes | None
+
+    @property
+    def is_excluded(self) -> bool:
+        return self.data_version is None
+
+    def decode_xattrs(self) -> dict[bytes, bytes]:
+        if self.xattrs is None:
+            return {}
+        return decode_msgpack(self.xattrs, dict[bytes, bytes], f"xattrs of {format_fid(self.fid)}")
+
+
+def iterate_inodes(rows: pl.DataFrame) -> Iterator[Inode]:
+    return map(Inode._make, rows.select(Inode._fields).iter_rows())
+
+
+def read_inode(view: View, fid: int) -> Inode:
+    for inode in iterate_inodes(view.read_inodes(BitMap64([fid]))):
+        return inode
+    raise CorruptDataError(f"inode {format_fid(fid)} is missing from the repository")
+
+
+def split_path(path: bytes) -> list[bytes]:
+    return [name for name in posixpath.normpath(b"/" + path).split(b"/") if name]
+
+
+def normalize_path(path: bytes) -> bytes:
+    return b"/" + b"/".join(split_path(path))
+
+
+def resolve_path(view: View, path: bytes) -> Inode:
+    """Return the inode at `path`. Symlinks are not followed."""
+    fid = ROOT_FID
+    for name in split_path(path):
+        child_fid = view.lookup_entry(fid, name)
+        if child_fid is None:
+            raise PathNotFoundError(
+                f"{escape_text(path)} does not exist in point {view.point_id}; "
+                "`fidsync history` lists the points that contain it"
+            )
+        fid = child_fid
+    return read_inode(view, fid)
+
+
+def batch_pages(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    """Concatenate `pages` into frames of about `BATCH_ROW_COUNT` rows. None is empty."""
+    batch: list[pl.DataFrame] = []
+    row_count = 0
+    for page in pages:
+        batch.append(page)
+        row_count += page.height
+        if row_count >= BATCH_ROW_COUNT:
+            yield pl.concat(batch)
+            batch, row_count = [], 0
+    if row_count:
+        yield pl.concat(batch)
+
+
+def is_invalid_entry() -> pl.Expr:
+    name = pl.col("name")
+    return (
+        name.is_in([b"", b".", b".."])
+        | name.bin.contains(b"/")
+        | name.bin.contains(b"\0")
+        | ~pl.col("fid").is_between(1, (1 << SEQUENCE_BITS + OBJECT_ID_BITS) - 1)
+    ).fill_null(True)
+
+
+def join_inodes(view: View, entries: pl.DataFrame) -> pl.DataFrame:
+    """Return `parent_fid`, `name` and the inode row of each of `entries`, in order."""
+    entries = entries.select("parent_fid", "name", "fid")
+    _reject_entries(entries.filter(is_invalid_entry()), "has an invalid name or FID")
+    inodes = view.read_inodes(to_bitmap(entries["fid"]))
+    joined = entries.join(inodes, on="fid", how="left", maintain_order="left")
+    _reject_entries(joined.filter(pl.col("mode").is_null()), "has no inode")
+    return joined
+
+
+def list_directory(view: View, fid: int) -> Iterator[tuple[bytes, Inode]]:
+    """Yield the name and inode of each entry, sorted by name."""
+    for page in view.list_entries(BitMap64([fid])):
+        rows = join_inodes(view, page)
+        yield from zip(rows["name"], iterate_inodes(rows), strict=True)
+
+
+def get_directory_fids(inodes: pl.DataFrame) -> BitMap64:
+    return to_bitmap(inodes.filter(has_file_type(stat.S_IFDIR))["fid"])
+
+
+def has_fid_in(fids: BitMap64, column: str = "fid") -> pl.Expr:
+    return pl.col(column).is_in(to_series(fids).implode())
+
+
+def walk_directories(
+    view: View,
+    directory_fids: BitMap64,
+    select_directories: Callable[[BitMap64], BitMap64] = lambda fids: fids,
+) -> Iterator[pl.DataFrame]:
+    """Yield the `join_inodes` rows of everything below `directory_fids`, parents first.
+
+    `select_directories` chooses the subdirectories to descend into.
+    """
+    visited_fids = directory_fids.copy()
+    while directory_fids:
+        next_fids = BitMap64()
+        for entries in batch_pages(view.list_entries(directory_fids)):
+            rows = join_inodes(view, entries)
+            directories = rows.filter(has_file_type(stat.S_IFDIR))
+            fids = to_bitmap(directories["fid"])
+            is_repeated = pl.col("fid").is_duplicated() | has_fid_in(fids & visited_fids)
+            _reject_entries(directories.filter(is_repeated), "is a second link to a directory")
+            visited_fids |= fids
+            next_fids |= select_directories(fids)
+            yield rows
+        directory_fids = next_fids
+
+
+def find_paths(view: View, fids: BitMap64, path: bytes = b"/") -> dict[int, dict[Link, bytes]]:
+    """Return the links to `fids` below the directory `path`, each with its absolute path.
+
+    The repository has no index by child, so this walks the subtree.
+    """
+    root_fid = resolve_path(view, path).fid
+    is_selected = has_fid_in(fids)
+    frames = [
+        rows.filter(is_selected | has_file_type(stat.S_IFDIR)).select(ENTRY_SCHEMA.names())
+        for rows in walk_directories(view, BitMap64([root_fid] if fids else []))
+    ]
+    entries = pl.concat([ENTRY_SCHEMA.to_frame(), *frames]).sort("fid")
+    sorted_fids = entries["fid"].to_numpy()
+    prefixes = {root_fid: normalize_path(path).rstrip(b"/")}
+    paths: dict[int, dict[Link, bytes]] = {}
+    for parent_fid, name, fid in entries.filter(is_selected).iter_rows():
+        ancestors = []
+        ancestor_fid = parent_fid
+        while ancestor_fid not in prefixes:
+            ancestors.append(entries.row(int(sorted_fids.searchsorted(np.uint64(ancestor_fid)))))
+            ancestor_fid = ancestors[-1][0]
+        for ancestor_fid, directory_name, directory_fid in reversed(ancestors):
+            prefixes[directory_fid] = prefixes[ancestor_fid] + b"/" + directory_name
+        paths.setdefault(fid, {})[Link(parent_fid, name)] = prefixes[parent_fid] + b"/" + name
+    return paths
+
+
+def _reject_entries(entries: pl.DataFrame, reason: str) -> None:
+    for parent_fid, name in entries.select("parent_fid", "name").head(1).iter_rows():
+        raise CorruptDataError(f"entry {name!r} of directory {format_fid(parent_fid)} {reason}")
