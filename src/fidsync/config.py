@@ -16,6 +16,8 @@ SecondsOrZero = Annotated[float, msgspec.Meta(ge=0)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
 NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 
+ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
+
 # A relative value of these keys starts at the directory of the configuration file.
 _PATH_KEYS = {"repository", "ca_file", "certificate_file", "key_file", "data_directory"}
 
@@ -54,8 +56,11 @@ class SimulatorConfig(Section, tag="simulator", tag_field="type"):
 
 
 class LustreConfig(Section, tag="lustre", tag_field="type"):
-    file_system: str
+    file_system: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_-]{0,7}\Z")]
+    metadata_target_count: Count
     agents: list[NodeConfig]
+    retired_targets: list[str] = []  # Permanently deactivated OSTs, such as "OST002a".
+    agent_timeout_seconds: Seconds = 10.0
 
 
 class ReplicationConfig(Section):
@@ -100,7 +105,7 @@ class Config(Section):
                 if node_count > 1:
                     raise ConfigurationError(f"{node_count} nodes have the {key} {value!r}")
         for node in nodes:
-            for key in ("address", "listen_address", "metrics_address"):
+            for key in ADDRESS_KEYS:
                 if (address := getattr(node, key, None)) is not None:
                     parse_address(address)
 
