@@ -4,6 +4,7 @@ import enum
 import json
 import os
 import sys
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -33,3 +34,15 @@ def print_warning(message: str) -> None:
 
 def print_error(message: str) -> None:
     print(f"error: {escape_text(message)}", file=sys.stderr)
+
+
+def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print aligned columns, one unwrapped line per row. None is printed as a dash."""
+    lines = [list(header), *([_format_cell(value) for value in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
+        print("  ".join([*map(str.ljust, line[:-1], widths), line[-1]]))
+
+
+def _format_cell(value: object) -> str:
+    return "-" if value is None else escape_text(value if isinstance(value, bytes) else str(value))

@@ -1,0 +1,61 @@
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import ClusterArgument
+from fidsync.cli.output import print_line
+from fidsync.cluster import topology
+from fidsync.cluster.launcher import LocalCluster
+
+
+def _declare_count(description: str, default: int, minimum: int) -> object:
+    return typer.Option(
+        metavar="N", min=minimum, max=1000, help=description, show_default=str(default)
+    )
+
+
+def run_command(
+    directory: ClusterArgument,
+    shards: Annotated[
+        int | None, _declare_count("Metadata servers.", topology.DEFAULT_SHARD_COUNT, 1)
+    ] = None,
+    storage_nodes: Annotated[
+        int | None, _declare_count("Storage servers.", topology.DEFAULT_STORAGE_NODE_COUNT, 1)
+    ] = None,
+    senders: Annotated[
+        int | None, _declare_count("Senders.", topology.DEFAULT_SENDER_COUNT, 0)
+    ] = None,
+    receivers: Annotated[
+        int | None, _declare_count("Receivers.", topology.DEFAULT_RECEIVER_COUNT, 0)
+    ] = None,
+    backlog_cap: Annotated[
+        int | None,
+        typer.Option(
+            metavar="RECORDS_PER_SHARD", min=1, help="Older records are folded into resync flags."
+        ),
+    ] = None,
+    repository: Annotated[
+        str | None,
+        typer.Option(
+            metavar="URL", help="A directory or an s3:// URL.", show_default="DIR/repository"
+        ),
+    ] = None,
+) -> None:
+    """Create a cluster in DIR, or start its nodes that are down. Returns when they are ready.
+
+    Options that are not given keep their values. A changed option restarts the senders, the
+    receivers and the link.
+    """
+    cluster = LocalCluster(directory)
+    cluster.configure(
+        topology.ClusterOptions(
+            shards=shards,
+            storage_nodes=storage_nodes,
+            senders=senders,
+            receivers=receivers,
+            backlog_cap=backlog_cap,
+            repository=repository,
+        )
+    )
+    cluster.start()
+    print_line(f"{len(cluster.list_nodes())} nodes are up. Configuration: {cluster.config_path}")

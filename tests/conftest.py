@@ -1,0 +1,39 @@
+import contextlib
+
+import hypothesis
+import pytest
+
+from fidsync.cluster.topology import ClusterOptions
+from tests.support.cluster import Cluster
+
+hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
+hypothesis.settings.load_profile("seeded")
+
+
+def _provide_cluster_factory(tmp_path_factory):
+    """Yield a function that starts a small cluster. Its options are those of `ClusterOptions`."""
+    with contextlib.ExitStack() as stack:
+
+        def create_cluster(settings=None, start=True, **options):
+            defaults = {"shards": 2, "storage_nodes": 2, "senders": 1, "receivers": 1}
+            cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+            cluster.configure(ClusterOptions(**defaults | options))
+            stack.callback(cluster.stop)
+            cluster.update_settings(settings or {})
+            print(f"Node logs: {cluster.directory / 'logs'}")
+            if start:
+                cluster.start()
+            return cluster
+
+        yield create_cluster
+
+
+create_cluster = pytest.fixture(_provide_cluster_factory, name="create_cluster")
+create_module_cluster = pytest.fixture(
+    _provide_cluster_factory, name="create_module_cluster", scope="module"
+)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster()

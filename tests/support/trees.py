@@ -1,0 +1,92 @@
+"""Reads directory trees through the kernel and compares them."""
+
+import errno
+import hashlib
+import os
+import stat
+
+_BLOCK_BYTES = 1 << 20
+
+
+def read_tree(root):
+    """Return a dict from relative path (bytes; b"." is `root`) to a dict of fields.
+
+    `first_link` is the lowest path of the same inode, so that hard links compare equal.
+    """
+    root = os.fsencode(root)
+    tree, inode_numbers = {}, {}
+    for directory, directory_names, file_names, descriptor in os.fwalk(root, onerror=_raise_error):
+        prefix = directory[len(root) :].lstrip(b"/")
+        for name in directory_names + file_names + ([] if prefix else [b"."]):
+            path = os.path.join(prefix, name)
+            # The descriptor keeps the path below PATH_MAX at any depth.
+            short_path = b"/proc/self/fd/%d/%s" % (descriptor, name)
+            status = os.lstat(short_path)
+            tree[path] = _read_fields(short_path, status)
+            inode_numbers[path] = status.st_ino
+    return add_first_links(tree, inode_numbers)
+
+
+def add_first_links(tree, inode_numbers):
+    first_links = {}
+    for path in sorted(tree):
+        tree[path]["first_link"] = first_links.setdefault(inode_numbers[path], path)
+    return tree
+
+
+def assert_trees_equal(actual, expected, ignored_fields=()):
+    """Compare two trees, each a directory or a result of `read_tree`."""
+    actual, expected = (
+        tree if isinstance(tree, dict) else read_tree(tree) for tree in (actual, expected)
+    )
+    differences = [
+        *(f"missing: {path!r}" for path in sorted(expected.keys() - actual.keys())),
+        *(f"unexpected: {path!r}" for path in sorted(actual.keys() - expected.keys())),
+        *(
+            f"{path!r}: {field} is {actual[path][field]!r}, expected {value!r}"
+            for path in sorted(expected.keys() & actual.keys())
+            for field, value in expected[path].items()
+            if field not in ignored_fields and actual[path][field] != value
+        ),
+    ]
+    assert not differences, "\n".join([f"{len(differences)} differences:", *differences[:20]])
+
+
+def _raise_error(error):
+    raise error
+
+
+def _read_fields(path, status):
+    is_file = stat.S_ISREG(status.st_mode)
+    return {
+        "mode": status.st_mode,
+        "uid": status.st_uid,
+        "gid": status.st_gid,
+        "mtime_ns": status.st_mtime_ns,
+        "device": status.st_rdev,
+        "size": status.st_size if is_file else None,
+        "content": _hash_content(path) if is_file else None,
+        "symlink_target": os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
+        "xattrs": {
+            os.fsencode(name): os.getxattr(path, name, follow_symlinks=False)
+            for name in os.listxattr(path, follow_symlinks=False)
+        },
+    }
+
+
+def _hash_content(path):
+    """Hash the blocks that are not all zeros, so that holes cost no time and equal zeros."""
+    digest = hashlib.sha256()
+    offset = 0
+    with open(path, "rb", buffering=0) as file:
+        while True:
+            try:
+                offset = file.seek(offset, os.SEEK_DATA) // _BLOCK_BYTES * _BLOCK_BYTES
+            except OSError as error:
+                if error.errno != errno.ENXIO:
+                    raise
+                return digest.hexdigest()
+            block = os.pread(file.fileno(), _BLOCK_BYTES, offset)
+            if block != bytes(len(block)):
+                digest.update(offset.to_bytes(8) + block)
+            offset += _BLOCK_BYTES
