@@ -140,17 +140,17 @@ class PathApi:
         """Create the file if needed; write at `offset` or replace the content. Return the FID."""
         flags = os.O_WRONLY | os.O_CREAT | (os.O_TRUNC if offset is None else 0)
         handle = yield from self.open(path, flags)
-        yield from self._run_and_close(self.fids.write(handle, offset or 0, data), handle)
+        yield from self.run_and_close(self.fids.write(handle, offset or 0, data), handle)
         return handle.fid
 
     def read_file(self, path: SourcePath) -> Task[bytes]:
         handle = yield from self.open(path, os.O_RDONLY)
-        return (yield from self._run_and_close(self.fids.read(handle.fid), handle))
+        return (yield from self.run_and_close(self.fids.read(handle.fid), handle))
 
     def set_unreadable(self, path: SourcePath, is_unreadable: bool = True) -> Task[None]:
         yield from self.fids.set_unreadable((yield from self.resolve_path(path)), is_unreadable)
 
-    def _run_and_close(self, task: Task[T], handle: Handle) -> Task[T]:
+    def run_and_close(self, task: Task[T], handle: Handle) -> Task[T]:
         # A `finally` clause would also yield when an abandoned generator is closed.
         try:
             result = yield from task

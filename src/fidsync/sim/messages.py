@@ -3,6 +3,8 @@
 Bulk arguments and results are packed 64-bit integers, which NumPy reads without a copy.
 """
 
+from typing import Any
+
 import msgspec
 
 from fidsync.errors import FidsyncError
@@ -35,7 +37,7 @@ class ClientEvictedError(FidsyncError):
 # Requests to any server.
 
 
-class ExecuteBatch(Request[list[object]]):
+class ExecuteBatch(Request[list[Any]]):
     """Executes concurrent operations exactly once, however often the batch is sent."""
 
     client_id: int

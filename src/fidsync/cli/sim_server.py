@@ -1,0 +1,35 @@
+import gc
+import resource
+import signal
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import ConfigOption, NameOption
+from fidsync.config import find_node, load_config
+from fidsync.monitoring.logs import configure_logging
+from fidsync.sim.connections import get_simulator_config
+from fidsync.sim.disk import format_disk
+from fidsync.sim.server import SimulatorServer
+
+FormatOption = Annotated[
+    bool, typer.Option("--format", help="Format the data directory first, for a new file system.")
+]
+
+
+def run_command(
+    config_path: ConfigOption, name: NameOption, should_format: FormatOption = False
+) -> None:
+    """Run one metadata or storage server of the simulated file system."""
+    config = load_config(config_path)
+    source = get_simulator_config(config)
+    if should_format:
+        format_disk(source, find_node(source.metadata_servers + source.storage_servers, name))
+    configure_logging(name)
+    # A full collection would traverse every table row while all requests wait.
+    gc.set_threshold(20_000, 20, 1 << 30)
+    # Each mapped log segment holds a file descriptor.
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    SimulatorServer(config, name)
+    signal.pause()  # Every reply is durable, so there is no shutdown procedure.

@@ -1,0 +1,200 @@
+"""A server's state: tables in memory, made durable by a write-ahead log and checkpoints.
+
+All changes made during one hold of `lock` go into one log frame, and are therefore atomic.
+"""
+
+import itertools
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import zstandard
+
+from fidsync.encoding import Buffer
+from fidsync.errors import CorruptDataError
+from fidsync.sim.disk import Checkpoint, lock_disk, read_checkpoint, write_checkpoint
+from fidsync.sim.segments import SegmentLog
+from fidsync.sim.tables import GroupTable, Snapshots, Table
+
+AnyTable = Table[Any, Any] | GroupTable[Any, Any]
+TableT = TypeVar("TableT", bound=AnyTable)
+
+MIN_CHECKPOINT_INTERVAL_ROWS = 200_000
+
+_PAYLOAD_BYTES_PER_ROW = 1024  # Recovery reads this much in the time that it replays one row.
+_ROWS_PER_FRAME = 2000  # Bounds the time for which encoding a checkpoint holds the GIL.
+
+
+class _Frame(msgspec.Struct, array_like=True):
+    snapshot_names: list[str]  # The snapshots that exist when `changes` are applied.
+    target_snapshot: str | None  # None for the live tables.
+    changes: dict[str, msgspec.Raw]
+
+
+class Database:
+    def __init__(self, directory: Path, label: str) -> None:
+        self.lock = threading.Lock()
+        self.log = SegmentLog(directory)
+        self.snapshots: Snapshots[object] = Snapshots()
+        self.checkpoint_segment = 0  # Earlier segments are needed only for their payloads.
+        self.flush_callbacks: list[Callable[[], None]] = []  # Run before each frame is built.
+        self._directory = directory
+        self._lock_descriptor = lock_disk(directory)
+        self._label = label
+        self._tables: dict[str, AnyTable] = {}
+        self._snapshot_tables: dict[str, AnyTable] = {}
+        self._checkpoint_row_count = 0
+        self._replay_row_count = 0.0
+        self.counters = self.add_table("counters", Table[str, int](str, int))
+
+    def close(self) -> None:
+        self.log.close()
+        os.close(self._lock_descriptor)
+
+    def add_table(self, name: str, table: TableT, in_snapshots: bool = False) -> TableT:
+        self._tables[name] = table
+        if in_snapshots:
+            self._snapshot_tables[name] = table
+        return table
+
+    def recover_tables(self) -> None:
+        checkpoint = read_checkpoint(self._directory, self._label)
+        self.checkpoint_segment = checkpoint.first_segment
+        try:
+            self._checkpoint_row_count = sum(map(self._replay_frame, checkpoint.frames))
+        except zstandard.ZstdError as error:
+            raise CorruptDataError(f"checkpoint in {self._directory} is corrupt") from error
+        for payload_length, body in self.log.recover_frames(checkpoint.first_segment):
+            self._count_replay_cost(self._replay_frame(body), payload_length)
+
+    def increment_counter(self, name: str) -> int:
+        value = self.counters.get(name, 0) + 1
+        self.counters.put(name, value)
+        return value
+
+    def commit(self) -> None:
+        """Make all changes so far durable. The caller must not hold `lock`."""
+        with self.lock:
+            self._log_changes()
+        self.log.sync_frames()
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        """Hold `lock`, then wait until everything written or read under it is durable."""
+        with self.lock:
+            yield
+            self._log_changes()
+        self.log.sync_frames()
+
+    def read_payload(self, address: int, length: int) -> memoryview:
+        """The caller must not hold `lock`."""
+        if address >= self.log.durable_address:
+            self.commit()
+        return self.log.read_payload(address, length)
+
+    @contextmanager
+    def create_snapshot(self, name: str) -> Iterator[None]:
+        """Create a snapshot, which the `with` block may modify. The caller holds `lock`."""
+        self._log_changes()
+        self._set_snapshots([*self.snapshots, name])
+        yield
+        for table_name, table in self._snapshot_tables.items():
+            changes = {table_name: list(table.snapshots[name].copy_rows())}
+            self.log.append_frame(_encode_frame(self.snapshots, name, changes))
+
+    def destroy_snapshot(self, name: str) -> None:
+        with self.open_transaction():
+            if name in self.snapshots:
+                self._set_snapshots([other for other in self.snapshots if other != name])
+                self.log.append_frame(_encode_frame(self.snapshots, None, {}))
+
+    @contextmanager
+    def require_snapshot(self, name: str) -> Iterator[None]:
+        """Fail unless the snapshot exists throughout the block, whose reads are then valid."""
+        self.snapshots[name]
+        try:
+            yield
+        finally:
+            self.snapshots[name]
+
+    def is_checkpoint_due(self) -> bool:
+        """Return whether replaying the log would take twice as long as loading the checkpoint."""
+        interval = max(MIN_CHECKPOINT_INTERVAL_ROWS, 2 * self._checkpoint_row_count)
+        return self._replay_row_count >= interval
+
+    def write_checkpoint(self) -> None:
+        """Copy the tables under `lock`, then encode them while the server continues."""
+        with self.open_transaction():
+            self._log_changes()
+            first_segment = self.log.start_segment()
+            self._replay_row_count = 0
+            snapshot_names = list(self.snapshots)
+            copies: list[tuple[str | None, str, Iterable[object]]] = [
+                (None, name, table.copy_rows()) for name, table in self._tables.items()
+            ]
+            for name, table in self._snapshot_tables.items():
+                copies += [(key, name, view.copy_rows()) for key, view in table.snapshots.items()]
+
+        frames = []
+        self._checkpoint_row_count = 0
+        for target_snapshot, table_name, rows in copies:
+            remaining_rows = iter(rows)
+            while page := list(itertools.islice(remaining_rows, _ROWS_PER_FRAME)):
+                existing_names = snapshot_names if target_snapshot else []
+                frames.append(_encode_frame(existing_names, target_snapshot, {table_name: page}))
+                self._checkpoint_row_count += len(page)
+        frames.append(_encode_frame(snapshot_names, None, {}))
+        write_checkpoint(self._directory, Checkpoint(self._label, first_segment, frames))
+        self.checkpoint_segment = first_segment
+
+    def _log_changes(self) -> None:
+        for flush_changes in self.flush_callbacks:
+            flush_changes()
+        changes = {}
+        for name, table in self._tables.items():
+            if table.changes:
+                changes[name] = list(table.changes.items())
+                table.changes.clear()
+        if changes:
+            payload_length = self.log.append_frame(_encode_frame(self.snapshots, None, changes))
+            self._count_replay_cost(sum(map(len, changes.values())), payload_length)
+
+    def _count_replay_cost(self, row_count: int, payload_length: int) -> None:
+        self._replay_row_count += row_count + payload_length / _PAYLOAD_BYTES_PER_ROW
+
+    def _replay_frame(self, body: Buffer) -> int:
+        """Apply a frame, and return its number of rows."""
+        frame = msgspec.msgpack.decode(zstandard.decompress(body), type=_Frame)
+        self._set_snapshots(frame.snapshot_names)
+        row_count = 0
+        for name, encoded_rows in frame.changes.items():
+            table = self._tables[name]
+            target = table.snapshots[frame.target_snapshot] if frame.target_snapshot else table
+            rows = msgspec.msgpack.decode(encoded_rows, type=table.change_type)
+            for key, value in rows:
+                target.put(key, value)
+            table.changes.clear()
+            row_count += len(rows)
+        return row_count
+
+    def _set_snapshots(self, names: list[str]) -> None:
+        for name in self.snapshots.keys() - names:
+            del self.snapshots[name]
+            for table in self._snapshot_tables.values():
+                del table.snapshots[name]
+        for name in names - self.snapshots.keys():
+            for table in self._snapshot_tables.values():
+                table.create_snapshot(name)
+            self.snapshots[name] = None
+
+
+def _encode_frame(
+    snapshot_names: Iterable[str], target_snapshot: str | None, changes: dict[str, list[Any]]
+) -> bytes:
+    encoded = {name: msgspec.Raw(msgspec.msgpack.encode(rows)) for name, rows in changes.items()}
+    frame = msgspec.msgpack.encode(_Frame(list(snapshot_names), target_snapshot, encoded))
+    return zstandard.ZstdCompressor(level=1, write_checksum=True).compress(frame)

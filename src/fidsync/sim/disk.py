@@ -1,0 +1,72 @@
+"""The checkpoint file, which also labels a data directory as belonging to one server."""
+
+import fcntl
+import os
+from pathlib import Path
+
+import msgspec
+
+from fidsync.config import SimulatorConfig, SimulatorNodeConfig
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import ConfigurationError
+from fidsync.files import TEMPORARY_SUFFIX, sync_directory, write_file_atomically
+
+_CHECKPOINT_NAME = "checkpoint"
+
+
+class Checkpoint(msgspec.Struct):
+    label: str
+    first_segment: int  # Recovery replays the log from this segment.
+    frames: list[bytes]
+
+
+def format_label(source: SimulatorConfig, node: SimulatorNodeConfig) -> str:
+    """Describe everything that the placement of inodes and data depends on."""
+    index = (source.metadata_servers + source.storage_servers).index(node)
+    return (
+        f"server {index} of file system {source.identity} ({len(source.metadata_servers)} "
+        f"metadata and {len(source.storage_servers)} storage servers)"
+    )
+
+
+def format_disk(source: SimulatorConfig, node: SimulatorNodeConfig) -> None:
+    """Prepare the data directory of one server of a new file system."""
+    directory = Path(node.data_directory)
+    if (directory / _CHECKPOINT_NAME).exists():
+        raise ConfigurationError(f"data directory {directory} is already formatted")
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    sync_directory(directory.parent)
+    write_checkpoint(directory, Checkpoint(format_label(source, node), 0, []))
+
+
+def lock_disk(directory: Path) -> int:
+    """Return a file descriptor that keeps other servers out of a formatted `directory`."""
+    if not (directory / _CHECKPOINT_NAME).exists():
+        # Serving a lost disk as an empty one would report its files as deleted.
+        raise ConfigurationError(
+            f"data directory {directory} is not formatted; restore its contents, or pass "
+            "--format if the whole file system is new"
+        )
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise ConfigurationError(f"another server is using data directory {directory}") from None
+    return descriptor
+
+
+def read_checkpoint(directory: Path, label: str) -> Checkpoint:
+    path = directory / _CHECKPOINT_NAME
+    checkpoint = decode_msgpack(path.read_bytes(), Checkpoint, str(path))
+    if checkpoint.label != label:
+        raise ConfigurationError(
+            f"data directory {directory} belongs to {checkpoint.label}, not to {label}"
+        )
+    return checkpoint
+
+
+def write_checkpoint(directory: Path, checkpoint: Checkpoint) -> None:
+    for partial_path in directory.glob(f"*{TEMPORARY_SUFFIX}"):  # Left by a crash.
+        partial_path.unlink()
+    write_file_atomically(directory / _CHECKPOINT_NAME, encode_msgpack(checkpoint))

@@ -1,0 +1,58 @@
+"""The map from file offsets to log addresses, for the part of a file that one server stores."""
+
+import bisect
+from operator import attrgetter
+
+from fidsync.sim.operations import Row
+
+HOLE = -1
+
+_get_start = attrgetter("start")
+_get_end = attrgetter("end")
+
+
+class Extent(Row, frozen=True):
+    start: int
+    end: int
+    address: int  # HOLE for a truncated range, which is kept to report it as changed.
+    data_version: int
+
+
+Extents = tuple[Extent, ...]  # Sorted and disjoint.
+
+
+class StoredObject(Row, frozen=True):
+    size: int = 0  # The file's size is the maximum over its servers, and so are the next two.
+    data_version: int = 0
+    write_time_ns: int = 0
+    is_striped: bool = False  # Set only on the home server.
+    extents: Extents = ()
+
+
+def find_overlap(extents: Extents, start: int, end: int) -> slice:
+    return slice(
+        bisect.bisect_right(extents, start, key=_get_end),
+        bisect.bisect_left(extents, end, key=_get_start),
+    )
+
+
+def clip_extent(extent: Extent, start: int, end: int) -> Extent:
+    start = max(start, extent.start)
+    address = HOLE if extent.address == HOLE else extent.address + start - extent.start
+    return Extent(start, min(end, extent.end), address, extent.data_version)
+
+
+def insert_extent(extents: Extents, extent: Extent) -> Extents:
+    """Return `extents` with `extent` in place of whatever it overlaps."""
+    if not extents or extents[-1].end <= extent.start:
+        return (*extents, extent)
+    if extent.start <= extents[0].start and extents[-1].end <= extent.end:
+        return (extent,)
+    overlap = find_overlap(extents, extent.start, extent.end)
+    middle: Extents = (extent,)
+    if replaced := extents[overlap]:
+        if replaced[0].start < extent.start:
+            middle = (clip_extent(replaced[0], 0, extent.start), extent)
+        if replaced[-1].end > extent.end:
+            middle += (clip_extent(replaced[-1], extent.end, replaced[-1].end),)
+    return extents[: overlap.start] + middle + extents[overlap.stop :]

@@ -1,0 +1,163 @@
+"""A write-ahead log in numbered segment files, with group commit.
+
+A frame is a header, a payload and a body. Recovery replays the bodies. Payloads (file data and
+change log records) stay where they were written, and are read by address: the segment number in
+the high bits and the file offset in the low bits.
+"""
+
+import logging
+import mmap
+import os
+import struct
+import threading
+import zlib
+from collections import deque
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from fidsync.encoding import Buffer
+from fidsync.errors import CorruptDataError
+from fidsync.files import sync_directory
+
+logger = logging.getLogger(__name__)
+
+SEGMENT_BYTES = 32 << 20
+OFFSET_BITS = 32
+
+_OFFSET_MASK = (1 << OFFSET_BITS) - 1
+_HEADER = struct.Struct("<III")  # Payload length, body length, CRC-32 of both parts.
+
+
+class SegmentLog:
+    """Calls that append must be serialized. `sync_frames` and `read_payload` are thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self.end_address = 0  # Of the next frame.
+        self.durable_address = 0
+        self._directory = directory
+        self._payloads: list[Buffer] = []
+        self._payload_length = 0
+        self._queued_frames: deque[tuple[int, list[Buffer], bytes]] = deque()
+        self._queued_address = 0
+        self._sync_lock = threading.Lock()
+        self._file: BinaryIO | None = None
+        self._mappings: dict[int, memoryview] = {}
+
+    def recover_frames(self, first_segment: int) -> Iterator[tuple[int, memoryview]]:
+        """Yield each frame's payload length and body, and discard a torn tail."""
+        segments = [segment for segment in self.list_segments() if segment >= first_segment]
+        next_segment = first_segment + len(segments)
+        if segments != list(range(first_segment, next_segment)):
+            raise CorruptDataError(f"a log segment is missing from {self._directory}")
+        for segment in segments:
+            with self._get_path(segment).open("r+b") as file:
+                data = memoryview(file.read())
+                offset = 0
+                while frame := _parse_frame(data[offset:]):
+                    yield frame
+                    offset += _HEADER.size + frame[0] + len(frame[1])
+                if segment == segments[-1]:
+                    file.truncate(offset)
+                    os.fsync(file.fileno())
+                elif offset != len(data):
+                    raise CorruptDataError(f"{file.name} is corrupt at offset {offset}")
+        sync_directory(self._directory)
+        self.end_address = self.durable_address = next_segment << OFFSET_BITS
+
+    def append_payload(self, data: Buffer) -> int:
+        """Add `data` to the next frame, and return its address."""
+        address = self.end_address + _HEADER.size + self._payload_length
+        self._payloads.append(data)
+        self._payload_length += len(data)
+        return address
+
+    def append_frame(self, body: bytes) -> int:
+        """Queue a frame with the payloads added so far, and return their length."""
+        payload_length = self._payload_length
+        self._queued_frames.append((self.end_address, self._payloads, body))
+        self._payloads, self._payload_length = [], 0
+        self.end_address += _HEADER.size + payload_length + len(body)
+        self._queued_address = self.end_address
+        if self.end_address & _OFFSET_MASK >= SEGMENT_BYTES:
+            self.start_segment()
+        return payload_length
+
+    def start_segment(self) -> int:
+        """Make the next frame the first of a segment, and return that segment's number."""
+        self.end_address = (self.end_address + _OFFSET_MASK) & ~_OFFSET_MASK
+        return self.end_address >> OFFSET_BITS
+
+    def sync_frames(self) -> None:
+        """Make the queued frames durable. One `fdatasync` serves all waiting threads."""
+        required_address = self._queued_address
+        if self.durable_address >= required_address:
+            return
+        with self._sync_lock:
+            if self.durable_address >= required_address:
+                return
+            try:
+                self._write_frames()
+            except OSError as error:
+                # Memory is now ahead of the disk, and a repeated fsync can falsely succeed.
+                logger.critical("cannot write the log", extra={"error": str(error)})
+                os._exit(1)
+
+    def read_payload(self, address: int, length: int) -> memoryview:
+        """Return durable bytes. Unlike `pread`, reading a mapping does not release the GIL."""
+        segment, offset = address >> OFFSET_BITS, address & _OFFSET_MASK
+        mapping = self._mappings.get(segment)
+        if mapping is None or len(mapping) < offset + length:
+            with self._get_path(segment).open("rb") as file:
+                mapping = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+            if len(mapping) < offset + length:
+                raise CorruptDataError(f"{file.name} ends before offset {offset + length}")
+            self._mappings[segment] = mapping
+        return mapping[offset : offset + length]
+
+    def list_segments(self) -> list[int]:
+        return sorted(int(path.stem) for path in self._directory.glob("*.segment"))
+
+    def get_segment_size(self, segment: int) -> int:
+        return self._get_path(segment).stat().st_size
+
+    def delete_segment(self, segment: int) -> None:
+        self._get_path(segment).unlink()
+        self._mappings.pop(segment, None)
+
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
+
+    def _get_path(self, segment: int) -> Path:
+        return self._directory / f"{segment:010}.segment"
+
+    def _write_frames(self) -> None:
+        queued_address = self._queued_address
+        while self._queued_frames and self._queued_frames[0][0] < queued_address:
+            address, payloads, body = self._queued_frames.popleft()
+            if self._file is None or not address & _OFFSET_MASK:
+                self._sync_file()  # Only the last segment may have a torn tail.
+                self.close()
+                self._file = self._get_path(address >> OFFSET_BITS).open("xb", buffering=1 << 18)
+                sync_directory(self._directory)
+            data = b"".join([*payloads, body])
+            self._file.write(_HEADER.pack(len(data) - len(body), len(body), zlib.crc32(data)))
+            self._file.write(data)
+        self._sync_file()
+        self.durable_address = queued_address
+
+    def _sync_file(self) -> None:
+        if self._file:
+            self._file.flush()
+            os.fdatasync(self._file.fileno())
+
+
+def _parse_frame(data: memoryview) -> tuple[int, memoryview] | None:
+    if len(data) < _HEADER.size:
+        return None
+    payload_length, body_length, checksum = _HEADER.unpack_from(data)
+    parts = data[_HEADER.size :][: payload_length + body_length]
+    if body_length and len(parts) == payload_length + body_length and zlib.crc32(parts) == checksum:
+        return payload_length, parts[payload_length:]
+    return None

@@ -1,0 +1,39 @@
+"""Counters of the whole simulated file system."""
+
+from contextlib import closing
+
+import msgspec
+
+from fidsync.config import Config
+from fidsync.sim.connections import Connections, broadcast_request
+from fidsync.sim.messages import GetStats
+
+
+class ShardStats(msgspec.Struct, frozen=True):
+    current_index: int
+    cleared_index: int  # The lowest position of any consumer.
+
+
+class SimulatorStats(msgspec.Struct, frozen=True):
+    snapshot_count: int
+    inodes_read: int
+    bytes_read: int
+    barrier_count: int
+    frozen_seconds: float  # Of the server that was frozen longest.
+    shards: list[ShardStats]
+
+
+def read_stats(config: Config) -> SimulatorStats:
+    with closing(Connections(config)) as connections:
+        servers = broadcast_request(connections.servers, GetStats())
+    return SimulatorStats(
+        snapshot_count=len({name for server in servers for name in server.snapshot_names}),
+        inodes_read=sum(server.inodes_read for server in servers),
+        bytes_read=sum(server.bytes_read for server in servers),
+        barrier_count=max(server.barrier_count for server in servers),
+        frozen_seconds=max(server.frozen_seconds for server in servers),
+        shards=[
+            ShardStats(server.current_index, server.cleared_index)
+            for server in servers[: len(connections.metadata_servers)]
+        ],
+    )

@@ -1,0 +1,205 @@
+"""The requests of a storage server.
+
+Each change carries the barrier generation of the latest snapshot as its data version. Generations
+increase on all servers alike, so one number, the maximum over a file's servers, separates the
+changes before a snapshot from those after it.
+"""
+
+import errno
+import struct
+from array import array
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from fidsync.changelog.fid import format_fid
+from fidsync.encoding import Buffer
+from fidsync.rpc.server import Handlers
+from fidsync.sim import messages, operations
+from fidsync.sim.cleaner import Cleaner
+from fidsync.sim.database import Database
+from fidsync.sim.extents import (
+    HOLE,
+    Extent,
+    Extents,
+    StoredObject,
+    clip_extent,
+    find_overlap,
+    insert_extent,
+)
+from fidsync.sim.messages import ExecuteBatch, FrozenState, Ranges
+from fidsync.sim.operations import Query, StorageOperation, create_os_error
+from fidsync.sim.service import Outcomes, Service, try_query
+from fidsync.sim.tables import Table
+from fidsync.source.errors import UnreadableFileError
+
+_MERGE_BLOCK_BYTES = 128 << 10
+_EMPTY_OBJECT = StoredObject()
+_OBJECT_ROW = struct.Struct(f"{len(messages.OBJECT_COLUMNS)}q")
+_RANGE = struct.Struct("3q")
+
+
+class StorageService(Service):
+    def __init__(self, database: Database) -> None:
+        super().__init__(database)
+        self._objects = Table[int, StoredObject](int, StoredObject)
+        database.add_table("objects", self._objects, in_snapshots=True)
+        self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
+        self._cleaner = Cleaner(database, self._objects)
+        database.recover_tables()
+        self._data_version = database.counters.get("data_version", 1)
+
+    def get_handlers(self) -> Handlers:
+        return {
+            **super().get_handlers(),
+            messages.EvictClient: lambda request: self.evict_client(request.client_id),
+            messages.DestroyObjects: self._destroy_objects,
+            messages.ReadObjects: self._read_objects,
+            messages.ListRanges: self._list_ranges,
+            messages.ReadData: self._read_data,
+        }
+
+    def list_periodic_tasks(self) -> list[Callable[[], None]]:
+        return [self._cleaner.reclaim_space]
+
+    def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
+        with self.database.open_transaction():
+            self.apply_operations(
+                batch, outcomes, lambda _, operation: self._modify_object(operation, batch.time_ns)
+            )
+
+    def execute_queries(self, queries: list[Query]) -> list[object]:
+        results = [try_query(self._execute_query, query) for query in queries]
+        self.database.commit()
+        return results
+
+    def get_frozen_state(self) -> FrozenState:
+        return FrozenState()
+
+    def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
+        self._data_version = max(self._data_version, request.generation)
+        self.database.counters.put("data_version", self._data_version)
+
+    def _execute_query(self, query: Query) -> object:
+        match query:
+            case operations.GetObject(fid):
+                stored = self._objects.get(fid, _EMPTY_OBJECT)
+                return stored.size, stored.write_time_ns, stored.is_striped
+            case operations.Read(fid, offset, length):
+                if fid in self._unreadable_fids.rows:
+                    raise create_os_error(errno.EIO)
+                return self._read_range(self._objects.get(fid), offset, length)
+        raise create_os_error(errno.EOPNOTSUPP)
+
+    def _modify_object(self, operation: StorageOperation, time_ns: int) -> int:
+        fid = operation.fid
+        stored = self._objects.get(fid, _EMPTY_OBJECT)
+        extents = stored.extents
+        if isinstance(operation, operations.Write):
+            extents = insert_extent(extents, self._store_data(extents, operation))
+            end = operation.offset + len(operation.data)
+            size = max(stored.size, end)
+            garbage_bytes = min(stored.size, end) - operation.offset
+        elif isinstance(operation, operations.Truncate):
+            size = operation.size
+            if extents and size < min(stored.size, extents[-1].end):
+                hole = Extent(size, extents[-1].end, HOLE, self._data_version)
+                extents = insert_extent(extents, hole)
+            garbage_bytes = stored.size - size
+        elif isinstance(operation, operations.SetUnreadable):
+            self._unreadable_fids.put(fid, operation.is_unreadable or None)
+            return 0
+        else:
+            self._objects.put(fid, replace(stored, is_striped=True))
+            return 0
+        if garbage_bytes > 0:
+            self._cleaner.garbage_bytes += garbage_bytes
+        time_ns = max(time_ns, stored.write_time_ns)
+        stored = StoredObject(size, self._data_version, time_ns, stored.is_striped, extents)
+        self._objects.put(fid, stored)
+        return int(stored.is_striped)
+
+    def _store_data(self, extents: Extents, write: operations.Write) -> Extent:
+        """Log the data, merged with preceding extents of similar length in the same block.
+
+        Small appends thereby leave a logarithmic number of extents per block.
+        """
+        log = self.database.log
+        start, data = write.offset, write.data
+        while start % _MERGE_BLOCK_BYTES:
+            overlap = extents[find_overlap(extents, start - 1, start)]
+            if not overlap or not HOLE < overlap[0].address < log.durable_address:
+                break
+            previous = clip_extent(overlap[0], start - start % _MERGE_BLOCK_BYTES, start)
+            length = previous.end - previous.start
+            fills_block = start % _MERGE_BLOCK_BYTES + len(data) >= _MERGE_BLOCK_BYTES
+            if length > 2 * len(data) and not fills_block:
+                break
+            start, data = previous.start, bytes(log.read_payload(previous.address, length)) + data
+        return Extent(start, start + len(data), log.append_payload(data), self._data_version)
+
+    def _read_range(self, stored: StoredObject | None, start: int, length: int) -> Buffer:
+        extents, end = (stored or _EMPTY_OBJECT).extents, start + length
+        if extents and end > extents[0].end:
+            extents = extents[find_overlap(extents, start, end)]
+        if extents:
+            first = extents[0]
+            if first.start <= start and end <= first.end and first.address != HOLE:
+                return self.database.read_payload(first.address + start - first.start, length)
+        data = bytearray(length)
+        for extent in extents[find_overlap(extents, start, end)]:
+            if extent.address != HOLE:
+                part = clip_extent(extent, start, end)
+                payload = self.database.read_payload(part.address, part.end - part.start)
+                data[part.start - start : part.end - start] = payload
+        return data
+
+    def _destroy_objects(self, request: messages.DestroyObjects) -> list[int]:
+        striped_fids = []
+        with self.database.open_transaction():
+            for fid in request.fids:
+                self.barrier.wait_for_thaw()
+                stored = self._objects.get(fid)
+                if stored and stored.is_striped:
+                    striped_fids.append(fid)
+                if stored and (request.includes_striped or not stored.is_striped):
+                    self._objects.put(fid, None)
+                    self._cleaner.garbage_bytes += stored.size
+        return striped_fids
+
+    def _read_objects(self, request: messages.ReadObjects) -> Buffer:
+        rows = bytearray()
+        with self.database.require_snapshot(request.snapshot_name):
+            get_object = self._objects.snapshots[request.snapshot_name].get
+            for fid in array("q", request.fids):
+                if row := get_object(fid):
+                    rows += _OBJECT_ROW.pack(
+                        fid, row.size, row.data_version, row.write_time_ns, row.is_striped
+                    )
+        return rows
+
+    def _list_ranges(self, request: messages.ListRanges) -> Ranges:
+        ranges = bytearray()
+        striped_fids = []
+        with self.database.require_snapshot(request.snapshot_name):
+            get_object = self._objects.snapshots[request.snapshot_name].get
+            for fid, version in struct.iter_unpack("2q", request.versions):
+                stored = get_object(fid) or _EMPTY_OBJECT
+                if stored.is_striped:
+                    striped_fids.append(fid)
+                for extent in stored.extents:
+                    if extent.address != HOLE if version < 0 else extent.data_version > version:
+                        ranges += _RANGE.pack(fid, extent.start, extent.end - extent.start)
+        return Ranges(bytes(ranges), striped_fids)
+
+    def _read_data(self, request: messages.ReadData) -> Buffer:
+        data = bytearray()
+        with self.database.require_snapshot(request.snapshot_name):
+            get_object = self._objects.snapshots[request.snapshot_name].get
+            for fid, offset, length in _RANGE.iter_unpack(request.ranges):
+                if fid in self._unreadable_fids.rows:
+                    raise UnreadableFileError(f"cannot read file {format_fid(fid)}: I/O error")
+                data += self._read_range(get_object(fid), offset, length)
+        byte_count = len(data)
+        self.stats.bytes_read += byte_count
+        return data

@@ -1,0 +1,209 @@
+"""Reads a snapshot of the simulated file system into columns."""
+
+import itertools
+import stat
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, has_file_type
+from fidsync.encoding import Buffer
+from fidsync.rpc.client import Client
+from fidsync.sim import layout, messages
+from fidsync.sim.connections import Connections, execute_calls
+from fidsync.sim.layout import STRIPE_BYTES
+
+Integers = NDArray[np.int64]
+
+# These keep each message well below the frame limit.
+_FIDS_PER_REQUEST = 500_000
+_BYTES_PER_REQUEST = 8 << 20
+
+_VARIABLE_FIELD_SCHEMA = {name: INODE_SCHEMA[name] for name in ("fid", "symlink_target", "xattrs")}
+
+
+def split_by_shard(connections: Connections, fids: BitMap64) -> Iterator[tuple[Client, bytes]]:
+    """Yield metadata servers, each with packed FIDs that it owns. A server can repeat."""
+    values = np.frombuffer(fids.to_array(), np.uint64)
+    start_fids = map(layout.get_shard_start_fid, range(len(connections.metadata_servers) + 1))
+    bounds = itertools.pairwise(values.searchsorted(np.fromiter(start_fids, np.uint64)))
+    for server, (start, end) in zip(connections.metadata_servers, bounds, strict=True):
+        for offset in range(start, end, _FIDS_PER_REQUEST):
+            yield server, values[offset : min(end, offset + _FIDS_PER_REQUEST)].tobytes()
+
+
+class SimulatorSnapshot:
+    def __init__(self, connections: Connections, name: str, reports_changed_ranges: bool) -> None:
+        self._connections = connections
+        self._name = name
+        self._reports_changed_ranges = reports_changed_ranges
+        self._stripe_count = min(len(connections.storage_servers), layout.MAX_STRIPE_COUNT)
+
+    def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
+        replies = execute_calls(
+            (server, messages.ReadInodes(self._name, part))
+            for server, part in split_by_shard(self._connections, fids)
+        )
+        columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
+        columns |= self._read_object_attributes(columns["fid"])
+        variable_fields = pl.DataFrame(
+            [row for reply in replies for row in reply.variable_fields],
+            _VARIABLE_FIELD_SCHEMA,
+            orient="row",
+        )
+        write_time_ns = pl.col("write_time_ns")
+        return (
+            pl.LazyFrame(columns)
+            .cast({"fid": pl.UInt64})
+            .join(variable_fields.lazy(), on="fid", how="left", maintain_order="left")
+            .with_columns(
+                size=pl.when(has_file_type(stat.S_IFDIR))
+                .then(messages.DIRECTORY_BYTES)
+                .otherwise(pl.coalesce(pl.col("symlink_target").bin.size(), "size")),
+                mtime_ns=pl.when(write_time_ns > pl.col("utime_ns"))
+                .then(write_time_ns)
+                .otherwise("mtime_ns"),
+                ctime_ns=pl.max_horizontal("ctime_ns", write_time_ns),
+            )
+            .select(pl.col(name).cast(dtype) for name, dtype in INODE_SCHEMA.items())
+            .collect()
+        )
+
+    def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
+        groups = list(split_by_shard(self._connections, fids))
+        calls = [(server, messages.ListEntries(self._name, part)) for server, part in groups]
+        for (server, _), page in zip(groups, execute_calls(calls), strict=True):
+            while True:
+                parent_fids = np.frombuffer(page.parent_fids, np.uint64)
+                child_fids = np.frombuffer(page.fids, np.uint64)
+                columns = {"parent_fid": parent_fids, "name": page.names, "fid": child_fids}
+                if page.names:
+                    yield pl.DataFrame(columns, ENTRY_SCHEMA)
+                if page.cursor is None:
+                    break
+                page = server.call(messages.ContinueListing(self._name, page.cursor))
+
+    def list_parents(self, fids: BitMap64) -> BitMap64:
+        replies = execute_calls(
+            (server, messages.ListParents(self._name, part))
+            for server, part in split_by_shard(self._connections, fids)
+        )
+        return BitMap64(itertools.chain.from_iterable(replies))
+
+    def list_extents(self, fids: BitMap64) -> pl.DataFrame:
+        values = np.frombuffer(fids.to_array(), np.int64)
+        return self._list_ranges(values, np.full_like(values, -1))
+
+    def list_changed_ranges(self, versions: pl.DataFrame) -> pl.DataFrame | None:
+        if not self._reports_changed_ranges:
+            return None
+        return self._list_ranges(*_to_arrays(versions.select("fid", "data_version")))
+
+    def read_data(self, ranges: pl.DataFrame) -> Buffer:
+        parts = _split_at_stripes(*_to_arrays(ranges.select(RANGE_SCHEMA.names())))
+        fids, offsets, lengths = parts.T
+        groups = [
+            (server, request_indexes)
+            for server, indexes in self._group_by_server(fids, offsets // STRIPE_BYTES)
+            for request_indexes in _split_runs(
+                indexes, lengths[indexes].cumsum() // _BYTES_PER_REQUEST
+            )
+        ]
+        replies = execute_calls(
+            (server, messages.ReadData(self._name, parts[indexes].tobytes()))
+            for server, indexes in groups
+        )
+        if len(replies) == 1:
+            return replies[0]
+        data = memoryview(np.empty(lengths.sum(), np.uint8).data)
+        positions = lengths.cumsum() - lengths
+        for (_, indexes), reply in zip(groups, replies, strict=True):
+            offset = 0
+            for position, length in zip(
+                positions[indexes].tolist(), lengths[indexes].tolist(), strict=True
+            ):
+                data[position : position + length] = reply[offset : offset + length]
+                offset += length
+        return data
+
+    def _read_object_attributes(self, fids: Integers) -> dict[str, Integers]:
+        """Return the maximum over its storage servers of each attribute of the sorted `fids`."""
+        regular_fids = fids[fids & layout.FID_TYPE_MASK == 0]
+        objects = [self._read_objects(regular_fids, np.zeros_like(regular_fids))]
+        striped_fids = objects[0]["fid"][objects[0]["is_striped"] == 1]
+        objects.append(self._read_objects(*self._expand_other_stripes(striped_fids)))
+        columns = {name: np.zeros_like(fids) for name in ("size", "data_version", "write_time_ns")}
+        for rows in objects:
+            indexes = fids.searchsorted(rows["fid"])
+            for name, column in columns.items():
+                np.maximum.at(column, indexes, rows[name])
+        return columns
+
+    def _read_objects(self, fids: Integers, stripe_indexes: Integers) -> dict[str, Integers]:
+        replies = execute_calls(
+            (server, messages.ReadObjects(self._name, fids[indexes].tobytes()))
+            for server, indexes in self._group_by_server(fids, stripe_indexes)
+        )
+        return _unpack_columns(replies, messages.OBJECT_COLUMNS)
+
+    def _list_ranges(self, fids: Integers, data_versions: Integers) -> pl.DataFrame:
+        versions = np.column_stack([fids, data_versions])
+        replies = self._request_ranges(versions, np.zeros_like(fids))
+        striped_fids = np.array([fid for reply in replies for fid in reply.striped_fids], np.int64)
+        striped_versions = versions[np.isin(fids, striped_fids)]
+        replies += self._request_ranges(*self._expand_other_stripes(striped_versions))
+        columns = _unpack_columns((reply.ranges for reply in replies), RANGE_SCHEMA.names())
+        return pl.DataFrame(columns).cast(RANGE_SCHEMA).sort("fid", "offset")
+
+    def _request_ranges(
+        self, versions: Integers, stripe_indexes: Integers
+    ) -> list[messages.Ranges]:
+        return execute_calls(
+            (server, messages.ListRanges(self._name, versions[indexes].tobytes()))
+            for server, indexes in self._group_by_server(versions[:, 0], stripe_indexes)
+        )
+
+    def _expand_other_stripes(self, rows: Integers) -> tuple[Integers, Integers]:
+        """Repeat each row for every server but its home. Return the rows and stripe indexes."""
+        stripe_indexes = np.arange(1, self._stripe_count)
+        return rows.repeat(len(stripe_indexes), axis=0), np.tile(stripe_indexes, len(rows))
+
+    def _group_by_server(
+        self, fids: Integers, stripe_indexes: Integers
+    ) -> Iterator[tuple[Client, Integers]]:
+        """Yield storage servers, each with ascending indexes of the stripes that it stores."""
+        servers = self._connections.storage_servers
+        server_indexes = (fids + stripe_indexes % self._stripe_count) % len(servers)
+        order = server_indexes.astype(np.uint16).argsort(kind="stable")  # A radix sort.
+        for indexes in _split_runs(order, server_indexes[order]):
+            for start in range(0, len(indexes), _FIDS_PER_REQUEST):
+                yield servers[server_indexes[indexes[0]]], indexes[start:][:_FIDS_PER_REQUEST]
+
+
+def _to_arrays(frame: pl.DataFrame) -> list[Integers]:
+    return [column.cast(pl.Int64).to_numpy() for column in frame]
+
+
+def _unpack_columns(buffers: Iterable[Buffer], names: Sequence[str]) -> dict[str, Integers]:
+    rows = np.frombuffer(b"".join(buffers), np.int64).reshape(-1, len(names))
+    return dict(zip(names, rows.T.copy(), strict=True))
+
+
+def _split_runs(values: Integers, keys: Integers) -> list[Integers]:
+    """Split `values` wherever `keys` changes."""
+    return np.split(values, np.flatnonzero(np.diff(keys)) + 1)
+
+
+def _split_at_stripes(fids: Integers, offsets: Integers, lengths: Integers) -> Integers:
+    """Return rows of FID, offset and length, in order, none of which crosses a stripe boundary."""
+    ends = offsets + lengths
+    first_stripes = offsets // STRIPE_BYTES
+    part_counts = np.where(lengths > 0, (ends - 1) // STRIPE_BYTES - first_stripes + 1, 0)
+    rows = np.arange(len(fids)).repeat(part_counts)
+    stripes = (first_stripes + part_counts - part_counts.cumsum())[rows] + np.arange(len(rows))
+    part_offsets = np.maximum(offsets[rows], stripes * STRIPE_BYTES)
+    part_ends = np.minimum(ends[rows], (stripes + 1) * STRIPE_BYTES)
+    return np.column_stack([fids[rows], part_offsets, part_ends - part_offsets])
