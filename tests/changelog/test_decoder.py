@@ -12,7 +12,7 @@ from tests.changelog.capture import CAPTURE_DIRECTORY
 
 LUSTRE_LOG = (CAPTURE_DIRECTORY / "random-operations" / "MDT0000.bin").read_bytes()
 
-fids = st.integers(1, 2**64 - 1)
+fids = st.integers(1, 2**63 - 1)
 names = st.binary(min_size=1, max_size=255).map(lambda name: name.replace(b"\0", b"\n"))
 
 

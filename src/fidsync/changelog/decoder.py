@@ -8,7 +8,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.lib.stride_tricks import sliding_window_view
 
-from fidsync.changelog.fid import OBJECT_ID_BITS, SEQUENCE_BITS, pack_fid
+from fidsync.changelog.fid import OBJECT_ID_BITS, pack_fid
 from fidsync.changelog.records import (
     CLF_EXTRA_FLAGS,
     CLF_RENAME,

@@ -1,13 +1,13 @@
-"""File identifiers, packed into 64 bits so that they fit one column and one bitmap.
+"""File identifiers, packed into 63 bits so that they fit one integer column and one bitmap.
 
 Lustre grants sequences in ranges of 2^30 per server, and at most 2^17 object IDs per sequence.
-44 bits of sequence therefore cover 16,000 servers.
+43 bits of sequence therefore cover 8,000 servers.
 """
 
 from fidsync.errors import FidsyncError
 
 OBJECT_ID_BITS = 20
-SEQUENCE_BITS = 64 - OBJECT_ID_BITS
+SEQUENCE_BITS = 63 - OBJECT_ID_BITS
 
 
 class InvalidFidError(FidsyncError):

@@ -25,6 +25,7 @@ class Walk(msgspec.Struct, frozen=True, kw_only=True):
     pending_fids: BitMap64  # Inodes to compare.
     pending_directories: BitMap64  # Directories to list.
     start_time_ns: int
+    reason: str = ""
     visited_inode_count: int = 0
     listed_directory_count: int = 0
 
@@ -49,7 +50,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     start_indexes: list[int]
     cut: Cut
     starts_full_walk: bool  # Records before `start_indexes` are missing.
+    walk_reason: str = ""
     unlogged_fids: BitMap64
     excluded_fids: BitMap64
-    resync_requests: dict[str, int]  # State store key to the FID of a subtree root.
-    task_slot_count: int
+    resync_requests: dict[str, int]  # Request ID to the FID of a subtree root.
+    task_slot_count: int  # Each step is divided into at least this many tasks, if large enough.

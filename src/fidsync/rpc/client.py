@@ -93,6 +93,13 @@ class PendingCall(Generic[ReplyT]):
         self._connection = connection
         self._reply_type = reply_type
 
+    def fileno(self) -> int:
+        return self._connection.fileno()
+
+    def close(self) -> None:
+        """Abandon the call."""
+        self._connection.close()
+
     def receive_reply(self) -> ReplyT:
         with self._client._close_on_error(self._connection):
             kind, body = receive_frame(self._connection)

@@ -1,0 +1,38 @@
+"""`fidsync deregister`."""
+
+import sys
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import ConfigOption
+from fidsync.cli.output import print_line
+from fidsync.cli.source_access import open_source_state
+from fidsync.config import load_config
+from fidsync.sender.control import wait_until_idle
+from fidsync.sender.cut import SourceController
+from fidsync.sender.flags import FlagStore
+
+
+def run_command(
+    config_path: ConfigOption,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask to confirm.")] = False,
+) -> None:
+    """Pause replication and release its records, flags and snapshots on the source.
+
+    The repository is unchanged. `fidsync resume` starts again with a full comparison.
+    """
+    config = load_config(config_path)
+    consumer = config.replication.consumer
+    if not is_confirmed:
+        typer.confirm("Resuming will need a comparison of every file. Deregister?", abort=True)
+    with open_source_state(config) as (source, state):
+        state.update_controls(lambda _: {"is_paused": True, "abandoned_point_id": None})
+        wait_until_idle(config)
+        for shard in source.shards:
+            shard.deregister_consumer(consumer)
+            FlagStore(shard, consumer).delete_flags(sys.maxsize)
+        SourceController(source, config.replication).destroy_snapshots()
+        source.release_unlogged_changes(None)
+        state.publication.delete_value()
+    print_line(f"Consumer {consumer} is deregistered, and replication is paused.")

@@ -1,0 +1,14 @@
+"""`fidsync receiver`."""
+
+from fidsync.cli.options import ConfigOption, NameOption
+from fidsync.config import find_node, load_config
+from fidsync.monitoring.logs import configure_logging
+from fidsync.receiver.node import Receiver
+
+
+def run_command(config_path: ConfigOption, name: NameOption) -> None:
+    """Run a receiver at the backup site, in the foreground. It is safe to kill at any time."""
+    config = load_config(config_path)
+    node = find_node(config.receivers, name)
+    configure_logging(name)
+    Receiver(config, node).run(lambda: None)

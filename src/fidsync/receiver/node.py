@@ -1,0 +1,125 @@
+"""A receiver process. It has no state outside the repository."""
+
+import functools
+import logging
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+import polars as pl
+from msgspec.structs import replace
+
+from fidsync.config import Config, NodeConfig
+from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.receiver import messages
+from fidsync.receiver.predecessors import find_predecessors
+from fidsync.receiver.reduce import reduce_weights
+from fidsync.repository.maintenance import run_maintenance
+from fidsync.repository.manifest import DATA_PREFIX, Manifest
+from fidsync.repository.repository import Repository
+from fidsync.repository.store import StoreError, verify_checksum
+from fidsync.repository.view import View
+from fidsync.rpc.server import Server
+
+logger = logging.getLogger(__name__)
+
+# Senders retry a failed request on another receiver, so only this receiver can report it.
+_ERROR_REPORT_SECONDS = 5.0
+
+
+class Receiver:
+    def __init__(self, config: Config, node: NodeConfig) -> None:
+        self.repository = Repository.open(config.repository, create=True)
+        self._config = config
+        self._node = node
+        self._maintenance_error: str | None = None
+        self._request_error: str | None = None
+        self._request_error_time = 0.0
+
+    def run(self, get_point_age: Callable[[], float | None]) -> None:
+        """Serve requests and maintain the repository until the process ends."""
+        config, node = self._config, self._node
+        handlers: dict[type, Callable[[Any], object]] = {
+            request_type: functools.partial(self._handle_request, handler)
+            for request_type, handler in _HANDLERS.items()
+        }
+        handlers[messages.GetReceiverStatus] = lambda _: messages.ReceiverStatus(
+            self._list_errors(), get_point_age()
+        )
+        Server(node.listen_address or node.address, config.backup_tls, handlers)
+        run_maintenance(
+            self.repository,
+            config.retention,
+            config.receivers.index(node),
+            len(config.receivers),
+            threading.Event(),
+            self._set_maintenance_error,
+        )
+
+    def _handle_request(self, handler: Callable[[Repository, Any], object], request: Any) -> object:
+        try:
+            return handler(self.repository, request)
+        except (StoreError, CorruptDataError) as error:
+            logger.error("request failed", extra={"error": str(error)})
+            self._request_error, self._request_error_time = str(error), time.monotonic()
+            raise
+
+    def _set_maintenance_error(self, error: str | None) -> None:
+        self._maintenance_error = error
+
+    def _list_errors(self) -> list[str]:
+        is_recent = time.monotonic() - self._request_error_time < _ERROR_REPORT_SECONDS
+        errors = (self._request_error if is_recent else None, self._maintenance_error)
+        return [error for error in errors if error]
+
+
+def _put_object(repository: Repository, request: messages.PutObject) -> None:
+    if not request.key.startswith(DATA_PREFIX):
+        raise FidsyncError(f"object key {request.key!r} is outside {DATA_PREFIX}")
+    verify_checksum(request.key, request.data, request.checksum)
+    # The primary site must not be able to overwrite history. A retry finds its own object.
+    if not repository.store.create(request.key, request.data):
+        verify_checksum(request.key, repository.store.get(request.key), request.checksum)
+        repository.store.sync(request.key)
+
+
+def _publish_window(repository: Repository, request: messages.Publish) -> Manifest:
+    manifest = repository.publish(
+        request.plan_id, request.position, request.runs, request.stats, request.hold_labels
+    )
+    return _strip_catalog(manifest)
+
+
+def _lookup_inodes(repository: Repository, request: messages.LookupInodes) -> bytes:
+    inodes = repository.open_plan_view(request.plan_id).read_inodes(request.fids)
+    return messages.encode_frame(inodes.with_columns(pl.col("xattrs").hash()))
+
+
+def _lookup_chunks(repository: Repository, request: messages.LookupChunks) -> bytes:
+    view = repository.open_plan_view(request.plan_id)
+    if request.point_id is not None:
+        # The plan pins the pack of every row in its base, even if the point is not retained.
+        base = view.manifest
+        view = View(repository.catalog, repository.scanner, base, base.epoch, request.point_id)
+    return messages.encode_frame(view.read_chunks(messages.decode_frame(request.ranges)))
+
+
+def _strip_catalog(manifest: Manifest) -> Manifest:
+    return replace(
+        manifest, inline_runs=[], run_pages=[], compactions=[], inline_points=[], point_pages=[]
+    )
+
+
+_HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
+    messages.GetManifest: lambda repository, _: _strip_catalog(repository.read_manifest()),
+    messages.OpenPlan: lambda repository, r: _strip_catalog(repository.open_plan(r.plan)),
+    messages.Publish: _publish_window,
+    messages.PutObject: _put_object,
+    messages.GetObject: lambda repository, request: repository.store.get(request.key),
+    messages.ListKeys: lambda repository, request: repository.store.list_keys(request.prefix),
+    messages.LookupInodes: _lookup_inodes,
+    messages.LookupChunks: _lookup_chunks,
+    messages.FindPredecessors: find_predecessors,
+    messages.ReduceTask: reduce_weights,
+}

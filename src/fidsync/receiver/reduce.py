@@ -1,0 +1,69 @@
+"""The reduce task: turns entry weights into `entries` rows.
+
+A listed directory needs no separate rule. Its listing has the weight +1 and its entries in the
+base have -1, so the same sum yields the difference.
+"""
+
+from collections.abc import Iterator
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.merge import merge_weights
+from fidsync.receiver.messages import Predecessor, ReduceResult, ReduceTask
+from fidsync.receiver.tasks import TaskOutput
+from fidsync.repository.repository import Repository
+from fidsync.repository.runs import Run, read_run
+from fidsync.repository.tables import ENTRIES, WEIGHTS
+
+_MAX_BUFFERED_ROWS = 500_000
+
+
+def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
+    output = TaskOutput(task.window, repository.store.put)
+    predecessors = {}
+    unlinked_fids = BitMap64()
+    frames: list[pl.DataFrame] = []
+    has_old_fid, has_new_fid = pl.col("old_fid") != 0, pl.col("new_fid") != 0
+    for changes in map(merge_weights, _read_weight_batches(repository, task)):
+        output.counters.update(
+            changes.select(
+                deleted_entry_count=has_old_fid.sum(), inserted_entry_count=has_new_fid.sum()
+            ).row(0, named=True)
+        )
+        replacements = changes.filter(has_old_fid, is_in_bitmap(task.large_fids, "new_fid"))
+        for old_fid, new_fid in replacements.select("old_fid", "new_fid").iter_rows():
+            predecessors[new_fid] = Predecessor(old_fid)
+        if task.listed_directories:
+            unlinked_fids |= to_bitmap(changes.filter(has_old_fid)["old_fid"])
+        fid = pl.when(has_new_fid).then("new_fid").otherwise("old_fid")
+        frames.append(changes.select("parent_fid", "name", fid=fid, deleted=~has_new_fid))
+        if sum(map(len, frames)) >= _MAX_BUFFERED_ROWS:
+            output.write_rows(ENTRIES, *frames)
+            frames.clear()
+    output.write_rows(ENTRIES, *frames)
+    return ReduceResult(output.runs, output.stats, predecessors, unlinked_fids)
+
+
+def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[pl.DataFrame]:
+    """Yield all weights of consecutive key ranges.
+
+    The task's range bounds the size of its runs, but not the number of entries in the base.
+    """
+
+    def read_weights(runs: list[Run]) -> pl.DataFrame:
+        frames = [read_run(repository.store, run, task.start, task.end) for run in runs]
+        return WEIGHTS.concat_rows(frames)
+
+    weights = read_weights(task.record_runs)
+    weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
+    weights = pl.concat([weights, read_weights(task.listing_runs)])
+    if task.listed_directories:
+        base = repository.open_plan_view(task.window.plan_id)
+        for page in base.list_entries(task.listed_directories, task.start, task.end):
+            page_end = (page["parent_fid"][-1], page["name"][-1] + b"\0")
+            removals = page.select(*ENTRY_SCHEMA, weight=pl.lit(-1, pl.Int32))
+            yield pl.concat([WEIGHTS.filter_range(weights, None, page_end), removals])
+            weights = WEIGHTS.filter_range(weights, page_end, None)
+    yield weights

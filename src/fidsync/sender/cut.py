@@ -1,0 +1,157 @@
+"""Takes consistent cuts, and limits the share of time for which they freeze the source."""
+
+import logging
+import statistics
+import time
+import uuid
+from collections import deque
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple, TypeVar
+
+from pyroaring import BitMap64
+
+from fidsync.config import ReplicationConfig
+from fidsync.repository.window import Cut
+from fidsync.sender.flags import FlagStore
+from fidsync.sender.segments import require_consumer
+from fidsync.source.errors import BarrierError, ConsumerMissingError
+from fidsync.source.interface import Consumer, Shard, Source
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+# The interval follows the median barrier duration; the margin covers the longer barriers.
+_INTERVAL_MARGIN = 1.25
+
+
+class _CarryPoint(NamedTuple):
+    index: int
+    consumer: Consumer
+
+
+class CutResult(NamedTuple):
+    cut: Cut
+    cleared_indexes: list[int]
+    unlogged_fids: BitMap64 | None  # Changed without a record since the previous cut, if known.
+
+
+class SourceController:
+    """The coordinator's operations on the whole source: cuts, snapshots and clears."""
+
+    def __init__(self, source: Source, settings: ReplicationConfig) -> None:
+        self.next_cut_time = 0.0  # On the monotonic clock.
+        self._source = source
+        self._settings = settings
+        self._consumer = settings.consumer
+        self._snapshot_prefix = f"{settings.consumer}-"
+        self._barrier_durations = deque([0.0], maxlen=9)
+        self._executor = ThreadPoolExecutor(len(source.shards))
+
+    def register_consumer(self) -> None:
+        self._map_shards(lambda _, shard: shard.register_consumer(self._consumer))
+
+    def generate_snapshot_name(self) -> str:
+        return self._snapshot_prefix + uuid.uuid4().hex[-16:]
+
+    def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
+        # The order matters. A time-only change is unlogged if its file has had a record since
+        # the last clear, and a write is unlogged always. After the repeated clear, each such
+        # file has a record past the carry index or is in the list of open files.
+        carry_points = self._map_shards(self._mark_carry_point)
+        open_fids = self._source.list_open_files()
+
+        time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
+        indexes = self._create_snapshot(snapshot_name)
+        logger.info(
+            "cut taken",
+            extra={
+                "snapshot_name": snapshot_name,
+                "indexes": indexes,
+                "start_monotonic_ns": start_monotonic_ns,
+                "end_monotonic_ns": time.monotonic_ns(),
+            },
+        )
+
+        # Without a consumer a shard logs nothing, and its indexes show no gap.
+        registration_ids = self._map_shards(self._get_registration_id)
+        if registration_ids != [point.consumer.registration_id for point in carry_points]:
+            raise ConsumerMissingError(f"consumer {self._consumer!r} was deregistered during a cut")
+        unlogged = self._source.list_unlogged_changes(
+            previous.unlogged_cursor if previous else None, snapshot_name
+        )
+        cut = Cut(
+            snapshot_name=snapshot_name,
+            time_ns=max(time_ns, previous.time_ns + 1 if previous else 0),
+            indexes=indexes,
+            carry_indexes=[point.index for point in carry_points],
+            registration_ids=registration_ids,
+            open_fids=open_fids,
+            unlogged_cursor=unlogged.cursor,
+        )
+        return CutResult(cut, [point.consumer.position for point in carry_points], unlogged.fids)
+
+    def clear_logs(self, published: Cut) -> None:
+        """Release the records, flags and change tracking that a published cut has made obsolete."""
+
+        def clear_log(shard_index: int, shard: Shard) -> None:
+            if end_index := published.indexes[shard_index]:  # Index 0 would clear every record.
+                shard.clear_records(self._consumer, end_index)
+                logger.info(
+                    "records cleared", extra={"shard_index": shard_index, "end_index": end_index}
+                )
+                FlagStore(shard, self._consumer).delete_flags(end_index)
+
+        self._map_shards(clear_log)
+        self._source.release_unlogged_changes(published.unlogged_cursor)
+
+    def destroy_snapshots(self, retained_names: Collection[str] = ()) -> set[str]:
+        """Destroy this consumer's other snapshots, and return the retained ones that exist."""
+        names = {n for n in self._source.list_snapshots() if n.startswith(self._snapshot_prefix)}
+        for name in names.difference(retained_names):
+            self._source.destroy_snapshot(name)
+        return names.intersection(retained_names)
+
+    def _mark_carry_point(self, _shard_index: int, shard: Shard) -> _CarryPoint:
+        log = shard.get_log_state(self._consumer)
+        consumer = require_consumer(log, self._consumer)
+        if consumer.position == 0:  # This clear cannot be repeated, so carry over every record.
+            return _CarryPoint(0, consumer)
+        shard.clear_records(self._consumer, consumer.position)
+        return _CarryPoint(log.current_index, consumer)
+
+    def _get_registration_id(self, _shard_index: int, shard: Shard) -> int:
+        return require_consumer(shard.get_log_state(self._consumer), self._consumer).registration_id
+
+    def _create_snapshot(self, name: str) -> list[int]:
+        settings = self._settings
+        timeout_seconds = max(
+            settings.barrier_timeout_seconds,
+            min(3 * max(self._barrier_durations), settings.max_barrier_timeout_seconds),
+        )
+        start_time = time.monotonic()
+        try:
+            barrier = self._source.freeze(timeout_seconds)
+            try:
+                self._source.create_snapshot(name, barrier)
+            finally:
+                has_held = self._source.thaw(barrier)
+        finally:
+            self._schedule_next_cut(start_time)
+        if not has_held:
+            raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
+        return barrier.indexes
+
+    def _schedule_next_cut(self, start_time: float) -> None:
+        # The mean would turn one expired barrier into minutes without a recovery point.
+        self._barrier_durations.append(time.monotonic() - start_time)
+        duration = statistics.median_low(self._barrier_durations)
+        self.next_cut_time = start_time + max(
+            self._settings.min_interval_seconds,
+            _INTERVAL_MARGIN * duration / self._settings.max_frozen_fraction,
+        )
+
+    def _map_shards(self, function: Callable[[int, Shard], T]) -> list[T]:
+        shards = self._source.shards
+        return list(self._executor.map(function, range(len(shards)), shards))

@@ -1,0 +1,56 @@
+"""The requests that commands and peers send to a sender."""
+
+import msgspec
+
+from fidsync.errors import FidsyncError
+from fidsync.rpc.protocol import Request
+
+
+class NotCoordinatorError(FidsyncError):
+    """The request must be sent to the sender that holds the lease."""
+
+
+class PausedError(FidsyncError):
+    """An operator has paused replication."""
+
+
+class SenderStatus(msgspec.Struct, frozen=True):
+    is_coordinator: bool
+    errors: list[str]
+    sent_bytes: int  # Since the sender started.
+    # The current step of the coordinator's window, if any.
+    task_type: str | None
+    completed_task_count: int
+    task_count: int
+
+
+class GetSenderStatus(Request[SenderStatus]):
+    pass
+
+
+class ProbeSites(Request[None]):
+    """Fail unless this sender reaches a receiver and every server of the source."""
+
+
+class WaitUntilIdle(Request[None]):
+    """Reload the controls, and return once the cycle in progress, if any, has ended."""
+
+
+class SyncReply(msgspec.Struct, frozen=True):
+    point_id: int
+    snapshot_name: str
+
+
+class Sync(Request[SyncReply | None]):
+    """Wait for a recovery point whose cut begins after the first request with this ID.
+
+    The reply is None after about a second; the caller then repeats the request.
+    """
+
+    request_id: str
+    hold_label: str | None
+    keep_snapshot: bool  # For as long as the caller keeps repeating the request.
+
+
+class CancelSync(Request[None]):
+    request_id: str

@@ -1,0 +1,209 @@
+"""A sender process: executes tasks, enforces the backlog cap, and coordinates if it has the lease."""
+
+import contextlib
+import functools
+import logging
+import threading
+import time
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from fidsync.config import Config, NodeConfig
+from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.repository.holds import validate_label
+from fidsync.repository.repository import StalePlanError
+from fidsync.rpc.client import Client
+from fidsync.rpc.pool import ServerPool
+from fidsync.rpc.server import Server
+from fidsync.sender import messages, tasks
+from fidsync.sender.attempt import Attempt
+from fidsync.sender.backlog import BacklogLimiter
+from fidsync.sender.chunks import copy_chunks
+from fidsync.sender.cycle import Coordinator
+from fidsync.sender.dispatcher import Dispatcher, Progress
+from fidsync.sender.inodes import copy_inodes
+from fidsync.sender.lease import Lease
+from fidsync.sender.scan import list_directories, scan_segment
+from fidsync.sender.state import SourceState
+from fidsync.sender.uplink import Uplink
+from fidsync.source.interface import Source
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.5
+_STALLED_SNAPSHOT_SECONDS = 600.0  # A snapshot retains overwritten data, so its size grows.
+_ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
+
+
+class Sender:
+    def __init__(self, config: Config, node: NodeConfig, source: Source) -> None:
+        self._config = config
+        self._node = node
+        self._source = source
+        self._state = SourceState(source, config.replication.consumer)
+        self._lease = Lease(self._state.lease, node.name, config.replication.lease_timeout_seconds)
+        self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
+        self._senders = ServerPool(list(self._clients.values()), messages.ProbeSites())
+        self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
+        self._coordinator = Coordinator(config, source, self._uplink, self._create_dispatcher)
+        self._progress = Progress()
+        self._is_paused = False
+        self._cycle_lock = threading.Lock()
+        self._cycle_error: str | None = None
+        self._cycle_error_time = 0.0
+        self._background_errors: dict[str, str] = {}
+
+    def run(self) -> NoReturn:
+        config, node = self._config, self._node
+        handlers: dict[type, Callable[[Any], object]] = {
+            tasks.ScanTask: functools.partial(self._execute_task, scan_segment),
+            tasks.ListTask: functools.partial(self._execute_task, list_directories),
+            tasks.InodeTask: functools.partial(self._execute_task, copy_inodes),
+            tasks.ChunkTask: functools.partial(self._execute_task, copy_chunks),
+            messages.GetSenderStatus: lambda _: self.get_status(),
+            messages.ProbeSites: lambda _: self._probe_sites(),
+            messages.WaitUntilIdle: lambda _: self._wait_until_idle(),
+            messages.Sync: self._poll_sync,
+            messages.CancelSync: self._coordinator.sync_requests.cancel_request,
+        }
+        Server(node.listen_address or node.address, config.primary_tls, handlers)
+        lease_interval = min(_POLL_INTERVAL_SECONDS, config.replication.lease_timeout_seconds / 4)
+        self._start_loop("lease", self._lease.renew_or_acquire, lease_interval)
+        self._start_loop("controls", self._load_controls, _POLL_INTERVAL_SECONDS)
+        for index, shard in enumerate(self._source.shards):
+            is_preferred = config.senders[index % len(config.senders)] == node
+            limiter = BacklogLimiter(shard, index, config.replication, is_preferred)
+            interval = _POLL_INTERVAL_SECONDS / 2 if is_preferred else _POLL_INTERVAL_SECONDS * 2
+            self._start_loop(f"backlog cap of shard {index}", limiter.enforce_cap, interval)
+        while True:
+            if not self._lease.is_held:
+                self._cycle_error = None
+                self._lease.wait_until_held()
+                self._progress.completion_time = time.monotonic()
+            self._coordinate_once()
+
+    def get_status(self) -> messages.SenderStatus:
+        progress = self._progress
+        errors = set(self._background_errors.values())
+        is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
+        if self._cycle_error and is_recent:
+            errors.add(self._cycle_error)
+        if link_error := self._uplink.receivers.get_outage_error():
+            errors.add(f"no receiver is available: {link_error}")
+        return messages.SenderStatus(
+            is_coordinator=self._lease.is_held,
+            errors=sorted(errors),
+            sent_bytes=self._uplink.sent_bytes,
+            task_type=progress.task_type,
+            completed_task_count=progress.completed_task_count,
+            task_count=progress.task_count,
+        )
+
+    def _coordinate_once(self) -> None:
+        coordinator = self._coordinator
+        delay_seconds = coordinator.controller.next_cut_time - time.monotonic()
+        coordinator.sync_requests.wait_for_request(delay_seconds)
+        try:
+            with self._cycle_lock:
+                self._load_controls()
+                self._check_coordinator()
+                coordinator.run_cycle()
+        except (messages.NotCoordinatorError, messages.PausedError, StalePlanError):
+            self._cycle_error = None
+            self._recover_from_failure()
+        except Exception as error:
+            self._cycle_error, self._cycle_error_time = _log_error("cycle", error), time.monotonic()
+            self._recover_from_failure()
+        else:
+            self._cycle_error = None
+            self._progress.completion_time = time.monotonic()
+
+    def _recover_from_failure(self) -> None:
+        with contextlib.suppress(FidsyncError):
+            if self._lease.is_held and (peer_name := self._find_successor()):
+                logger.warning("lease transferred", extra={"holder": peer_name})
+                self._lease.transfer_to(peer_name)
+            stall_seconds = time.monotonic() - self._progress.completion_time
+            if self._lease.is_held and stall_seconds > _STALLED_SNAPSHOT_SECONDS:
+                self._coordinator.release_snapshots()
+        time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _find_successor(self) -> str | None:
+        try:
+            self._probe_sites()
+        except UnreachableError:
+            return self._find_connected_peer()
+        return None
+
+    def _find_connected_peer(self) -> str | None:
+        for name in self._clients.keys() - {self._node.name}:
+            with contextlib.suppress(FidsyncError):
+                self._clients[name].call(messages.ProbeSites())
+                return name
+        return None
+
+    def _probe_sites(self) -> None:
+        self._uplink.probe_backup()
+        self._source.list_snapshots()
+
+    def _load_controls(self) -> None:
+        controls = self._state.read_controls()
+        self._is_paused = controls.is_paused
+        limit = controls.max_bytes_per_second
+        self._uplink.max_bytes_per_second = limit and limit / len(self._config.senders)
+
+    def _check_coordinator(self) -> None:
+        if not self._lease.is_held:
+            raise messages.NotCoordinatorError(f"{self._node.name} does not hold the lease")
+        self._check_pause()
+
+    def _check_pause(self) -> None:
+        if self._is_paused:
+            raise messages.PausedError("replication is paused; run `fidsync resume`")
+
+    def _wait_until_idle(self) -> None:
+        self._load_controls()
+        with self._cycle_lock:
+            pass
+
+    def _poll_sync(self, request: messages.Sync) -> messages.SyncReply | None:
+        if request.hold_label is not None:
+            validate_label(request.hold_label)
+        self._load_controls()
+        self._check_coordinator()
+        return self._coordinator.sync_requests.poll_request(request)
+
+    def _create_dispatcher(self, plan_id: int, is_resumed: bool) -> Dispatcher:
+        return Dispatcher(
+            plan_id,
+            is_resumed,
+            self._senders,
+            self._uplink,
+            self._progress,
+            self._check_coordinator,
+        )
+
+    def _execute_task(self, execute: Callable[[Attempt, Any], object], task: Any) -> object:
+        consumer = self._config.replication.consumer
+        return execute(Attempt(task.window, self._source, consumer, self._uplink), task)
+
+    def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
+        def run_loop() -> NoReturn:
+            while True:
+                try:
+                    action()
+                    self._background_errors.pop(name, None)
+                except Exception as error:
+                    if name not in self._background_errors:
+                        self._background_errors[name] = _log_error(name, error)
+                time.sleep(interval_seconds)
+
+        threading.Thread(target=run_loop, name=name, daemon=True).start()
+
+
+def _log_error(activity: str, error: Exception) -> str:
+    """Return the text for `status`. Only a defect is logged with its traceback."""
+    is_defect = not isinstance(error, FidsyncError)
+    text = f"internal error: {error!r}" if is_defect else str(error)
+    logger.error("activity failed", extra={"activity": activity, "error": text}, exc_info=is_defect)
+    return text

@@ -1,0 +1,108 @@
+"""Decides whether and how replication continues from a manifest. No I/O."""
+
+from pyroaring import BitMap64
+
+from fidsync.errors import FidsyncError
+from fidsync.repository.manifest import Manifest
+from fidsync.repository.window import Plan
+from fidsync.sender.cut import CutResult
+from fidsync.sender.state import Controls, Publication, WalkProgress
+
+
+class RepositoryMismatchError(FidsyncError):
+    """The repository lacks windows whose records the source has cleared."""
+
+
+def check_repository(
+    manifest: Manifest, publication: Publication | None, controls: Controls
+) -> None:
+    """`publication` must have been read before `manifest`."""
+    if publication is None:
+        return
+    _check_repository_id(manifest, publication)
+    is_abandoned = publication.point_id == controls.abandoned_point_id
+    if manifest.last_point_id < publication.point_id and not is_abandoned:
+        raise RepositoryMismatchError(
+            f"the repository was rolled back: it ends at point {manifest.last_point_id}, but point "
+            f"{publication.point_id} was published; put the newer copy back, or run "
+            "`fidsync resync / --accept-rollback`"
+        )
+
+
+def create_plan(
+    manifest: Manifest,
+    result: CutResult,
+    controls: Controls,
+    *,
+    source_identity: str,
+    consumer: str,
+    sender_count: int,
+    missing_records: str | None,
+) -> Plan:
+    """`missing_records` is the error of an earlier plan that had the same base."""
+    base = manifest.position
+    last_point_id = max(manifest.last_point_id, controls.abandoned_point_id or 0)
+    full_walk_reason: str | None
+    if base is None:
+        full_walk_reason = "initial sync"
+    elif last_point_id > manifest.last_point_id:
+        full_walk_reason = "the repository was rolled back"
+    elif result.cut.registration_ids != base.cut.registration_ids:
+        full_walk_reason = f"records are missing: consumer {consumer!r} was deregistered"
+    elif result.unlogged_fids is None:
+        full_walk_reason = "the source has lost track of writes that leave no record"
+    else:
+        full_walk_reason = missing_records
+    # Requests wait for a running walk, which may already have passed their subtrees.
+    is_walking = base and base.walk and not full_walk_reason
+    return Plan(
+        source_identity=source_identity,
+        consumer=consumer,
+        base_snapshot_name=base.cut.snapshot_name if base else None,
+        point_id=last_point_id + 1,
+        start_indexes=base.cut.indexes if base and not full_walk_reason else result.cleared_indexes,
+        cut=result.cut,
+        starts_full_walk=full_walk_reason is not None,
+        walk_reason=full_walk_reason or "requested by `fidsync resync`",
+        unlogged_fids=result.unlogged_fids or BitMap64(),
+        excluded_fids=controls.excluded_fids,
+        resync_requests={} if is_walking else controls.resync_requests,
+        task_slot_count=sender_count,
+    )
+
+
+def advance_publication(publication: Publication | None, manifest: Manifest) -> Publication:
+    """Return the newer of `publication` and the window that `manifest` published."""
+    if publication:
+        _check_repository_id(manifest, publication)
+        if publication.point_id > manifest.last_point_id:
+            return publication
+    assert manifest.position is not None
+    point, walk = manifest.newest_point, manifest.position.walk
+    progress = None
+    if walk:
+        progress = WalkProgress(
+            reason=walk.reason,
+            start_time_ns=walk.start_time_ns,
+            visited_inode_count=walk.visited_inode_count,
+            listed_directory_count=walk.listed_directory_count,
+            pending_inode_count=len(walk.pending_fids),
+            pending_directory_count=len(walk.pending_directories),
+        )
+    return Publication(
+        repository_id=manifest.repository_id,
+        point_id=manifest.last_point_id,
+        indexes=manifest.position.cut.indexes,
+        recovery_point_id=point.point_id if point else None,
+        recovery_point_time_ns=point.cut_time_ns if point else None,
+        walk=progress,
+    )
+
+
+def _check_repository_id(manifest: Manifest, publication: Publication) -> None:
+    if publication.repository_id != manifest.repository_id:
+        raise RepositoryMismatchError(
+            f"this consumer replicates to repository {publication.repository_id}, not "
+            f"{manifest.repository_id}; give a second backup its own replication.consumer, or run "
+            "`fidsync deregister` and `fidsync resume` to abandon the other repository"
+        )

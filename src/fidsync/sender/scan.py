@@ -1,0 +1,84 @@
+"""The tasks that produce entry weights: from log records, and from directory listings."""
+
+import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, unite_dirty_sets
+from fidsync.changelog.merge import MissingRecordsError, compute_weights
+from fidsync.receiver.messages import EntryKey
+from fidsync.repository.tables import WEIGHTS
+from fidsync.sender.attempt import Attempt
+from fidsync.sender.flags import FlagStore, IndexRange, find_covered_end
+from fidsync.sender.segments import read_segment
+from fidsync.sender.tasks import ListResult, ListTask, ScanResult, ScanTask
+
+ROWS_PER_SAMPLE = 2048
+
+_MAX_BUFFERED_ROWS = 500_000
+
+
+def scan_segment(attempt: Attempt, task: ScanTask) -> ScanResult:
+    shard = attempt.source.shards[task.shard_index]
+    records, purged_index = read_segment(shard, attempt.consumer, task.segment)
+    attempt.counters["record_count"] += task.segment.end - task.segment.start
+    dirty_sets = [compute_dirty_set(records)]
+    carried_fids = list_record_fids(records.filter(pl.col("index") > task.carry_index))
+    flagged_directories = BitMap64()
+    for flag_range, flagged in _read_flags(attempt, task, purged_index).items():
+        # A flag does not say which of its records lie inside the window.
+        if flag_range.start < task.window_range.start:
+            flagged = replace(flagged, created=BitMap64())
+        if flag_range.end > task.window_range.end:
+            flagged = replace(flagged, removed=BitMap64())
+        if flag_range.end > task.carry_index:
+            carried_fids |= flagged.fids
+        flagged_directories |= flagged.directories
+        dirty_sets.append(flagged)
+    dirty = unite_dirty_sets(dirty_sets)
+    carried_fids |= dirty.truncated
+    sample_keys = _write_weights(attempt, compute_weights(records))
+    return ScanResult(
+        attempt.runs, attempt.stats, sample_keys, dirty, flagged_directories, carried_fids
+    )
+
+
+def list_directories(attempt: Attempt, task: ListTask) -> ListResult:
+    sample_keys = []
+    child_fids = BitMap64()
+    pages = []
+    for page in attempt.snapshot.list_directories(task.directories):
+        child_fids |= to_bitmap(page["fid"])
+        pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
+        if sum(map(len, pages)) >= _MAX_BUFFERED_ROWS:
+            sample_keys += _write_weights(attempt, WEIGHTS.concat_rows(pages))
+            pages.clear()
+    sample_keys += _write_weights(attempt, WEIGHTS.concat_rows(pages))
+    return ListResult(attempt.runs, attempt.stats, sample_keys, child_fids)
+
+
+def _read_flags(attempt: Attempt, task: ScanTask, purged_index: int) -> dict[IndexRange, DirtySet]:
+    """Return flags that cover the segment up to `purged_index`."""
+    start_index = task.segment.start
+    if purged_index == start_index:
+        return {}
+    store = FlagStore(attempt.source.shards[task.shard_index], attempt.consumer)
+    flags = {
+        flag_range: flag.dirty
+        for flag_range in store.list_ranges()
+        if flag_range.start < purged_index and start_index < flag_range.end
+        if (flag := store.read_flag(flag_range))
+    }
+    if (covered_index := find_covered_end(list(flags), start_index)) < purged_index:
+        raise MissingRecordsError(
+            f"record {covered_index + 1} of shard {task.shard_index} was cleared, "
+            "but is neither published nor covered by a resync flag"
+        )
+    return flags
+
+
+def _write_weights(attempt: Attempt, weights: pl.DataFrame) -> list[EntryKey]:
+    """Store `weights`, and return a sample of their keys for partitioning the reduce step."""
+    attempt.write_rows(WEIGHTS, weights)
+    return weights[ROWS_PER_SAMPLE // 2 :: ROWS_PER_SAMPLE, WEIGHTS.key_columns].rows()

@@ -1,0 +1,119 @@
+"""The replicator's durable state at the primary site, kept in the source's state store.
+
+Every key starts with the consumer name, so several backups of one source are independent.
+"""
+
+import uuid
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.source.interface import Source, StateStore
+
+T = TypeVar("T")
+
+
+class WalkProgress(msgspec.Struct, frozen=True, kw_only=True):
+    reason: str
+    start_time_ns: int
+    visited_inode_count: int
+    listed_directory_count: int
+    pending_inode_count: int
+    pending_directory_count: int
+
+
+class Publication(msgspec.Struct, frozen=True, kw_only=True):
+    """The newest published window. It is recorded before its records are cleared."""
+
+    repository_id: str
+    point_id: int
+    indexes: list[int]
+    # For status while the backup is unreachable.
+    recovery_point_id: int | None
+    recovery_point_time_ns: int | None
+    walk: WalkProgress | None
+
+
+class Controls(msgspec.Struct, frozen=True, kw_only=True):
+    """What the operator has requested."""
+
+    is_paused: bool = False
+    max_bytes_per_second: float | None = None
+    excluded_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    resync_requests: dict[str, int] = {}  # Request ID to the FID of a subtree root.
+    # Replication may continue although the repository lacks this publication.
+    abandoned_point_id: int | None = None
+
+
+class Register(Generic[T]):
+    """A mutable value with compare-and-swap, built from immutable numbered versions."""
+
+    def __init__(self, store: StateStore, prefix: str, value_type: type[T]) -> None:
+        self._store = store
+        self._prefix = prefix
+        self._value_type = value_type
+
+    def read_version(self) -> tuple[int, T | None]:
+        """Return the newest version and its value, or (0, None)."""
+        while keys := self._store.list_keys(self._prefix):
+            if (data := self._store.get(keys[-1])) is not None:
+                value = decode_msgpack(data, self._value_type, f"state object {keys[-1]}")
+                return int(keys[-1].removeprefix(self._prefix)), value
+        return 0, None
+
+    def swap_value(self, expected_version: int, value: T) -> bool:
+        """Write `value` unless another writer has replaced `expected_version`."""
+        key = f"{self._prefix}{expected_version + 1:020}"
+        if not self._store.create(key, encode_msgpack(value)):
+            return False
+        # A paused writer can recreate a deleted version, so the write counts only if newest.
+        *old_keys, newest_key = self._store.list_keys(self._prefix) or [""]
+        for old_key in old_keys:
+            self._store.delete(old_key)
+        return key == newest_key
+
+    def update_value(self, update: Callable[[T | None], T]) -> None:
+        """Apply `update`, which must be idempotent, to the newest value."""
+        while True:
+            version, value = self.read_version()
+            if self.swap_value(version, update(value)):
+                return
+
+    def delete_value(self) -> None:
+        for key in self._store.list_keys(self._prefix):
+            self._store.delete(key)
+
+
+class SourceState:
+    def __init__(self, source: Source, consumer: str) -> None:
+        store = source.shards[0].state_store
+        self.lease = Register(store, f"{consumer}/lease/", str)
+        self.publication = Register(store, f"{consumer}/publication/", Publication)
+        self._controls = Register(store, f"{consumer}/controls/", Controls)
+
+    def read_publication(self) -> Publication | None:
+        return self.publication.read_version()[1]
+
+    def read_controls(self) -> Controls:
+        return self._controls.read_version()[1] or Controls()
+
+    def update_controls(self, get_changes: Callable[[Controls], dict[str, object]]) -> None:
+        """Replace the fields that `get_changes` returns for the current controls."""
+
+        def update(controls: Controls | None) -> Controls:
+            controls = controls or Controls()
+            return msgspec.structs.replace(controls, **get_changes(controls))
+
+        self._controls.update_value(update)
+
+    def request_resync(self, fid: int) -> None:
+        request = {uuid.uuid4().hex: fid}
+        self.update_controls(lambda old: {"resync_requests": old.resync_requests | request})
+
+    def complete_resync_requests(self, requests: dict[str, int]) -> None:
+        self.update_controls(
+            lambda old: {"resync_requests": dict(old.resync_requests.items() - requests.items())}
+        )

@@ -1,0 +1,181 @@
+"""The steps of a window. Each partitions its input into tasks and combines their results.
+
+Partitions depend only on the plan and on earlier results, so a new coordinator derives the same
+tasks and finds the saved ones.
+"""
+
+import itertools
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import asdict
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import to_bitmap, to_series, unite_bitmaps
+from fidsync.changelog.dirty import DirtySet
+from fidsync.receiver.messages import EntryKey, FindPredecessors, Predecessor, ReduceTask
+from fidsync.receiver.tasks import TaskResult, WindowId
+from fidsync.repository.runs import Run
+from fidsync.repository.tables import WEIGHTS
+from fidsync.repository.window import Plan
+from fidsync.sender.dispatcher import TASKS_PER_SERVER, Dispatcher, ResultT
+from fidsync.sender.flags import IndexRange
+from fidsync.sender.scan import ROWS_PER_SAMPLE
+from fidsync.sender.segments import split_range
+from fidsync.sender.spans import count_data_bytes, partition_spans
+from fidsync.sender.tasks import (
+    ChunkTask,
+    InodeTask,
+    ListTask,
+    ScanResult,
+    ScanTask,
+    Span,
+    WeightsResult,
+)
+
+# The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
+# that a failure loses.
+_DIRECTORIES_PER_TASK = (16, 2048)
+_WEIGHTS_PER_TASK = (16_384, 500_000)
+_INODES_PER_TASK = (4096, 50_000)
+_BYTES_PER_TASK = (8 << 20, 128 << 20)
+
+
+class SkippedInodes(NamedTuple):
+    """The FIDs for which inode tasks wrote no rows. See `InodeResult`."""
+
+    unlisted_directories: BitMap64
+    deferred_fids: BitMap64
+
+
+class WindowSteps:
+    def __init__(self, plan_id: int, plan: Plan, dispatcher: Dispatcher) -> None:
+        self.plan = plan
+        self.runs: list[Run] = []
+        self.counters: Counter[str] = Counter()
+        self.spans: list[Span] = []
+        self.unknown_fids = BitMap64()
+        self.predecessors: dict[int, Predecessor] = {}
+        self._window = WindowId(plan_id, plan.point_id, plan.cut.snapshot_name)
+        self._dispatcher = dispatcher
+
+    def scan_logs(self) -> list[ScanResult]:
+        cut = self.plan.cut
+        tasks = [
+            ScanTask(self._window, shard_index, segment, indexes, cut.carry_indexes[shard_index])
+            for shard_index, indexes in enumerate(
+                map(IndexRange, self.plan.start_indexes, cut.indexes)
+            )
+            for segment in split_range(indexes)
+        ]
+        # Read the shards in turn, and the oldest records first, before the cap folds them.
+        tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
+        return self._collect_outputs(self._dispatcher.run_on_senders(tasks))
+
+    def update_entries(
+        self,
+        listed_directories: BitMap64,
+        scans: Sequence[ScanResult] = (),
+        ignored_directories: BitMap64 | None = None,
+    ) -> BitMap64:
+        """Replace the entries of `listed_directories`, and apply the weights of `scans` elsewhere.
+
+        Return the present and former children of `listed_directories`.
+        """
+        list_tasks = [
+            ListTask(self._window, directories)
+            for directories in self._partition_fids(listed_directories, _DIRECTORIES_PER_TASK)
+        ]
+        listings = self._collect_outputs(self._dispatcher.run_on_senders(list_tasks))
+        if not listed_directories and not _list_runs(scans):
+            return BitMap64()
+
+        inputs: list[WeightsResult] = [*scans, *listings]
+        samples = sorted(key for result in inputs for key in result.sample_keys)
+        task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
+        step = -(-task_rows // ROWS_PER_SAMPLE)
+        bounds = [None, *dict.fromkeys(samples[step::step]), None]
+        ignored_directories = listed_directories | (ignored_directories or BitMap64())
+        large_fids = BitMap64(span.fid for span in self.spans)
+        tasks = [
+            ReduceTask(
+                window=self._window,
+                start=start,
+                end=end,
+                record_runs=[run for run in _list_runs(scans) if run.overlaps_range(start, end)],
+                ignored_directories=ignored_directories,
+                listing_runs=[r for r in _list_runs(listings) if r.overlaps_range(start, end)],
+                listed_directories=listed_directories,
+                large_fids=large_fids,
+            )
+            for start, end in itertools.pairwise(bounds)
+        ]
+        results = self._collect_outputs(self._dispatcher.run_on_receivers(tasks))
+        for result in results:
+            self.predecessors |= result.predecessors
+        children = unite_bitmaps(listing.child_fids for listing in listings)
+        return children | unite_bitmaps(result.unlinked_fids for result in results)
+
+    def copy_inodes(
+        self,
+        fids: BitMap64,
+        dirty: DirtySet,
+        compared_fids: BitMap64,
+        min_listed_point_id: int | None,
+        max_data_bytes: int | None = None,
+    ) -> SkippedInodes:
+        partitions = self._partition_fids(fids, _INODES_PER_TASK)
+        tasks = [
+            InodeTask(
+                window=self._window,
+                fids=partition,
+                created_fids=partition & dirty.created,
+                written_fids=(partition & dirty.written) - self.plan.excluded_fids,
+                compared_fids=partition & compared_fids,
+                excluded_fids=partition & self.plan.excluded_fids,
+                min_listed_point_id=min_listed_point_id,
+                max_data_bytes=max_data_bytes and max_data_bytes // len(partitions) + 1,
+            )
+            for partition in partitions
+        ]
+        results = self._collect_outputs(self._dispatcher.run_on_senders(tasks))
+        self.spans += (span for result in results for span in result.spans)
+        self.unknown_fids |= unite_bitmaps(result.unknown_fids for result in results)
+        return SkippedInodes(
+            unite_bitmaps(result.unlisted_directories for result in results),
+            unite_bitmaps(result.deferred_fids for result in results),
+        )
+
+    def find_predecessors(self, entries: dict[int, EntryKey]) -> None:
+        if entries:
+            request = FindPredecessors(self._window.plan_id, entries)
+            self.predecessors |= self._dispatcher.uplink.call(request)
+
+    def copy_chunks(self) -> None:
+        total_bytes = count_data_bytes(self.spans)
+        task_bytes = self._choose_task_size(total_bytes // TASKS_PER_SERVER, _BYTES_PER_TASK)
+        tasks = []
+        for spans in partition_spans(self.spans, task_bytes):
+            fids = (span.fid for span in spans if span.fid in self.predecessors)
+            predecessors = {fid: self.predecessors[fid] for fid in fids}
+            tasks.append(ChunkTask(self._window, spans, predecessors))
+        self._collect_outputs(self._dispatcher.run_on_senders(tasks))
+
+    def _collect_outputs(self, results: list[ResultT]) -> list[ResultT]:
+        self.runs += (run for run in _list_runs(results) if run.table != WEIGHTS.name)
+        for result in results:
+            self.counters.update(asdict(result.stats))
+        return results
+
+    def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
+        values, size = to_series(fids), self._choose_task_size(len(fids), size_limits)
+        return [to_bitmap(values[start : start + size]) for start in range(0, len(fids), size)]
+
+    def _choose_task_size(self, total_size: int, size_limits: tuple[int, int]) -> int:
+        min_size, max_size = size_limits
+        return min(max(total_size // self.plan.task_slot_count + 1, min_size), max_size)
+
+
+def _list_runs(results: Sequence[TaskResult]) -> list[Run]:
+    return [run for result in results for run in result.runs]

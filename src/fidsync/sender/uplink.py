@@ -1,0 +1,85 @@
+"""A sender's connection to the backup site."""
+
+import threading
+import time
+from collections.abc import Callable
+
+from fidsync.config import Config
+from fidsync.errors import UnreachableError
+from fidsync.receiver.messages import GetManifest, PutObject
+from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.store import StoreError, compute_checksum
+from fidsync.rpc.client import Client
+from fidsync.rpc.pool import ServerPool
+from fidsync.rpc.protocol import Ping, ReplyT, Request
+
+_OUTAGE_TIMEOUT_SECONDS = 120.0
+_RETRY_INTERVAL_SECONDS = 0.05
+_ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
+_MAX_PACK_BYTES = 32 << 20
+_TARGET_UPLOAD_SECONDS = 0.5
+
+
+class Uplink:
+    """Thread-safe. Calls wait for a link outage to end, so tasks keep their progress."""
+
+    def __init__(
+        self,
+        config: Config,
+        find_connected_peer: Callable[[], str | None],
+        check_pause: Callable[[], None],
+    ) -> None:
+        self.max_bytes_per_second: float | None = None
+        self.sent_bytes = 0
+        # An outage loses the uploads in flight, so packs shrink on a slow or unstable link.
+        self.pack_bytes = _MAX_PACK_BYTES // 4
+        self.receivers = ServerPool(
+            [Client(node.address, config.primary_tls) for node in config.receivers],
+            probe=GetManifest(),
+            server_errors=(UnreachableError, StoreError),
+        )
+        self._find_connected_peer = find_connected_peer
+        self._check_pause = check_pause
+        self._pacing_lock = threading.Lock()
+
+    def probe_backup(self) -> None:
+        self.receivers.call(Ping())
+
+    def call(self, request: Request[ReplyT]) -> ReplyT:
+        """Raises `UnreachableError` after a long outage, or if only this sender is cut off."""
+        check_time = time.monotonic()
+        deadline = check_time + _OUTAGE_TIMEOUT_SECONDS
+        while True:
+            self._check_pause()
+            try:
+                return self.receivers.call(request)
+            except UnreachableError as error:
+                if time.monotonic() > deadline:
+                    raise UnreachableError(f"the backup site is unreachable: {error}") from error
+            if time.monotonic() > check_time + _ISOLATION_CHECK_INTERVAL_SECONDS:
+                if self._find_connected_peer():
+                    # The peer may just have been the first to notice that the link is back.
+                    deadline = min(deadline, time.monotonic() + _ISOLATION_CHECK_INTERVAL_SECONDS)
+                check_time = time.monotonic()
+            time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def put_object(self, key: str, data: bytes) -> None:
+        start_time = time.monotonic()
+        self._wait_for_bandwidth(len(data))
+        self.call(PutObject(key, compute_checksum(data), memoryview(data)))
+        duration = time.monotonic() - start_time
+        if duration > 2 * _TARGET_UPLOAD_SECONDS:
+            self.pack_bytes = max(self.pack_bytes // 2, CHUNK_BYTES)
+        elif duration < _TARGET_UPLOAD_SECONDS / 2 and len(data) > self.pack_bytes // 8:
+            self.pack_bytes = min(self.pack_bytes * 2, _MAX_PACK_BYTES)
+
+    def _wait_for_bandwidth(self, byte_count: int) -> None:
+        with self._pacing_lock:
+            start_time = time.monotonic()
+            # Sleep in steps, because the operator can change the limit meanwhile.
+            while limit := self.max_bytes_per_second:
+                remaining_seconds = start_time + byte_count / limit - time.monotonic()
+                if remaining_seconds <= 0:
+                    break
+                time.sleep(min(remaining_seconds, _RETRY_INTERVAL_SECONDS))
+            self.sent_bytes += byte_count

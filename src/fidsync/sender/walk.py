@@ -1,0 +1,75 @@
+"""Advances an initial sync, a full comparison or a requested resync by one window's share.
+
+A full walk writes a directory's inode row only once the directory is listed. The row's point ID
+therefore tells whether the walk has been there, and no set of visited FIDs is stored.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.dirty import DirtySet
+from fidsync.config import ReplicationConfig
+from fidsync.repository.window import Walk
+from fidsync.sender.spans import count_data_bytes
+from fidsync.sender.steps import WindowSteps
+
+_INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
+
+
+class WalkStep(NamedTuple):
+    walk: Walk
+    copied_fids: BitMap64
+    listed_directories: BitMap64
+
+
+def advance_walk(
+    steps: WindowSteps, walk: Walk, dirty: DirtySet, settings: ReplicationConfig
+) -> WalkStep:
+    """List and compare, one tree level per round, until the window's budget is spent."""
+    pending_fids, pending_directories = walk.pending_fids.copy(), walk.pending_directories.copy()
+    copied_fids, listed_directories = BitMap64(), BitMap64()
+    inode_budget, byte_budget = settings.walk_inodes_per_window, settings.walk_bytes_per_window
+    child_count = _INITIAL_DIRECTORY_SIZE_ESTIMATE
+    while (pending_fids or pending_directories) and inode_budget > 0 and byte_budget > 0:
+        # List no more than this window can compare, which keeps the pending set small.
+        directories = BitMap64()
+        if (free_count := inode_budget - len(pending_fids)) > 0:
+            directory_count = free_count * (len(listed_directories) + 1) // child_count + 1
+            directories = _remove_first_fids(pending_directories, min(directory_count, free_count))
+        children = steps.update_entries(directories)
+        listed_directories |= directories
+        child_count += len(children)
+        pending_fids |= children
+        # A window may write only one row per FID.
+        pending_fids -= copied_fids | listed_directories | pending_directories
+
+        compared_fids = _remove_first_fids(pending_fids, inode_budget)
+        fids = compared_fids | directories
+        skipped = steps.copy_inodes(
+            fids, dirty, compared_fids, walk.start_point_id or steps.plan.point_id, byte_budget
+        )
+        pending_directories |= skipped.unlisted_directories
+        pending_fids |= skipped.deferred_fids
+        copied_fids |= fids - skipped.unlisted_directories - skipped.deferred_fids
+        inode_budget -= len(fids)
+        copied_bytes = steps.counters["data_bytes"] + count_data_bytes(steps.spans)
+        byte_budget = settings.walk_bytes_per_window - copied_bytes
+
+    walk = replace(
+        walk,
+        pending_fids=pending_fids,
+        pending_directories=pending_directories,
+        visited_inode_count=walk.visited_inode_count + len(copied_fids),
+        listed_directory_count=walk.listed_directory_count + len(listed_directories),
+    )
+    return WalkStep(walk, copied_fids, listed_directories)
+
+
+def _remove_first_fids(fids: BitMap64, count: int) -> BitMap64:
+    first_fids = fids.copy()
+    if count < len(fids):
+        first_fids = fids[:count]
+    fids -= first_fids
+    return first_fids
