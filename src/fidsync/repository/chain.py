@@ -1,7 +1,6 @@
 """The chain of manifests. Creating the next one with create-if-absent is the only way to commit."""
 
 import secrets
-import threading
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -33,9 +32,12 @@ class RepositoryMissingError(FidsyncError):
 class ManifestChain:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._commit_lock = threading.Lock()  # Only avoids conflicts within this process.
         self._last_decoded: tuple[bytes, Manifest] | None = None
         self._clock_offset_ns = -time.monotonic_ns()
+
+    @property
+    def last_read_sequence(self) -> int:
+        return self._last_decoded[1].sequence if self._last_decoded else 0
 
     def initialize(self) -> None:
         """Create the first manifest, unless the repository exists."""
@@ -99,15 +101,14 @@ class ManifestChain:
         `update` is called again after a conflict, possibly on a manifest that already includes
         its effect. If it changes nothing, nothing is written.
         """
-        with self._commit_lock:
-            while True:
-                base, manifest = self.apply_to_newest(update)
-                if manifest == base:
-                    self.sync_manifest(base)
-                    return base
-                manifest = replace(manifest, sequence=base.sequence + 1, clock_ns=self.read_clock())
-                if self._append_manifest(manifest):
-                    return manifest
+        while True:
+            base, manifest = self.apply_to_newest(update)
+            if manifest == base:
+                self.sync_manifest(base)
+                return base
+            manifest = replace(manifest, sequence=base.sequence + 1, clock_ns=self.read_clock())
+            if self._append_manifest(manifest):
+                return manifest
 
     def _append_manifest(self, manifest: Manifest) -> bool:
         data = encode_manifest(manifest)

@@ -61,7 +61,6 @@ class Compaction(msgspec.Struct, frozen=True, kw_only=True):
     compaction_id: int  # The sequence number of the manifest that added the claim.
     node_index: int | None  # None for a command.
     input_keys: frozenset[str]
-    output_level: int
     renewal_count: int = 0
 
 

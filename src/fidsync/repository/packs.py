@@ -1,7 +1,9 @@
 """Packs: file data as concatenated zstd frames, located and verified through `chunks` rows."""
 
+import contextlib
 import itertools
 from collections.abc import Iterator
+from typing import cast
 
 import numpy as np
 import polars as pl
@@ -11,7 +13,7 @@ from blake3 import blake3
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
-from fidsync.repository.store import HASH_BYTES, Store
+from fidsync.repository.store import HASH_BYTES, ObjectMissingError, Store
 from fidsync.repository.tables import LOCATION_SCHEMA
 
 CHUNK_BYTES = 1 << 20
@@ -20,6 +22,8 @@ SHARED_FRAME_BYTES = 128 << 10
 
 _MAX_FRAME_BYTES = CHUNK_BYTES + SHARED_FRAME_BYTES
 _MAX_READ_GAP_BYTES = 256 << 10  # Reading across a smaller gap is cheaper than another request.
+
+_Errors = tuple[type[Exception], ...]
 
 
 def hash_chunks(data: Buffer, lengths: pl.Series) -> pl.Series:
@@ -59,32 +63,41 @@ def read_chunk_data(store: Store, chunks: pl.DataFrame) -> list[bytes]:
 
     Each frame is read once. The caller bounds memory through the total `length` of `chunks`.
     """
-    rows = (
-        chunks.select(
-            "pack_key", "frame_offset", "frame_length", "offset_in_frame", "length", "hash"
+    results = _read_chunks(store, chunks, ignored_errors=())
+    if None in results:
+        row = chunks.row(results.index(None), named=True)
+        raise CorruptDataError(
+            f"pack {row['pack_key']} is corrupt: the chunk at offset {row['offset']} "
+            f"of FID {format_fid(row['fid'])} fails its checksum"
         )
-        .with_row_index()
-        .sort("pack_key", "frame_offset")
-    )
+    return cast(list[bytes], results)
+
+
+def read_intact_chunks(store: Store, chunks: pl.DataFrame) -> list[bytes | None]:
+    """Like `read_chunk_data`, but return None for each chunk that is damaged or missing."""
+    return _read_chunks(store, chunks, ignored_errors=(CorruptDataError, ObjectMissingError))
+
+
+def _read_chunks(store: Store, chunks: pl.DataFrame, ignored_errors: _Errors) -> list[bytes | None]:
+    frame_columns = ["pack_key", "frame_offset", "frame_length"]
+    rows = chunks.select(*frame_columns, "offset_in_frame", "length", "hash")
+    rows = rows.with_row_index().sort(frame_columns)
     if any(column.has_nulls() for column in rows):
         raise CorruptDataError("a live row of table chunks has no location, length or hash")
-    frames = rows.group_by("pack_key", "frame_offset", "frame_length", maintain_order=True).len()
-    slices = rows.select("index", "offset_in_frame", "length", "hash").iter_rows()
-    results = [b""] * chunks.height
-    for frame, chunk_count in zip(_read_frames(store, frames), frames["len"], strict=True):
+    frames = rows.group_by(frame_columns, maintain_order=True).len()
+    slices = rows.drop(frame_columns).iter_rows()
+    results: list[bytes | None] = [None] * chunks.height
+    contents = _read_frames(store, frames, ignored_errors)
+    for content, chunk_count in zip(contents, frames["len"], strict=True):
         for index, start, length, expected_hash in itertools.islice(slices, chunk_count):
-            results[index] = data = frame[start : start + length]
-            if len(data) != length or blake3(data).digest(HASH_BYTES) != expected_hash:
-                row = chunks.row(index, named=True)
-                raise CorruptDataError(
-                    f"pack {row['pack_key']} is corrupt: the chunk at offset {row['offset']} "
-                    f"of FID {format_fid(row['fid'])} fails its checksum"
-                )
+            data = content[start : start + length]
+            if len(data) == length and blake3(data).digest(HASH_BYTES) == expected_hash:
+                results[index] = data
     return results
 
 
-def _read_frames(store: Store, frames: pl.DataFrame) -> Iterator[bytes]:
-    """Yield the content of `frames`, which are sorted by pack and offset."""
+def _read_frames(store: Store, frames: pl.DataFrame, ignored_errors: _Errors) -> Iterator[bytes]:
+    """Yield the content of the sorted `frames`. It is empty after one of `ignored_errors`."""
     requests: list[tuple[str, list[tuple[int, int]]]] = []
     previous_key, previous_end = None, 0
     for key, offset, length, _ in frames.iter_rows():
@@ -95,16 +108,23 @@ def _read_frames(store: Store, frames: pl.DataFrame) -> Iterator[bytes]:
 
     decompressor = zstandard.ZstdDecompressor()
     for key, bounds in requests:
-        base = bounds[0][0]
-        data = memoryview(store.get_range(key, base, bounds[-1][1] - base))
+        base, data = bounds[0][0], memoryview(b"")
+        with contextlib.suppress(*ignored_errors):
+            data = memoryview(store.get_range(key, base, bounds[-1][1] - base))
         for start, end in bounds:
-            frame = data[start - base : end - base]
-            try:
-                # The decompressor allocates whatever size the frame header declares.
-                if zstandard.frame_content_size(frame) > _MAX_FRAME_BYTES:
-                    raise zstandard.ZstdError(f"content exceeds {_MAX_FRAME_BYTES} bytes")
-                yield decompressor.decompress(frame)
-            except zstandard.ZstdError as error:
-                raise CorruptDataError(
-                    f"pack {key} is corrupt at offset {start}: {error}"
-                ) from error
+            content = b""
+            with contextlib.suppress(*ignored_errors):
+                # The combined request fails on a truncated pack, whose first frames are intact.
+                frame = data[start - base : end - base] or store.get_range(key, start, end - start)
+                content = _decompress_frame(decompressor, frame, key)
+            yield content
+
+
+def _decompress_frame(decompressor: zstandard.ZstdDecompressor, frame: Buffer, key: str) -> bytes:
+    try:
+        # The decompressor allocates whatever size the frame header declares.
+        if zstandard.frame_content_size(frame) > _MAX_FRAME_BYTES:
+            raise zstandard.ZstdError(f"frame content exceeds {_MAX_FRAME_BYTES} bytes")
+        return decompressor.decompress(frame)
+    except zstandard.ZstdError as error:
+        raise CorruptDataError(f"pack {key} is corrupt: {error}") from error

@@ -6,12 +6,10 @@ gets a manifest at least as new as the collector's. If it finds an empty pin, it
 """
 
 import contextlib
+import itertools
 import logging
 import secrets
-import threading
-import time
-from collections.abc import Hashable, Iterable, Iterator
-from typing import Generic, TypeVar
+from collections.abc import Iterator
 
 import msgspec
 
@@ -19,6 +17,7 @@ from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
 from fidsync.files import TEMPORARY_SUFFIX
 from fidsync.repository.chain import ManifestChain
+from fidsync.repository.liveness import AgeTracker, renew_periodically
 from fidsync.repository.manifest import Manifest
 from fidsync.repository.store import ObjectMissingError, Store, StoreError
 
@@ -29,51 +28,30 @@ EMPTY_PIN_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T", bound=Hashable)
-
 
 class Pin(msgspec.Struct, frozen=True):
     sequence: int | None = None
     renewal_count: int = 0
 
 
-class AgeTracker(Generic[T]):
-    """Measures how long values stay unchanged, so that expiry compares no clocks of two hosts."""
-
-    def __init__(self) -> None:
-        self._first_seen: dict[T, float] = {}
-
-    def measure_ages(self, values: Iterable[T]) -> dict[T, float]:
-        """Return the seconds for which each value has been passed to every call."""
-        now = time.monotonic()
-        self._first_seen = {value: self._first_seen.get(value, now) for value in values}
-        return {value: now - first_seen for value, first_seen in self._first_seen.items()}
-
-
 @contextlib.contextmanager
 def pin_newest_manifest(store: Store, chain: ManifestChain) -> Iterator[Manifest]:
     key = f"{PIN_PREFIX}{secrets.token_hex(16)}.json"
-    released = threading.Event()
+    renewal_counts = itertools.count()
 
-    def write_pin(pin: Pin) -> None:
+    def write_pin(sequence: int | None) -> None:
         try:
-            store.put(key, encode_json(pin))
+            store.put(key, encode_json(Pin(sequence, next(renewal_counts))))
         except StoreError as error:  # A read-only or full repository must stay restorable.
             logger.info("reading without a pin", extra={"error": str(error)})
 
-    def renew_pin(pin: Pin) -> None:
-        while not released.wait(PIN_RENEWAL_SECONDS):
-            pin = Pin(pin.sequence, pin.renewal_count + 1)
-            write_pin(pin)
-
     try:
-        write_pin(Pin())
+        write_pin(None)
         manifest = chain.read_newest()
-        write_pin(Pin(manifest.sequence))
-        threading.Thread(target=renew_pin, args=[Pin(manifest.sequence)], daemon=True).start()
-        yield manifest
+        write_pin(manifest.sequence)
+        with renew_periodically(PIN_RENEWAL_SECONDS, lambda: write_pin(manifest.sequence)):
+            yield manifest
     finally:
-        released.set()
         with contextlib.suppress(StoreError):
             store.delete(key)
 

@@ -50,6 +50,8 @@ class Scanner:
         runs: Iterable[Run],
         may_match: BoundsFilter = lambda _: True,
         filter_rows: RowFilter = lambda rows: rows,
+        *,
+        use_cache: bool = True,
     ) -> Iterator[pl.DataFrame]:
         """Yield non-empty batches sorted by key and point ID. No key spans two batches.
 
@@ -58,7 +60,7 @@ class Scanner:
         frames: list[pl.DataFrame] = []
         for groups_by_run, end in self._plan_batches(filter(may_match, runs), may_match):
             for run, groups in groups_by_run.items():
-                frames += map(filter_rows, self._read_groups(run, groups))
+                frames += map(filter_rows, self._read_groups(run, groups, use_cache))
             heads = [table.slice_range(frame, None, end) for frame in frames]
             frames = [
                 frame.slice(head.height)
@@ -91,9 +93,10 @@ class Scanner:
                 memory_bytes += group.memory_bytes
         yield batch, None
 
-    def _read_groups(self, run: Run, groups: list[RowGroup]) -> list[pl.DataFrame]:
+    def _read_groups(self, run: Run, groups: list[RowGroup], use_cache: bool) -> list[pl.DataFrame]:
         # A sequential read takes one request, and does not evict the row groups of lookups.
-        if len(groups) > 2 and groups[-1].index - groups[0].index == len(groups) - 1:
+        is_consecutive = groups[-1].index - groups[0].index == len(groups) - 1
+        if is_consecutive and (len(groups) > 2 or not use_cache):
             return [self.open_run(run).read_groups(groups)]
         return [self.read_group(run, group) for group in groups]
 

@@ -1,0 +1,127 @@
+"""Garbage collection by mark and sweep.
+
+The roots are the newest manifest, the manifests that opened its plan and its compactions, and the
+pinned manifests. A later manifest can refer only to what the roots refer to, and to outputs of
+plans and compactions that are open or not yet opened. Everything else is garbage forever, so
+collectors need no lock, and one that pauses for any time deletes nothing that is needed.
+"""
+
+import contextlib
+import dataclasses
+import itertools
+import logging
+import threading
+
+import polars as pl
+
+from fidsync.errors import CorruptDataError
+from fidsync.repository.chain import KEPT_MANIFEST_COUNT
+from fidsync.repository.manifest import DATA_PREFIX, MANIFEST_PREFIX, Manifest, parse_sequence
+from fidsync.repository.pins import PinMonitor
+from fidsync.repository.repack import Repacker, RepackGoal
+from fidsync.repository.repository import Repository
+from fidsync.repository.runs import Run
+from fidsync.repository.store import ObjectMissingError
+
+KEYS_PER_BATCH = 200_000  # Bounds memory: marking covers only the key range of one batch.
+
+logger = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass
+class _Roots:
+    newest: Manifest
+    live_run_keys: set[str] = dataclasses.field(default_factory=set)  # Those of `newest`.
+    runs: dict[str, Run] = dataclasses.field(default_factory=dict)
+    page_keys: set[str] = dataclasses.field(default_factory=set)
+
+
+class Collector:
+    """Not thread-safe."""
+
+    def __init__(self, repository: Repository) -> None:
+        self._repository = repository
+        self._store = repository.store
+        self._pins = PinMonitor(repository.store)
+
+    def delete_old_manifests(self) -> None:
+        newest = self._repository.read_manifest()
+        pinned_sequences = self._pins.list_pinned_sequences()
+        if pinned_sequences is None:
+            return
+        kept_sequences = pinned_sequences | newest.open_ids
+        for key in self._store.scan_keys(MANIFEST_PREFIX):
+            sequence = parse_sequence(key)
+            is_old = sequence is not None and sequence + KEPT_MANIFEST_COUNT <= newest.sequence
+            if is_old and sequence not in kept_sequences:
+                self._store.delete(key)
+
+    def delete_unreferenced_data(self, repacker: Repacker, stop: threading.Event) -> int:
+        """Return the number of objects deleted. Also sets the goal of `repacker`."""
+        deleted_count, goal = 0, RepackGoal()
+        all_keys = self._store.scan_keys(DATA_PREFIX)
+        while not stop.is_set() and (keys := list(itertools.islice(all_keys, KEYS_PER_BATCH))):
+            _, roots = self._repository.chain.apply_to_newest(self._read_roots)
+            if roots is None:
+                continue
+            garbage_keys, usage_by_run = self._mark_batch(roots, keys)
+            for key in itertools.takewhile(lambda _: not stop.is_set(), garbage_keys):
+                self._store.delete(key)
+                deleted_count += 1
+            goal = max(goal, repacker.choose_goal(usage_by_run), key=lambda goal: goal.dead_bytes)
+        repacker.goal = goal
+        return deleted_count
+
+    def _read_roots(self, newest: Manifest) -> _Roots | None:
+        chain, catalog = self._repository.chain, self._repository.catalog
+        chain.sync_manifest(newest)
+        pinned_sequences = self._pins.list_pinned_sequences()
+        if pinned_sequences is None:
+            return None
+        roots = _Roots(newest)
+
+        def add_root(manifest: Manifest) -> None:
+            roots.page_keys.update(page.key for page in manifest.point_pages + manifest.run_pages)
+            roots.runs.update((run.key, run) for run in catalog.list_runs(manifest))
+
+        add_root(newest)
+        roots.live_run_keys.update(roots.runs)
+        for sequence in newest.open_ids:
+            add_root(chain.read_manifest(sequence))
+        for sequence in pinned_sequences:
+            with contextlib.suppress(ObjectMissingError):  # The pin was released or had expired.
+                add_root(chain.read_manifest(sequence))
+        return roots
+
+    def _mark_batch(
+        self, roots: _Roots, keys: list[str]
+    ) -> tuple[set[str], dict[str, pl.DataFrame]]:
+        """Return the garbage among `keys`, and each live run's usage of the packs among them."""
+        first_key, last_key = min(keys), max(keys)
+        open_ids = roots.newest.open_ids
+        garbage_keys = {
+            key
+            for key in keys
+            if (sequence := parse_sequence(key)) is not None
+            and sequence <= roots.newest.sequence
+            and sequence not in open_ids
+        }
+        garbage_keys.difference_update(roots.runs, roots.page_keys)
+        usage_by_run = {}
+        for run in roots.runs.values():
+            first_pack, last_pack = run.pack_key_range or ("", "")
+            if last_pack < first_key or last_key < first_pack:
+                continue
+            try:
+                usage = self._repository.scanner.open_run(run).read_pack_usage()
+            except (CorruptDataError, ObjectMissingError) as error:
+                logger.info("keeping the packs of an unreadable run", extra={"error": str(error)})
+                garbage_keys = {key for key in garbage_keys if not first_pack <= key <= last_pack}
+                continue
+            if first_pack < first_key or last_key < last_pack:
+                is_in_batch = pl.col("pack_key").is_between(pl.lit(first_key), pl.lit(last_key))
+                usage = usage.filter(is_in_batch)
+            garbage_keys.difference_update(usage["pack_key"])
+            if run.key in roots.live_run_keys:
+                usage_by_run[run.key] = usage
+        return garbage_keys, usage_by_run

@@ -1,0 +1,159 @@
+import threading
+
+import pytest
+
+from fidsync.errors import CorruptDataError
+from fidsync.repository import levels, maintenance
+from fidsync.repository.compaction import CompactionJob
+from fidsync.repository.levels import Merge
+from fidsync.repository.repository import Repository
+from fidsync.repository.retention import prune_points
+from fidsync.repository.runs import read_run
+from fidsync.repository.tables import ENTRIES
+from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
+
+
+def claim_runs(repository, runs, node_index=None):
+    return CompactionJob.claim(repository, lambda *_: Merge(runs, 1), node_index)
+
+
+def execute_job(job, stop=None):
+    return job.execute(lambda rows, _: (rows, 0), stop or threading.Event())
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_maintenance_preserves_every_retained_point(repository, small_limits, seed):
+    history, tasks = History(repository, seed), create_maintenance(repository)
+    for _ in range(8):
+        history.publish_windows(3, hold_probability=0.2)
+        if history.random.random() < 0.5:
+            prune_points(repository, KEEP_NOTHING)
+        for _ in range(history.random.randrange(16)):
+            tasks.compact_once()
+        tasks.collect_garbage()
+    history.check_points()
+    tasks.check_integrity()
+    assert max(run.level for run in list_runs(repository)) >= 3
+
+    for label in repository.read_manifest().holds:
+        repository.release_hold(label)
+    prune_points(repository, KEEP_NOTHING)
+    tasks.reclaim_space()
+    history.check_points(Repository.open(repository.store.url))
+    tasks.check_integrity()
+    for table, expected in vars(history.states[24]).items():
+        runs = [run for run in list_runs(repository) if run.table == table]
+        live_count = sum((~read_run(repository.store, run)["deleted"]).sum() for run in runs)
+        assert live_count == len(expected), table
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, small_limits, seed):
+    history = History(repository, seed)
+    for _ in range(15):
+        history.publish_windows(hold_probability=0.2)
+        prune_points(repository, KEEP_NOTHING)
+        for table in ("entries", "chunks", "chunks"):
+            if runs := [run for run in list_runs(repository) if run.table == table]:
+                inputs = history.random.sample(runs, history.random.randint(1, len(runs)))
+                execute_job(claim_runs(repository, inputs))
+        history.check_points()
+
+
+def test_superseded_reset_still_hides_chunks_in_other_runs(repository):
+    history = History(repository)
+    for offset, resets_file in ((5, False), (0, True), (0, False)):
+        window = Window(repository, history.states[max(history.states)])
+        window.set_chunk(1, offset, b"point %d" % window.point_id, resets_file)
+        history.states[window.point_id] = window.state
+        window.publish()
+    prune_points(repository, KEEP_NOTHING)
+    execute_job(claim_runs(repository, list_runs(repository)[1:]))
+    history.check_points()
+
+
+def test_deleted_keys_leave_no_rows(repository):
+    window = Window(repository)
+    window.set_entry(1, b"file", 2)
+    window.set_inode(2, 4)
+    window.set_chunk(2, 7, b"data")
+    window.publish()
+    window = Window(repository, window.state)
+    window.set_entry(1, b"file", None)
+    window.set_inode(2, None)
+    window.set_chunk(2, 0, None, resets_file=True)
+    window.publish()
+    prune_points(repository, KEEP_NOTHING)
+    create_maintenance(repository).reclaim_space()
+    assert list_runs(repository) == []
+    assert repository.store.list_keys("data/") == []
+
+
+def test_run_count_stays_bounded_when_keys_only_grow(repository, monkeypatch):
+    monkeypatch.setattr(levels, "FANOUT", 2)
+    tasks = create_maintenance(repository)
+    for fid in range(40):
+        window = Window(repository)
+        window.set_inode(fid, 0)
+        window.publish()
+        while tasks.compact_once():
+            pass
+        assert len(list_runs(repository)) <= 3
+    assert repository.read_manifest().totals.write_amplification > 1
+
+
+@pytest.mark.parametrize(("name", "fid"), [(b"g", 2), (b"file", 3)])
+def test_unmatched_delete_is_reported_until_a_full_comparison(repository, name, fid):
+    window = Window(repository)
+    window.set_entry(1, b"file", 2)
+    window.set_entry(1, b"link", 2)
+    window.publish()
+    window = Window(repository)
+    window.add_row(ENTRIES, (1, name), fid=fid, deleted=True)
+    window.publish()
+    tasks = create_maintenance(repository)
+    execute_job(claim_runs(repository, list_runs(repository)[1:]))
+    tasks.check_integrity()  # The entry could be in the other run.
+    execute_job(claim_runs(repository, list_runs(repository)))
+    with pytest.raises(CorruptDataError, match="1 deleted directory entries"):
+        tasks.check_integrity()
+    Window(repository, starts_full_walk=True).publish()
+    tasks.check_integrity()
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_expired_claim_commits_nothing(repository, monkeypatch, is_collected):
+    history, tasks = History(repository), create_maintenance(repository)
+    history.publish_windows(8)
+    paused_job = claim_runs(repository, list_runs(repository)[:1])
+    monkeypatch.setattr(maintenance, "CLAIM_TIMEOUT_SECONDS", -1)
+    tasks.clean_chain()
+    while tasks.compact_once():
+        pass
+    if is_collected:
+        tasks.collect_garbage()
+    expected = list_runs(repository)
+    execute_job(paused_job)
+    assert list_runs(repository) == expected
+    history.check_points()
+
+
+def test_restarted_receiver_cancels_only_its_old_claims(repository):
+    History(repository).publish_windows()
+    runs = list_runs(repository)
+    claim_runs(repository, runs[:1], node_index=0)
+    other_job = claim_runs(repository, runs[1:2], node_index=1)
+    tasks = create_maintenance(repository, node_index=0)
+    new_job = claim_runs(repository, runs[2:], node_index=0)
+    tasks.clean_chain()
+    claims = repository.read_manifest().compactions
+    assert [claim.input_keys for claim in claims] == [other_job.input_keys, new_job.input_keys]
+
+
+def test_stopped_compaction_releases_its_claim(repository):
+    History(repository).publish_windows()
+    expected, stop = list_runs(repository), threading.Event()
+    stop.set()
+    execute_job(claim_runs(repository, expected[:1]), stop)
+    assert list_runs(repository) == expected
+    assert repository.read_manifest().compactions == []
