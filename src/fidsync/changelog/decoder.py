@@ -1,6 +1,7 @@
 """Decodes concatenated `changelog_rec` structures into columns."""
 
 import array
+from typing import cast
 
 import numpy as np
 import numpy.typing as npt
@@ -144,9 +145,9 @@ def _gather_slices(data: bytes, starts: Offsets, ends: Offsets) -> pa.LargeBinar
     """View `data` as alternating gaps and slices, and select the slices."""
     bounds = np.zeros(2 * len(starts) + 1, np.int64)
     bounds[1::2], bounds[2::2] = starts, ends
-    buffers = [None, pa.py_buffer(bounds), pa.py_buffer(data)]
-    parts = pa.LargeBinaryArray.from_buffers(pa.large_binary(), len(bounds) - 1, buffers)  # type: ignore[arg-type]
-    return parts.take(np.arange(1, len(bounds), 2))
+    buffers = [None, pa.py_buffer(bounds.data), pa.py_buffer(data)]
+    parts = pa.LargeBinaryArray.from_buffers(pa.large_binary(), len(bounds) - 1, buffers)
+    return cast(pa.LargeBinaryArray, parts.take(np.arange(1, len(bounds), 2)))
 
 
 def _reject_records(is_invalid: Mask, offsets: Offsets, problem: str) -> None:

@@ -15,7 +15,6 @@ EntryKey = tuple[int, bytes]  # Parent FID and name.
 
 class ReceiverStatus(msgspec.Struct, frozen=True):
     errors: list[str]
-    point_age_seconds: float | None  # On the receiver's monotonic clock.
 
 
 class Predecessor(msgspec.Struct, frozen=True):

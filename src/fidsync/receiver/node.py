@@ -20,7 +20,7 @@ from fidsync.repository.manifest import DATA_PREFIX, Manifest
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import StoreError, verify_checksum
 from fidsync.repository.view import View
-from fidsync.rpc.server import Server
+from fidsync.rpc.server import Handlers, Server
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +37,7 @@ class Receiver:
         self._request_error: str | None = None
         self._request_error_time = 0.0
 
-    def run(self, get_point_age: Callable[[], float | None]) -> None:
+    def run(self, extra_handlers: Handlers) -> None:
         """Serve requests and maintain the repository until the process ends."""
         config, node = self._config, self._node
         handlers: dict[type, Callable[[Any], object]] = {
@@ -45,8 +45,9 @@ class Receiver:
             for request_type, handler in _HANDLERS.items()
         }
         handlers[messages.GetReceiverStatus] = lambda _: messages.ReceiverStatus(
-            self._list_errors(), get_point_age()
+            self._list_errors()
         )
+        handlers.update(extra_handlers)
         Server(node.listen_address or node.address, config.backup_tls, handlers)
         run_maintenance(
             self.repository,

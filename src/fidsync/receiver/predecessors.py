@@ -35,7 +35,7 @@ def _find_predecessor(
         ENTRIES,
         runs,
         lambda bounds: bounds.overlaps_range(start, end),
-        lambda rows: ENTRIES.filter_range(rows, start, end).filter(pl.col("fid") != fid),
+        lambda rows: ENTRIES.slice_range(rows, start, end).filter(pl.col("fid") != fid),
     )
     versions = next(batches, ENTRIES.schema.to_frame())
     candidates = versions.unique("name", keep="last").top_k(_MAX_CANDIDATES, by="point_id")

@@ -60,10 +60,11 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
     weights = pl.concat([weights, read_weights(task.listing_runs)])
     if task.listed_directories:
+        weights = weights.sort(WEIGHTS.key_columns)
         base = repository.open_plan_view(task.window.plan_id)
         for page in base.list_entries(task.listed_directories, task.start, task.end):
             page_end = (page["parent_fid"][-1], page["name"][-1] + b"\0")
             removals = page.select(*ENTRY_SCHEMA, weight=pl.lit(-1, pl.Int32))
-            yield pl.concat([WEIGHTS.filter_range(weights, None, page_end), removals])
-            weights = WEIGHTS.filter_range(weights, page_end, None)
+            yield pl.concat([WEIGHTS.slice_range(weights, None, page_end), removals])
+            weights = WEIGHTS.slice_range(weights, page_end, None)
     yield weights

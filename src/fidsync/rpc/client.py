@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Generic
 
-from fidsync.config import TlsConfig
+from fidsync.config import TlsConfig, parse_address
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.protocol import (
@@ -19,7 +19,6 @@ from fidsync.rpc.protocol import (
     Request,
     create_tls_context,
     get_reply_type,
-    parse_address,
     receive_frame,
     send_frame,
 )

@@ -85,13 +85,6 @@ def _receive_bytes(connection: socket.socket, length: int) -> bytearray:
     return buffer
 
 
-def parse_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise ConfigurationError(f"address {address!r} is not of the form HOST:PORT")
-    return host.strip("[]"), int(port)
-
-
 @functools.cache
 def create_tls_context(tls: TlsConfig, *, is_server: bool) -> ssl.SSLContext:
     """Accept exactly the peers whose certificate the deployment's private CA has signed."""

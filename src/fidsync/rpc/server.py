@@ -10,7 +10,7 @@ import threading
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from fidsync.config import TlsConfig
+from fidsync.config import TlsConfig, parse_address
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.rpc.protocol import (
@@ -20,7 +20,6 @@ from fidsync.rpc.protocol import (
     FrameKind,
     Ping,
     create_tls_context,
-    parse_address,
     receive_frame,
     send_frame,
 )

@@ -27,7 +27,7 @@ _INTERVAL_MARGIN = 1.25
 
 
 class _CarryPoint(NamedTuple):
-    index: int
+    carry_index: int
     consumer: Consumer
 
 
@@ -85,7 +85,7 @@ class SourceController:
             snapshot_name=snapshot_name,
             time_ns=max(time_ns, previous.time_ns + 1 if previous else 0),
             indexes=indexes,
-            carry_indexes=[point.index for point in carry_points],
+            carry_indexes=[point.carry_index for point in carry_points],
             registration_ids=registration_ids,
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
@@ -131,14 +131,13 @@ class SourceController:
             min(3 * max(self._barrier_durations), settings.max_barrier_timeout_seconds),
         )
         start_time = time.monotonic()
+        self.next_cut_time = start_time + settings.min_interval_seconds  # If the freeze fails.
+        barrier = self._source.freeze(timeout_seconds)
         try:
-            barrier = self._source.freeze(timeout_seconds)
-            try:
-                self._source.create_snapshot(name, barrier)
-            finally:
-                has_held = self._source.thaw(barrier)
+            self._source.create_snapshot(name, barrier)
         finally:
-            self._schedule_next_cut(start_time)
+            self._schedule_next_cut(start_time)  # A thaw releases clients long before it returns.
+            has_held = self._source.thaw(barrier)
         if not has_held:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
         return barrier.indexes

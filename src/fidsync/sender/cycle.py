@@ -131,7 +131,7 @@ class Coordinator:
         return published
 
     def _release_window(self, published: Manifest, plan: Plan) -> None:
-        self._state.publication.update_value(lambda old: advance_publication(old, published))
+        self._state.publication.update_value(lambda old: advance_publication(old, published, plan))
         self.controller.clear_logs(plan.cut)
         if plan.resync_requests:
             self._state.complete_resync_requests(plan.resync_requests)

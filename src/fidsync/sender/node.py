@@ -1,4 +1,4 @@
-"""A sender process: executes tasks, enforces the backlog cap, and coordinates if it has the lease."""
+"""A sender process: executes tasks, enforces the backlog cap and, with the lease, coordinates."""
 
 import contextlib
 import functools

@@ -6,7 +6,7 @@ from fidsync.errors import FidsyncError
 from fidsync.repository.manifest import Manifest
 from fidsync.repository.window import Plan
 from fidsync.sender.cut import CutResult
-from fidsync.sender.state import Controls, Publication, WalkProgress
+from fidsync.sender.state import Controls, Publication, RecordLoss, summarize_walk
 
 
 class RepositoryMismatchError(FidsyncError):
@@ -71,31 +71,28 @@ def create_plan(
     )
 
 
-def advance_publication(publication: Publication | None, manifest: Manifest) -> Publication:
-    """Return the newer of `publication` and the window that `manifest` published."""
+def advance_publication(
+    publication: Publication | None, manifest: Manifest, plan: Plan
+) -> Publication:
+    """Return the newer of `publication` and that of `plan`, which `manifest` published."""
     if publication:
         _check_repository_id(manifest, publication)
         if publication.point_id > manifest.last_point_id:
             return publication
     assert manifest.position is not None
     point, walk = manifest.newest_point, manifest.position.walk
-    progress = None
-    if walk:
-        progress = WalkProgress(
-            reason=walk.reason,
-            start_time_ns=walk.start_time_ns,
-            visited_inode_count=walk.visited_inode_count,
-            listed_directory_count=walk.listed_directory_count,
-            pending_inode_count=len(walk.pending_fids),
-            pending_directory_count=len(walk.pending_directories),
-        )
+    record_loss = publication.record_loss if publication else None
+    if plan.starts_full_walk and plan.base_snapshot_name:
+        record_loss = RecordLoss(plan.cut.time_ns, plan.walk_reason)
     return Publication(
         repository_id=manifest.repository_id,
         point_id=manifest.last_point_id,
-        indexes=manifest.position.cut.indexes,
+        indexes=plan.cut.indexes,
+        cut_time_ns=plan.cut.time_ns,
         recovery_point_id=point.point_id if point else None,
         recovery_point_time_ns=point.cut_time_ns if point else None,
-        walk=progress,
+        walk=summarize_walk(walk) if walk else None,
+        record_loss=record_loss,
     )
 
 

@@ -11,6 +11,7 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.repository.window import Walk
 from fidsync.source.interface import Source, StateStore
 
 T = TypeVar("T")
@@ -25,6 +26,22 @@ class WalkProgress(msgspec.Struct, frozen=True, kw_only=True):
     pending_directory_count: int
 
 
+def summarize_walk(walk: Walk) -> WalkProgress:
+    return WalkProgress(
+        reason=walk.reason,
+        start_time_ns=walk.start_time_ns,
+        visited_inode_count=walk.visited_inode_count,
+        listed_directory_count=walk.listed_directory_count,
+        pending_inode_count=len(walk.pending_fids),
+        pending_directory_count=len(walk.pending_directories),
+    )
+
+
+class RecordLoss(msgspec.Struct, frozen=True):
+    time_ns: int
+    reason: str
+
+
 class Publication(msgspec.Struct, frozen=True, kw_only=True):
     """The newest published window. It is recorded before its records are cleared."""
 
@@ -32,9 +49,11 @@ class Publication(msgspec.Struct, frozen=True, kw_only=True):
     point_id: int
     indexes: list[int]
     # For status while the backup is unreachable.
+    cut_time_ns: int
     recovery_point_id: int | None
     recovery_point_time_ns: int | None
     walk: WalkProgress | None
+    record_loss: RecordLoss | None  # The last one, also after its full comparison has ended.
 
 
 class Controls(msgspec.Struct, frozen=True, kw_only=True):

@@ -116,6 +116,9 @@ class Source(Protocol):
     def get_identity(self) -> str:
         """Return an ID that is unique to this file system and changes when it is reformatted."""
 
+    def count_inodes(self) -> int:
+        """Return the approximate number of inodes in use, for progress estimates."""
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
 
