@@ -84,6 +84,7 @@ class RetentionConfig(Section):
 
 class MonitoringConfig(Section):
     max_point_age_seconds: Seconds = 300.0
+    poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
     webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
 
 

@@ -2,7 +2,9 @@
 
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import find_node, load_config
+from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
+from fidsync.monitoring.service import start_monitoring
 from fidsync.receiver.node import Receiver
 
 
@@ -11,4 +13,6 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     config = load_config(config_path)
     node = find_node(config.receivers, name)
     configure_logging(name)
-    Receiver(config, node).run(lambda: None)
+    receiver = Receiver(config, node)
+    start_monitoring(config, node)
+    receiver.run(BackupObserver(receiver.repository).handlers)

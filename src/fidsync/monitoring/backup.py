@@ -1,0 +1,118 @@
+"""What a receiver reports about the repository, including the point age on its monotonic clock."""
+
+import itertools
+import math
+import threading
+import time
+
+import msgspec
+
+from fidsync.monitoring.model import PointSummary
+from fidsync.repository.manifest import Manifest, MassDeletion
+from fidsync.repository.repository import Repository
+from fidsync.rpc.protocol import Request
+from fidsync.rpc.server import Handlers
+from fidsync.sender.state import WalkProgress, summarize_walk
+
+
+class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    recent_points: list[PointSummary] = []
+    point_age_seconds: float | None = None  # Before the first point, that of the newest window.
+    is_initial_sync: bool = False  # The current epoch has no recovery point.
+    full_walk_reason: str | None = None
+    walk: WalkProgress | None = None
+    is_promoted: bool = False
+    excluded_file_count: int = 0
+    mass_deletion: MassDeletion | None = None  # Until its hold is released.
+
+
+class GetBackupStatus(Request[BackupStatus]):
+    point_count: int
+
+
+class PointAgeTracker:
+    """Assigns each cut a time on the local monotonic clock, when a manifest first shows it.
+
+    The wall clocks of the two sites give an estimate, which two facts bound: a cut precedes the
+    first manifest that shows it, and follows the publication of the previous window. Clock skew
+    therefore shifts the age by no more than about one window, and a later clock jump not at all.
+    """
+
+    def __init__(self) -> None:
+        self._cut_times: dict[int, float] = {}  # Keyed by the cut's wall time.
+        self._min_cut_time = -math.inf
+        self._position_time_ns: int | None = None
+        self._previous_read_time = -math.inf
+
+    def measure_age(self, manifest: Manifest, read_time: float) -> float | None:
+        """`read_time` is the monotonic time at which the read of `manifest` began."""
+        now, wall_time_ns = time.monotonic(), time.time_ns()
+        point, plan, position = manifest.newest_point, manifest.plan, manifest.position
+        position_time_ns = position.cut.time_ns if position else None
+        point_time_ns = point.cut_time_ns if point else position_time_ns
+        cut_times = {}
+        for time_ns in filter(None, (point_time_ns, plan.cut.time_ns if plan else None)):
+            estimate = max(self._min_cut_time, now - max(0, wall_time_ns - time_ns) / 1e9)
+            cut_times[time_ns] = self._cut_times.get(time_ns, estimate)
+        self._cut_times = cut_times
+        if position_time_ns != self._position_time_ns:
+            self._position_time_ns = position_time_ns
+            self._min_cut_time = self._previous_read_time
+        self._previous_read_time = read_time
+        return now - cut_times[point_time_ns] if point_time_ns else None
+
+
+class BackupObserver:
+    """Provides the `handlers` that a receiver serves beside its own."""
+
+    def __init__(self, repository: Repository) -> None:
+        self.handlers: Handlers = {GetBackupStatus: self._read_status}
+        self._repository = repository
+        self._age_tracker = PointAgeTracker()
+        self._lock = threading.Lock()  # The tracker must see manifests in order.
+
+    def _read_status(self, request: GetBackupStatus) -> BackupStatus:
+        with self._lock:
+            read_time = time.monotonic()
+            manifest, points = self._repository.chain.apply_to_newest(
+                lambda manifest: self._summarize_points(manifest, request.point_count)
+            )
+            age_seconds = self._age_tracker.measure_age(manifest, read_time)
+        point, plan, deletion = manifest.newest_point, manifest.plan, manifest.mass_deletion
+        walk = manifest.position.walk if manifest.position else None
+        full_walk_reason = walk.reason if walk and walk.start_point_id else None
+        if plan and plan.starts_full_walk:
+            full_walk_reason = plan.walk_reason
+        if point and age_seconds is not None:
+            # This bound holds even if the point was published before this receiver started.
+            age_seconds = max(
+                age_seconds, (self._repository.chain.read_clock() - point.clock_ns) / 1e9
+            )
+        return BackupStatus(
+            recent_points=points,
+            point_age_seconds=age_seconds,
+            is_initial_sync=point is None or point.epoch != manifest.epoch,
+            full_walk_reason=full_walk_reason,
+            walk=summarize_walk(walk) if walk else None,
+            is_promoted=manifest.promoted,
+            excluded_file_count=len(point.excluded_fids) if point else 0,
+            mass_deletion=deletion if deletion and deletion.hold_label in manifest.holds else None,
+        )
+
+    def _summarize_points(self, manifest: Manifest, point_count: int) -> list[PointSummary]:
+        points = self._repository.catalog.scan_points(manifest)
+        return [
+            PointSummary(
+                point_id=point.point_id,
+                cut_time_ns=point.cut_time_ns,
+                entry_count=point.entry_count,
+                record_count=point.stats.record_count,
+                sent_bytes=point.stats.sent_bytes,
+                hold_labels=[
+                    label
+                    for label, point_id in manifest.holds.items()
+                    if point_id == point.point_id
+                ],
+            )
+            for point in itertools.islice(points, point_count)
+        ]

@@ -1,0 +1,191 @@
+"""Queries every server concurrently, and answers within a timeout whichever of them fail."""
+
+import concurrent.futures
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from fidsync.config import Config, NodeConfig
+from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.monitoring.backup import BackupStatus, GetBackupStatus
+from fidsync.monitoring.model import NodeStatus
+from fidsync.receiver.messages import GetReceiverStatus
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
+from fidsync.sender.flags import FlagStore, IndexRange
+from fidsync.sender.messages import GetSenderStatus
+from fidsync.sender.state import Controls, Publication, SourceState, WalkProgress
+from fidsync.source.factory import open_source
+from fidsync.source.interface import LogState, Shard, Source
+
+T = TypeVar("T")
+
+# A server with a hung disk keeps sending heartbeats, so the inactivity timeout does not suffice.
+_PROBE_TIMEOUT_SECONDS = INACTIVITY_TIMEOUT_SECONDS + 1
+
+
+class ShardObservation(NamedTuple):
+    log: LogState
+    flag_ranges: list[IndexRange]
+
+
+class SourceObservation(NamedTuple):
+    publication: Publication | None
+    controls: Controls
+    inode_count: int = 0  # Read only during a walk.
+
+
+class Observation(msgspec.Struct, frozen=True, kw_only=True):
+    """The facts from which a status follows. None means that no server supplied the value."""
+
+    time_ns: int
+    includes_primary: bool
+    source: SourceObservation | None
+    shards: list[ShardObservation | FidsyncError]
+    nodes: list[NodeStatus]
+    backup: BackupStatus | None
+
+    @property
+    def publication(self) -> Publication | None:
+        return self.source.publication if self.source else None
+
+    @property
+    def walk(self) -> WalkProgress | None:
+        report = self.backup or self.publication
+        return report.walk if report else None
+
+
+class _NodeReply(NamedTuple):
+    node: NodeStatus
+    backup: BackupStatus | None = None
+    reply_time: float = 0.0
+
+
+class Probe(Generic[T]):
+    """Runs a query in a daemon thread, one at a time, so that a hung server blocks nothing else."""
+
+    def __init__(self, query: Callable[[], T]) -> None:
+        self._query = query
+        self._future: concurrent.futures.Future[T] = concurrent.futures.Future()
+        self._deadline = 0.0
+
+    def start_query(self) -> None:
+        if not self._future.running():
+            self._future = concurrent.futures.Future()
+            self._future.set_running_or_notify_cancel()
+            self._deadline = time.monotonic() + _PROBE_TIMEOUT_SECONDS
+            threading.Thread(target=self._execute_query, daemon=True).start()
+
+    def wait_for_result(self) -> T | FidsyncError:
+        try:
+            return self._future.result(self._deadline - time.monotonic())
+        except TimeoutError:
+            return UnreachableError(f"no reply within {_PROBE_TIMEOUT_SECONDS:g} seconds")
+        except FidsyncError as error:
+            return error
+
+    def _execute_query(self) -> None:
+        try:
+            self._future.set_result(self._query())
+        except Exception as error:
+            self._future.set_exception(error)
+
+
+class Observer:
+    """Observes both sites, or only the backup site if `local_node` is a receiver."""
+
+    def __init__(self, config: Config, point_count: int, local_node: NodeConfig | None) -> None:
+        def connect_node(node: NodeConfig) -> Client:
+            listen_address = node.listen_address if node == local_node else None
+            tls = config.primary_tls if self.source else config.backup_tls
+            return Client(listen_address or node.address, tls)
+
+        self.source = None if local_node in config.receivers else open_source(config)
+        self._state_probes: list[Probe[SourceObservation]] = []
+        self._shard_probes: list[Probe[ShardObservation]] = []
+        self._node_probes: dict[tuple[str, str], Probe[_NodeReply]] = {}
+        if source := self.source:
+            consumer = config.replication.consumer
+            self._state_probes = [Probe(partial(_query_state, source, consumer))]
+            self._shard_probes = [Probe(partial(_query_shard, s, consumer)) for s in source.shards]
+            for node in config.senders:
+                query = partial(_query_sender, connect_node(node), node.name)
+                self._node_probes[node.name, "sender"] = Probe(query)
+        for node in config.receivers:
+            query = partial(_query_receiver, connect_node(node), node.name, point_count)
+            self._node_probes[node.name, "receiver"] = Probe(query)
+
+    def observe_sites(self) -> Observation:
+        probes: list[Probe[Any]] = [*self._state_probes, *self._shard_probes]
+        for probe in [*probes, *self._node_probes.values()]:
+            probe.start_query()
+        states = [probe.wait_for_result() for probe in self._state_probes]
+        shards = [probe.wait_for_result() for probe in self._shard_probes]
+        replies = [_wait_for_node(*key, probe) for key, probe in self._node_probes.items()]
+        backups = [
+            _advance_age(reply.backup, reply.reply_time) for reply in replies if reply.backup
+        ]
+        return Observation(
+            time_ns=time.time_ns(),
+            includes_primary=self.source is not None,
+            source=next((state for state in states if not isinstance(state, FidsyncError)), None),
+            shards=shards,
+            nodes=[reply.node for reply in replies],
+            # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
+            backup=max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None),
+        )
+
+
+def _wait_for_node(name: str, role: str, probe: Probe[_NodeReply]) -> _NodeReply:
+    reply = probe.wait_for_result()
+    if isinstance(reply, FidsyncError):
+        return _NodeReply(NodeStatus(name=name, role=role, is_reachable=False, errors=[str(reply)]))
+    return reply
+
+
+def _advance_age(backup: BackupStatus, reply_time: float) -> BackupStatus:
+    if backup.point_age_seconds is None:
+        return backup
+    elapsed_seconds = time.monotonic() - reply_time
+    return replace(backup, point_age_seconds=backup.point_age_seconds + elapsed_seconds)
+
+
+def _query_state(source: Source, consumer: str) -> SourceObservation:
+    state = SourceState(source, consumer)
+    publication, controls = state.read_publication(), state.read_controls()
+    if publication and publication.walk:
+        with contextlib.suppress(UnreachableError):  # The count needs every shard.
+            return SourceObservation(publication, controls, source.count_inodes())
+    return SourceObservation(publication, controls)
+
+
+def _query_shard(shard: Shard, consumer: str) -> ShardObservation:
+    return ShardObservation(shard.get_log_state(consumer), FlagStore(shard, consumer).list_ranges())
+
+
+def _query_sender(client: Client, name: str) -> _NodeReply:
+    status = client.call(GetSenderStatus())
+    progress = f"{status.task_type} {status.completed_task_count} of {status.task_count}"
+    node = NodeStatus(
+        name=name,
+        role="sender",
+        is_coordinator=status.is_coordinator,
+        errors=status.errors,
+        activity=progress if status.task_type else None,
+        sent_bytes=status.sent_bytes,
+    )
+    return _NodeReply(node)
+
+
+def _query_receiver(client: Client, name: str, point_count: int) -> _NodeReply:
+    node = NodeStatus(name=name, role="receiver", errors=client.call(GetReceiverStatus()).errors)
+    try:
+        return _NodeReply(node, client.call(GetBackupStatus(point_count)), time.monotonic())
+    except FidsyncError as error:
+        return _NodeReply(replace(node, errors=list(dict.fromkeys([*node.errors, str(error)]))))

@@ -1,0 +1,86 @@
+"""The monitoring inside every sender and receiver: metrics, log events and the webhook."""
+
+import logging
+import threading
+import time
+
+import msgspec
+from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+
+from fidsync.config import Config, NodeConfig, parse_address
+from fidsync.errors import ConfigurationError
+from fidsync.monitoring.metrics import StatusCollector
+from fidsync.monitoring.model import AlertName, State, Status
+from fidsync.monitoring.observer import Observer
+from fidsync.monitoring.status import evaluate_status
+from fidsync.monitoring.webhook import Event, Webhook, build_event
+
+logger = logging.getLogger(__name__)
+
+
+class ChangeDetector:
+    """Decides which statuses one node reports. The first reachable node of each site reports."""
+
+    def __init__(self, node_name: str, role: str) -> None:
+        self._node_name = node_name
+        self._role = role
+        self._observed: tuple[State, set[AlertName]] | None = None
+        self._reported: tuple[State, set[AlertName]] | None = None
+
+    def detect_change(self, status: Status) -> Event | None:
+        previous = self._observed
+        self._observed = status.state, {alert.name for alert in status.alerts}
+        peers = (
+            node.name for node in status.nodes if node.role == self._role and node.is_reachable
+        )
+        if next(peers, self._node_name) != self._node_name:
+            # After a takeover, this node cannot know what its predecessor has reported.
+            self._reported = None
+            return None
+        # A condition that lasts one poll, such as a retried request, is not worth a notification.
+        if self._observed != previous or self._observed == self._reported:
+            return None
+        previous_state = self._reported[0] if self._reported else None
+        self._reported = self._observed
+        site = "primary" if self._role == "sender" else "backup"
+        return build_event(status, previous_state, site, self._node_name)
+
+
+def start_monitoring(config: Config, node: NodeConfig) -> None:
+    """Monitor from daemon threads until the process ends."""
+    collector = StatusCollector(node.name)
+    if node.metrics_address:
+        registry = CollectorRegistry()
+        registry.register(collector)
+        ProcessCollector(registry=registry)
+        host, port = parse_address(node.metrics_address)
+        try:
+            start_http_server(port, host, registry)
+        except OSError as error:
+            message = f"cannot listen on metrics_address {node.metrics_address}: {error}"
+            raise ConfigurationError(message) from error
+    observer = Observer(config, point_count=1, local_node=node)
+    arguments = config, node, observer, collector
+    threading.Thread(target=_poll_status, args=arguments, daemon=True).start()
+
+
+def _poll_status(
+    config: Config, node: NodeConfig, observer: Observer, collector: StatusCollector
+) -> None:
+    url, interval_seconds = config.monitoring.webhook_url, config.monitoring.poll_interval_seconds
+    webhook = Webhook(url, interval_seconds) if url else None
+    detector = ChangeDetector(node.name, "sender" if node in config.senders else "receiver")
+    while True:
+        time.sleep(interval_seconds)
+        try:
+            status = evaluate_status(observer.observe_sites(), config)
+        except Exception:
+            logger.exception("status poll failed")  # Monitoring must outlive a defect.
+            continue
+        collector.set_status(status)
+        if event := detector.detect_change(status):
+            level = logging.WARNING if event.alerts else logging.INFO
+            extra = {"state": event.state, "alerts": msgspec.to_builtins(event.alerts)}
+            logger.log(level, "status changed", extra=extra)
+            if webhook:
+                webhook.enqueue_event(event)

@@ -1,0 +1,101 @@
+"""Derives the status from an observation. No I/O."""
+
+from fidsync.config import Config
+from fidsync.errors import FidsyncError
+from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
+from fidsync.monitoring.model import AlertName, ShardStatus, State, Status, SyncProgress
+from fidsync.monitoring.observer import Observation, ShardObservation
+
+
+def evaluate_status(observation: Observation, config: Config) -> Status:
+    """Return the status without its subtrees, which are expensive to find."""
+    backup, source, publication = observation.backup, observation.source, observation.publication
+    cap = config.replication.backlog_cap_records
+    point_id = age_seconds = None
+    if backup:
+        point_id = backup.recent_points[0].point_id if backup.recent_points else None
+        age_seconds = backup.point_age_seconds
+    elif publication and publication.recovery_point_time_ns:
+        point_id = publication.recovery_point_id
+        age_seconds = max(0, observation.time_ns - publication.recovery_point_time_ns) / 1e9
+    shards = [
+        ShardStatus()
+        if isinstance(shard, FidsyncError)
+        else _evaluate_shard(observation, index, shard, cap)
+        for index, shard in enumerate(observation.shards)
+    ]
+    backlogs = [shard.backlog_records for shard in shards if shard.backlog_records is not None]
+    alerts = list_alerts(observation, config, age_seconds, shards)
+    return Status(
+        state=_select_state(observation, {alert.name for alert in alerts}),
+        point_id=point_id,
+        point_age_seconds=age_seconds if point_id else None,
+        backlog_records=sum(backlogs) if backlogs and len(backlogs) == len(shards) else None,
+        resync_subtrees=None,
+        flagged_subtrees=None,
+        alerts=alerts,
+        sync_progress=_estimate_progress(observation),
+        max_point_age_seconds=config.monitoring.max_point_age_seconds,
+        backlog_cap_records=cap,
+        max_bytes_per_second=source.controls.max_bytes_per_second if source else None,
+        shards=shards,
+        nodes=observation.nodes,
+        recent_points=backup.recent_points if backup else [],
+    )
+
+
+def _select_state(observation: Observation, alert_names: set[AlertName]) -> State:
+    if (
+        AlertName.BACKLOG_CAP_EXCEEDED in alert_names
+        or find_comparison_reason(observation)
+        or (observation.source and observation.source.controls.resync_requests)
+    ):
+        return State.RESYNC_REQUIRED
+    if AlertName.PAUSED in alert_names:
+        return State.PAUSED
+    if is_initial_sync(observation):
+        return State.INITIAL_SYNC
+    if observation.walk:
+        return State.RESYNC_REQUIRED
+    if alert_names & {AlertName.POINT_STALE, AlertName.REPLICATION_STOPPED}:
+        return State.LAGGING
+    return State.OK
+
+
+def _evaluate_shard(
+    observation: Observation, index: int, shard: ShardObservation, cap: int
+) -> ShardStatus:
+    log, publication = shard.log, observation.publication
+    cleared_index = log.consumer.position if log.consumer else log.current_index
+    if publication:
+        published_index = publication.indexes[index]
+    else:
+        published_index = shard.flag_ranges[0].start if shard.flag_ranges else cleared_index
+    # The publication may have been read after the log.
+    backlog_records = max(0, log.current_index - published_index)
+    log_records = log.current_index - cleared_index
+    seconds_until_cap = None
+    if publication and backlog_records and observation.time_ns > publication.cut_time_ns:
+        records_per_second = backlog_records * 1e9 / (observation.time_ns - publication.cut_time_ns)
+        seconds_until_cap = max(0, cap - backlog_records) / records_per_second
+    return ShardStatus(
+        current_index=log.current_index,
+        backlog_records=backlog_records,
+        log_records=log_records,
+        flag_count=sum(flag_range.end > published_index for flag_range in shard.flag_ranges),
+        seconds_until_cap=seconds_until_cap,
+    )
+
+
+def _estimate_progress(observation: Observation) -> SyncProgress | None:
+    if not (walk := observation.walk):
+        return None
+    visited_count = walk.visited_inode_count
+    found_count = visited_count + walk.pending_inode_count + walk.pending_directory_count
+    source_count = observation.source.inode_count if observation.source else 0
+    total_count = max(found_count, source_count)
+    seconds_left = None
+    if visited_count and source_count:
+        elapsed_seconds = max(0, observation.time_ns - walk.start_time_ns) / 1e9
+        seconds_left = elapsed_seconds * (total_count - visited_count) / visited_count
+    return SyncProgress(walk.reason, visited_count, total_count, seconds_left)
