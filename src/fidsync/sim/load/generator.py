@@ -19,9 +19,9 @@ from fidsync.config import Config
 from fidsync.errors import ConfigurationError
 from fidsync.sim.client_driver import Task
 from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
-from fidsync.sim.connections import Connections, broadcast_request, get_simulator_config
+from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.load.workload import Workload, WorkloadSettings
-from fidsync.sim.messages import GetStats
+from fidsync.sim.stats import read_stats
 
 _RATE_PER_PROCESS = 7000
 _TICK_SECONDS = 0.01  # The changes of one tick start together, and share batches.
@@ -83,7 +83,7 @@ class LoadGenerator(ClientPool):
             change_count=histogram.total(),
             failed_change_count=sum(result.failed_change_count for result in results),
             changes_per_second=histogram.total() / duration_seconds,
-            record_count=max(result.record_count for result in results),
+            record_count=results[0].record_count,
             latency_seconds=_compute_percentiles(histogram) if histogram else {},
         )
 
@@ -141,7 +141,7 @@ def _run_jobs(
         worker.progress_counters[index] = 0
         while _NOT_READY in worker.progress_counters[:] and not worker.is_stopping:
             time.sleep(_TICK_SECONDS)
-        start_record_count = count_records(worker.config)
+        start_record_count = _count_records(worker.config) if index == 0 else 0
         start_time = scheduled_time = time.monotonic()
         end_time = start_time + duration_seconds
         started_count = 0
@@ -155,16 +155,13 @@ def _run_jobs(
         while client.task_count:
             client.poll_tasks()
         result.duration_seconds = time.monotonic() - start_time
-        result.record_count = count_records(worker.config) - start_record_count
+        if index == 0:
+            result.record_count = _count_records(worker.config) - start_record_count
     return result
 
 
-def count_records(config: Config) -> int:
-    """Return the number of records that all shards have ever written."""
-    connections = Connections(config)
-    replies = broadcast_request(connections.metadata_servers, GetStats())
-    connections.close()
-    return sum(stats.current_index for stats in replies)
+def _count_records(config: Config) -> int:
+    return sum(shard.current_index for shard in read_stats(config).shards)
 
 
 def _compute_percentiles(histogram: Counter[int]) -> dict[str, float]:

@@ -1,0 +1,1 @@
+"""The same backlog, drained by fidsync and by other replication tools."""

@@ -1,0 +1,69 @@
+"""Replays one trace into the source of each paused tool, and times the drain of that backlog."""
+
+import enum
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from benchmarks.peers.posix import run_lsyncd, run_parallel_rsync, run_rsync
+from benchmarks.peers.seaweedfs import run_seaweedfs
+from benchmarks.peers.workload import JOB_COUNT, Workload, time_drain
+from benchmarks.testbed import create_testbed
+from fidsync.cluster.topology import ClusterOptions
+from tests.support.traces import write_trace
+
+NODE_COUNT = 4
+
+
+def run_fidsync(workload, directory):
+    def replay_lines(generate_lines):
+        lines = (line for job in range(JOB_COUNT) for line in generate_lines(job))
+        testbed.run("sim", "replay", write_trace(directory / "trace.jsonl", lines))
+
+    options = ClusterOptions(senders=NODE_COUNT, receivers=NODE_COUNT)
+    with create_testbed(directory, options) as testbed:
+        testbed.start_replicator()
+        replay_lines(workload.generate_directories)
+        replay_lines(workload.generate_files)
+        testbed.run("sync")
+        testbed.run("pause")
+        time.sleep(3)  # A window that began before the pause must not include any change.
+        paused_indexes = testbed.read_newest_point().indexes
+        replay_lines(workload.generate_changes)
+        assert testbed.read_newest_point().indexes == paused_indexes
+        with time_drain("fidsync", workload):
+            start_time = time.time()
+            testbed.run("resume")
+            testbed.wait_for_point(start_time)
+        testbed.verify_backup()
+    return 0  # The verification raises an error on any difference.
+
+
+TOOLS = {
+    "fidsync": run_fidsync,
+    "rsync": run_rsync,
+    "parallel-rsync": run_parallel_rsync,
+    "lsyncd": run_lsyncd,
+    "seaweedfs": run_seaweedfs,
+}
+Tool = enum.StrEnum("Tool", list(TOOLS))
+
+
+def run_benchmark(
+    tools: Annotated[list[Tool] | None, typer.Argument(help="By default, all.")] = None,
+    files: int = 1_000_000,
+    changes: int = 500_000,
+    directory: Annotated[Path | None, typer.Option(help="Parent of the scratch files.")] = None,
+):
+    """Compare TOOLS. The programs rsync, lsyncd and weed must be on the PATH."""
+    for tool in tools or TOOLS:
+        with tempfile.TemporaryDirectory(prefix="fidsync-", dir=directory) as scratch_directory:
+            wrong_file_count = TOOLS[tool](Workload(files, changes), Path(scratch_directory))
+            print(f"  wrong files: {wrong_file_count}", flush=True)
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)

@@ -1,0 +1,108 @@
+"""The trace that every tool replicates, and the stopwatch that times it."""
+
+import contextlib
+import itertools
+import os
+import random
+import time
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+
+import psutil
+
+from fidsync.sim.load.workload import CHECKPOINT_BYTES
+from fidsync.sim.replay import trace
+
+JOB_COUNT = 1000
+FILE_BYTES = 1024
+TIMEOUT_SECONDS = 1800
+
+_HARMONIC_SUM = sum(1 / rank for rank in range(1, JOB_COUNT + 1))
+# A stream is sequential, so a busy job has several.
+_CHANGES_PER_STREAM = 500
+_CHANGE_WEIGHTS = {"create": 72, "rewrite": 73, "delete": 52, "move": 30, "rename": 12, "hot": 1}
+
+
+@dataclass(frozen=True)
+class Workload:
+    file_count: int
+    change_count: int
+
+    def generate_directories(self, job):
+        for path in [f"{job}", f"{job}/0", f"{job}/1"]:
+            yield trace.Mkdir(path, 0o755, stream=job)
+        if job == 0:
+            yield trace.Create("0/checkpoint", 0o644)
+
+    def generate_files(self, job):
+        for number in range(self.file_count // JOB_COUNT):
+            path = f"{job}/{number % 2}/{number}.nc"
+            yield trace.Create(path, 0o644, stream=job)
+            yield trace.Write(path, 0, FILE_BYTES, number * JOB_COUNT + job, stream=job)
+
+    def generate_changes(self, job):
+        change_count = round(self.change_count / (job + 1) / _HARMONIC_SUM)
+        stream_count = change_count // _CHANGES_PER_STREAM + 1
+        paths = [line.path for line in itertools.islice(self.generate_files(job), 0, None, 2)]
+        for index in range(stream_count):
+            stream = index * JOB_COUNT + job
+            numbers = range(index, change_count, stream_count)
+            for line in _generate_stream(job, stream, paths[index::stream_count], numbers):
+                line.stream = stream
+                yield line
+        if job == 0:
+            for seed in range(self.change_count // sum(_CHANGE_WEIGHTS.values())):
+                yield trace.Write("0/checkpoint", 0, CHECKPOINT_BYTES, seed, stream=-1)
+
+
+def _generate_stream(job, stream, paths, numbers):
+    generator = random.Random(stream)
+    kinds = generator.choices(*zip(*_CHANGE_WEIGHTS.items(), strict=True), k=len(numbers))
+    for number, kind in zip(numbers, kinds, strict=True):
+        if kind == "hot":
+            continue  # One stream makes all of these, so that their order is defined.
+        if kind == "create" or not paths:
+            paths.append(f"{job}/0/new-{number}.nc")
+            yield trace.Create(paths[-1], 0o644)
+            yield trace.Write(paths[-1], 0, FILE_BYTES, generator.getrandbits(60))
+            continue
+        index = generator.randrange(len(paths))
+        if kind == "rewrite":
+            yield trace.Write(paths[index], 0, FILE_BYTES, generator.getrandbits(60))
+        elif kind == "delete":
+            yield trace.Unlink(paths.pop(index))
+        else:
+            path = paths[index]
+            paths[index] = f"{job}/{int(path.split('/')[1]) ^ (kind == 'move')}/new-{number}.nc"
+            yield trace.Rename(path, paths[index])
+
+
+def map_jobs(function):
+    with ProcessPoolExecutor() as executor:
+        return list(executor.map(function, range(JOB_COUNT)))
+
+
+@contextlib.contextmanager
+def time_drain(tool_name, workload):
+    """Time the block, and the write-back that makes its result durable."""
+    os.sync()
+    start_time = time.monotonic()
+    psutil.cpu_percent()
+    yield
+    os.sync()
+    seconds = time.monotonic() - start_time
+    core_count = psutil.cpu_percent() / 100 * psutil.cpu_count()
+    rate = workload.change_count / seconds
+    print(f"{tool_name}: {seconds:.1f} s, {rate:.0f} changes/s, {core_count:.1f} cores", flush=True)
+
+
+@contextlib.contextmanager
+def run_daemon(command, directory):
+    with (
+        (directory / "output.log").open("ab") as log_file,
+        psutil.Popen(command, cwd=directory, stdout=log_file, stderr=log_file) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.kill()

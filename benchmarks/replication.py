@@ -1,0 +1,242 @@
+"""Measures replication on a local cluster, then verifies the backup against the source."""
+
+import contextlib
+import enum
+import itertools
+import json
+import os
+import signal
+import sys
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import typer
+
+from benchmarks.testbed import TIMEOUT_SECONDS, Testbed, create_testbed, restrict_cores
+from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
+from fidsync.sim.load.generator import LoadGenerator, populate_files
+from fidsync.sim.load.workload import WorkloadSettings
+from fidsync.sim.stats import read_stats
+from tests.support.waiting import wait_until
+
+# The backlog accumulates at this multiple of the rate, or as fast as the simulator can.
+BACKLOG_RATE_FACTOR = 3
+
+
+class Scenario(enum.StrEnum):
+    UNREPLICATED = "unreplicated"
+    STEADY = "steady"
+    CATCH_UP = "catch-up"
+    FOLDED = "folded"
+    FAULTS = "faults"
+    RESTART = "restart"
+    TIMELINE = "timeline"
+
+
+@dataclass
+class Benchmark:
+    testbed: Testbed
+    workload: WorkloadSettings
+    rate: int
+    duration_seconds: float
+    backlog_records: int
+    replicator_cores: list[int]
+    seeds: itertools.count = field(default_factory=lambda: itertools.count(time.time_ns()))
+
+    def measure_unreplicated(self):
+        print("unreplicated:")
+        with self.generate_load(self.rate):
+            time.sleep(self.duration_seconds)
+
+    def measure_initial_sync(self, file_count):
+        start_time = time.time()
+        self.testbed.start_replicator(self.replicator_cores)
+        with self.testbed.report_resources():
+            seconds = self.testbed.wait_for_point(start_time)
+            link_bytes = self.testbed.get_link_counters().bytes_to_backup
+            print(
+                f"initial sync: {file_count:,} files in {seconds:.1f} s, "
+                f"{file_count / seconds:.0f} files/s, {link_bytes * 8 / seconds / 1e9:.2f} Gb/s"
+            )
+
+    def measure_steady(self):
+        testbed = self.testbed
+        start_point_id = testbed.read_newest_point().point_id
+        start_link_bytes = testbed.get_link_counters().bytes_to_backup
+        with self.generate_load(self.rate) as load, testbed.report_resources():
+            start_stats = read_stats(testbed.config)
+            with testbed.sample_point_ages() as ages:
+                time.sleep(self.duration_seconds)
+            end_stats = read_stats(testbed.config)
+            frozen_seconds = end_stats.frozen_seconds - start_stats.frozen_seconds
+            cut_count = end_stats.barrier_count - start_stats.barrier_count
+            median, p99 = np.percentile(ages, [50, 99])
+            print(
+                f"steady: point age p50 {median:.2f} s, p99 {p99:.2f} s, max {max(ages):.2f} s; "
+                f"{cut_count} cuts, frozen {frozen_seconds / self.duration_seconds:.2%}"
+            )
+        testbed.wait_for_point(time.time())
+        link_bytes = testbed.get_link_counters().bytes_to_backup - start_link_bytes
+        points = testbed.repository.list_points()
+        data_bytes = sum(p.stats.data_bytes for p in points if p.point_id > start_point_id)
+        print(
+            f"  link: {link_bytes / 1e6:.0f} MB for {data_bytes / 1e6:.0f} MB of changed chunks, "
+            f"overhead {(link_bytes - data_bytes) / load.get_change_count():.0f} B/change"
+        )
+
+    def measure_catch_up(self, label="catch-up"):
+        """Time from the end of a link outage until a point includes the whole backlog."""
+        testbed = self.testbed
+        testbed.wait_for_point(time.time())
+        testbed.set_link(is_up=False)
+        with self.generate_load(self.rate * BACKLOG_RATE_FACTOR, prints_report=False):
+            wait_until(
+                lambda: testbed.count_backlog_records() >= self.backlog_records,
+                TIMEOUT_SECONDS,
+                interval_seconds=0.5,
+            )
+        with self.generate_load(self.rate), testbed.report_resources():
+            stats = read_stats(testbed.config).shards
+            published_count = sum(testbed.read_newest_point().indexes)
+            record_count = sum(shard.current_index for shard in stats) - published_count
+            folded_count = sum(shard.cleared_index for shard in stats) - published_count
+            start_time = time.time()
+            testbed.set_link(is_up=True)
+            seconds = testbed.wait_for_point(start_time)
+            print(
+                f"{label}: {record_count:,} records ({folded_count / record_count:.0%} folded) "
+                f"in {seconds:.1f} s, {record_count / seconds:.0f} records/s"
+            )
+
+    def measure_folded(self):
+        default_cap = self.testbed.config.replication.backlog_cap_records
+        shard_count = len(self.testbed.select_nodes("mds"))
+        self.set_backlog_cap(self.backlog_records // shard_count // 10)
+        self.measure_catch_up("folded")
+        self.set_backlog_cap(default_cap)
+
+    def measure_faults(self):
+        """Each node stays down until a point that was cut after its failure is published."""
+        testbed = self.testbed
+        results = []
+        with self.generate_load(self.rate):
+            for signal_number, role in itertools.product(
+                [signal.SIGKILL, signal.SIGSTOP], ["coordinator", "sender", "receiver"]
+            ):
+                testbed.wait_for_point(time.time())
+                time.sleep(np.random.uniform(0, 2))  # Fail at any phase of a window.
+                node = self.select_node(role)
+                with testbed.sample_point_ages() as ages:
+                    node.send_signal(signal_number)
+                    for _ in range(2):
+                        testbed.wait_for_point(time.time())
+                node.send_signal(signal.SIGCONT)
+                testbed.start_replicator(self.replicator_cores)
+                results.append(f"{signal_number.name} {role} {max(ages):.1f} s")
+            print("faults: max point age after", ", ".join(results))
+
+    def measure_restart(self):
+        with self.generate_load(self.rate):
+            self.testbed.wait_for_point(time.time())
+            self.testbed.kill_replicator()
+            start_time = time.time()
+            self.testbed.start_replicator(self.replicator_cores)
+            print(f"restart: first new point after {self.testbed.wait_for_point(start_time):.1f} s")
+
+    def measure_timeline(self):
+        """Print the input of benchmarks.plot."""
+        testbed = self.testbed
+        events = {
+            "coordinator killed": lambda: testbed.kill_node(testbed.find_coordinator().name),
+            "restarted": lambda: testbed.start_replicator(self.replicator_cores),
+            "link down": lambda: testbed.set_link(is_up=False),
+            "link up": lambda: testbed.set_link(is_up=True),
+        }
+        event_indexes = {}
+        with self.generate_load(self.rate), testbed.sample_point_ages() as ages:
+            for name, apply_event in events.items():
+                time.sleep(self.duration_seconds / 5)
+                event_indexes[name] = len(ages)
+                apply_event()
+            time.sleep(self.duration_seconds / 5)
+        # The age grows linearly between publications, so the samples around them define the curve.
+        peaks = np.flatnonzero(np.diff(ages) < 0).tolist()
+        indexes = sorted({0, *peaks, *(index + 1 for index in peaks), len(ages) - 1})
+        timeline = {"events": event_indexes, "ages": [[i, round(ages[i], 1)] for i in indexes]}
+        print("timeline:", json.dumps(timeline, separators=(",", ":")))
+
+    def select_node(self, role):
+        coordinator = self.testbed.find_coordinator()
+        if role == "coordinator":
+            return coordinator
+        return next(node for node in self.testbed.select_nodes(role) if node != coordinator)
+
+    def set_backlog_cap(self, record_count):
+        self.testbed.kill_replicator()
+        self.testbed.update_settings({"replication": {"backlog_cap_records": record_count}})
+        self.testbed.start_replicator(self.replicator_cores)
+
+    @contextlib.contextmanager
+    def generate_load(self, rate, prints_report=True):
+        workload = msgspec.structs.replace(self.workload, seed=next(self.seeds))
+        duration_seconds = self.duration_seconds + TIMEOUT_SECONDS
+        with LoadGenerator(self.testbed.config, workload, rate, duration_seconds) as load:
+            wait_until(lambda: load.get_change_count() or load.is_finished(), TIMEOUT_SECONDS)
+            yield load
+        report = load.wait_for_report()
+        assert not report.failed_change_count, report
+        if prints_report:
+            print(
+                f"  load: {report.changes_per_second:.0f} changes/s,",
+                f"{report.record_count / report.change_count:.2f} records/change, latency ms",
+                *(f"{name} {value * 1000:.0f}" for name, value in report.latency_seconds.items()),
+            )
+
+
+def run_benchmark(
+    scenarios: Annotated[
+        list[Scenario] | None, typer.Argument(help="By default, steady and catch-up.")
+    ] = None,
+    files: Annotated[int, typer.Option(help="Files before replication starts.")] = 1_000_000,
+    file_size: Annotated[int, typer.Option(help="Mean bytes of those files.")] = 1024,
+    rate: Annotated[int, typer.Option(help="Changes per second.")] = 40_000,
+    duration: Annotated[float, typer.Option(help="Seconds of steady load.")] = 60,
+    backlog: Annotated[int, typer.Option(help="Records to catch up.")] = 4_000_000,
+    shards: int = 8,
+    storage_nodes: int = 4,
+    nodes: Annotated[int, typer.Option(help="Senders, and receivers.")] = DEFAULT_SENDER_COUNT,
+    pinned: Annotated[bool, typer.Option(help="Give each of those nodes one core.")] = False,
+    skewed: Annotated[bool, typer.Option(help="Half of the load on one shard; one idle.")] = False,
+    directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
+):
+    """Measure the initial sync and SCENARIOS, then verify the backup against the source."""
+    sys.stdout.reconfigure(line_buffering=True)
+    scenarios = scenarios or [Scenario.STEADY, Scenario.CATCH_UP]
+    shard_weights = (shards - 2, *[1] * (shards - 2), 0) if skewed else None
+    workload = WorkloadSettings(shard_weights=shard_weights)
+    options = ClusterOptions(
+        shards=shards, storage_nodes=storage_nodes, senders=nodes, receivers=nodes
+    )
+    cores = sorted(os.sched_getaffinity(0))
+    pinned_count = 2 * nodes if pinned else 0
+    with restrict_cores(cores[pinned_count:]), create_testbed(directory, options) as testbed:
+        benchmark = Benchmark(testbed, workload, rate, duration, backlog, cores[:pinned_count])
+        start_time = time.monotonic()
+        population = msgspec.structs.replace(workload, mean_file_bytes=file_size)
+        populate_files(testbed.config, population, files)
+        print(f"populate: {files / (time.monotonic() - start_time):.0f} files/s")
+        if Scenario.UNREPLICATED in scenarios:
+            scenarios.remove(Scenario.UNREPLICATED)
+            benchmark.measure_unreplicated()
+        benchmark.measure_initial_sync(files)
+        for scenario in scenarios:
+            getattr(benchmark, f"measure_{scenario.name.lower()}")()
+        testbed.verify_backup()
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)

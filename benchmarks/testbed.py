@@ -1,0 +1,166 @@
+"""A local cluster with default settings, and the instruments that observe it from outside."""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+
+from fidsync.cluster.process import stop_nodes
+from fidsync.repository.repository import Repository
+from fidsync.sim.stats import read_stats
+from tests.support.cluster import Cluster
+from tests.support.waiting import wait_until
+
+SAMPLE_INTERVAL_SECONDS = 0.1
+TIMEOUT_SECONDS = 600
+REPLICATOR_ROLES = ("sender", "receiver")
+
+
+class Testbed(Cluster):
+    def start_source(self):
+        self.start(self.select_nodes("mds", "oss", "link"))
+        self.repository = Repository.open(self.config.repository, create=True)
+
+    def select_nodes(self, *roles):
+        return [node for node in self.list_nodes() if node.role in roles]
+
+    def start_replicator(self, cores=None):
+        """Start the senders and receivers that are down, each pinned to one of `cores` if given."""
+        nodes = [*self.select_nodes("receiver"), *self.select_nodes("sender")]
+        for node, core in zip(nodes, cores or [], strict=False):
+            with restrict_cores([core]):
+                self.start([node])
+        self.start(nodes)
+
+    def kill_replicator(self):
+        stop_nodes(self.select_nodes(*REPLICATOR_ROLES), signal.SIGKILL)
+
+    def read_newest_point(self):
+        return self.repository.read_manifest().newest_point
+
+    def count_backlog_records(self):
+        current_indexes = [shard.current_index for shard in read_stats(self.config).shards]
+        return sum(current_indexes) - sum(self.read_newest_point().indexes)
+
+    def wait_for_point(self, start_time):
+        """Return the seconds from `start_time` until a point that was cut after it is published."""
+
+        def is_published():
+            point = self.read_newest_point()
+            return point and point.cut_time_ns / 1e9 > start_time
+
+        wait_until(is_published, TIMEOUT_SECONDS, interval_seconds=0.02)
+        return time.time() - start_time
+
+    def read_events(self, node, message):
+        lines = self.read_log(node.name).splitlines()
+        return [json.loads(line) for line in lines if f'"{message}"' in line]
+
+    def find_coordinator(self):
+        def get_last_cut_time(node):
+            events = self.read_events(node, "cut taken")
+            return events[-1]["end_monotonic_ns"] if events else 0
+
+        return max(self.select_nodes("sender"), key=get_last_cut_time)
+
+    def verify_backup(self):
+        start_time = time.monotonic()
+        self.run("verify", "--against-source")
+        print(f"verify --against-source: passed in {time.monotonic() - start_time:.0f} s")
+
+    @contextlib.contextmanager
+    def sample_point_ages(self):
+        """Yield a list that receives the age of the newest point every 100 ms."""
+        ages = []
+
+        def take_sample():
+            cut_time_ns = self.read_newest_point().cut_time_ns
+            ages.append(time.time() - cut_time_ns / 1e9)
+
+        with _call_periodically(take_sample, SAMPLE_INTERVAL_SECONDS):
+            yield ages
+
+    @contextlib.contextmanager
+    def report_resources(self):
+        """Print the cores that each role and its busiest node used, and the peak memory."""
+        processes = {
+            psutil.Process(pid): node.role for node in self.list_nodes() if (pid := node.get_pid())
+        }
+        peak_bytes = defaultdict(int)
+
+        def sample_memory():
+            for process, role in processes.items():
+                if role in REPLICATOR_ROLES:
+                    peak_bytes[role] = max(peak_bytes[role], process.memory_info().rss)
+
+        start_time = time.monotonic()
+        start_cpu_seconds = {process: sum(process.cpu_times()[:2]) for process in processes}
+        with _call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
+            yield
+        cores = defaultdict(list)
+        for process, role in processes.items():
+            cpu_seconds = sum(process.cpu_times()[:2]) - start_cpu_seconds[process]
+            cores[role].append(cpu_seconds / (time.monotonic() - start_time))
+        print(
+            "  cores (busiest node):",
+            *(f"{role} {sum(values):.1f} ({max(values):.1f})" for role, values in cores.items()),
+            "| peak MiB:",
+            *(f"{role} {size >> 20}" for role, size in peak_bytes.items()),
+        )
+
+
+@contextlib.contextmanager
+def create_testbed(parent_directory, options):
+    """Yield a cluster in a temporary directory. Its senders and receivers are not started."""
+    with tempfile.TemporaryDirectory(prefix="fidsync-", dir=parent_directory) as directory:
+        testbed = Testbed(Path(directory))
+        testbed.configure(options)
+        try:
+            testbed.start_source()
+            yield testbed
+        except BaseException:
+            for node in testbed.select_nodes(*REPLICATOR_ROLES):
+                if node.log_path.exists():
+                    print(f"{node.name}: {testbed.read_log(node.name)[-500:]}")
+            raise
+        finally:
+            testbed.stop()
+
+
+@contextlib.contextmanager
+def restrict_cores(cores):
+    """Restrict this thread, and the processes that it starts, to `cores`."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cores)
+
+
+@contextlib.contextmanager
+def _call_periodically(function, interval_seconds):
+    stop = threading.Event()
+
+    def run_loop():
+        for due_time in itertools.count(time.monotonic(), interval_seconds):
+            if stop.wait(due_time - time.monotonic()):
+                return
+            function()
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_loop)
+        try:
+            yield
+        finally:
+            stop.set()
+        future.result()
