@@ -28,7 +28,7 @@ def run_command(
     config_path: OptionalConfigOption = None,
     url: RepositoryOption = None,
     path: PathOption = "/",
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """List what was added, deleted, renamed or modified between two recovery points.
 
@@ -39,7 +39,7 @@ def run_command(
     with repository.pin_manifest() as manifest:
         old, new = (repository.open_view(manifest, point_id) for point_id in point_ids)
         changes = list_changes(old, new, os.fsencode(path))
-    if is_json:
+    if as_json:
         print_json(changes)
         return
     for change in changes:

@@ -26,13 +26,13 @@ def run_command(
     ],
     config_path: OptionalConfigOption = None,
     url: RepositoryOption = None,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """List the versions of PATH, oldest first, with the recovery points that contain each."""
     versions = list_versions(open_repository(config_path, url), os.fsencode(path))
     if not versions:
         raise PathNotFoundError(f"{path} does not exist in any retained recovery point")
-    if is_json:
+    if as_json:
         print_json(list(map(_describe_version, versions)))
     else:
         header = ["FIRST POINT", "LAST POINT", "SINCE", "MODE", "OWNER", "SIZE", "FID"]

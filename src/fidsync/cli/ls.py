@@ -32,7 +32,7 @@ def run_command(
     url: RepositoryOption = None,
     point_id: PointOption = None,
     time_text: TimeOption = None,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """List a directory, or one file, of a recovery point."""
     repository = open_repository(config_path, url)
@@ -42,7 +42,7 @@ def run_command(
             entries = list_directory(view, inode.fid)
         else:
             entries = iter([(os.fsencode(Path(path).name), inode)])
-        (_print_json_array if is_json else _print_lines)(entries)
+        (_print_json_array if as_json else _print_lines)(entries)
 
 
 def _print_json_array(entries: Iterator[tuple[bytes, Inode]]) -> None:

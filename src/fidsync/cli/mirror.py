@@ -47,7 +47,7 @@ def run_command(
         ),
     ] = None,
     worker_count: WorkersOption = None,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Keep DESTINATION equal to the newest recovery point, by applying only the changes.
 
@@ -55,9 +55,9 @@ def run_command(
     """
     index_path = index_path or get_default_index_path(destination)
     if is_status:
-        _print_status(index_path, is_json)
+        _print_status(index_path, as_json)
         return
-    if is_json and not is_once:
+    if as_json and not is_once:
         raise ConfigurationError("--json requires --once or --status")
     repository = open_repository(config_path, url)
     with open_mirror(
@@ -68,12 +68,12 @@ def run_command(
                 with show_progress() as report_progress:
                     report = mirror.update_tree(report_progress)
                 warn_of_omissions(report)
-                if not is_json:
+                if not as_json:
                     _print_update(report)
             if is_once:
                 break
             time.sleep(_POLL_INTERVAL_SECONDS)
-    _print_status(index_path, is_json)
+    _print_status(index_path, as_json)
 
 
 def _print_update(report: Report) -> None:
@@ -84,9 +84,9 @@ def _print_update(report: Report) -> None:
     )
 
 
-def _print_status(index_path: Path, is_json: bool) -> None:
+def _print_status(index_path: Path, as_json: bool) -> None:
     status = read_mirror_status(index_path)
-    if is_json:
+    if as_json:
         print_json(status)
     elif status.point_id is not None:
         print_line(f"The mirror equals point {status.point_id}.")

@@ -9,7 +9,7 @@ from fidsync.recovery.times import format_time, to_datetime
 def run_command(
     config_path: OptionalConfigOption = None,
     url: RepositoryOption = None,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """List the retained recovery points, oldest first."""
     repository = open_repository(config_path, url)
@@ -17,7 +17,7 @@ def run_command(
     labels: dict[int, list[str]] = {point.point_id: [] for point in points}
     for label, point_id in sorted(manifest.holds.items()):
         labels.setdefault(point_id, []).append(label)
-    if is_json:
+    if as_json:
         print_json(
             [
                 {

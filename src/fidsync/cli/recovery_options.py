@@ -115,11 +115,15 @@ def describe_inode(inode: Inode) -> dict[str, object]:
     }
 
 
-def warn_of_paths(reason: str, paths: list[bytes]) -> None:
-    for path in paths[:_MAX_LISTED_PATH_COUNT]:
-        print_warning(f"{reason}: {os.fsdecode(path)}")
+def abbreviate_paths(paths: list[bytes]) -> Iterator[str]:
+    yield from map(os.fsdecode, paths[:_MAX_LISTED_PATH_COUNT])
     if len(paths) > _MAX_LISTED_PATH_COUNT:
-        print_warning(f"{reason}: {len(paths) - _MAX_LISTED_PATH_COUNT:,} more; --json lists all")
+        yield f"{len(paths) - _MAX_LISTED_PATH_COUNT:,} more, which --json lists"
+
+
+def warn_of_paths(reason: str, paths: list[bytes]) -> None:
+    for line in abbreviate_paths(paths):
+        print_warning(f"{reason}: {line}")
 
 
 def warn_of_omissions(report: Report) -> None:

@@ -29,7 +29,7 @@ def run_command(
     time_text: TimeOption = None,
     path: PathOption = "/",
     worker_count: WorkersOption = None,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Copy a recovery point, or one --path of it, to DESTINATION.
 
@@ -44,7 +44,7 @@ def run_command(
         )
     warn_of_paths("open for writing at the cut", report.open_files)
     warn_of_omissions(report)
-    if is_json:
+    if as_json:
         print_json(report)
     else:
         count = report.written_entry_count

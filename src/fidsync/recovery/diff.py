@@ -9,9 +9,17 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.tree import Inode, Link, find_paths, iterate_inodes
+from fidsync.recovery.tree import (
+    Inode,
+    Link,
+    PathNotFoundError,
+    find_paths,
+    iterate_inodes,
+    resolve_path,
+)
 from fidsync.repository.tables import ENTRIES, INODES
 from fidsync.repository.view import View
+from fidsync.text import escape_text
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -29,7 +37,11 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
             "separates them; mount both and compare the trees"
         )
     fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
-    old_paths, new_paths = find_paths(old, fids, path), find_paths(new, fids, path)
+    if not _has_directory(old, path) and not _has_directory(new, path):
+        raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
+    old_paths, new_paths = (
+        find_paths(view, fids, path) if _has_directory(view, path) else {} for view in (old, new)
+    )
     changes = []
     old_inodes, new_inodes = (
         {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
@@ -41,6 +53,13 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
         if kind := _compare_inodes(old_inodes.get(fid, inode), inode):
             changes += [Change(kind, path, is_directory) for path in new_paths[fid].values()]
     return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+
+
+def _has_directory(view: View, path: bytes) -> bool:
+    try:
+        return stat.S_ISDIR(resolve_path(view, path).mode)
+    except PathNotFoundError:
+        return False
 
 
 def _find_changed_fids(earlier: View, later: View) -> BitMap64:

@@ -65,12 +65,13 @@ class _Listing:
             self._offset = entry[2]
 
 
-class PointFileSystem(mfusepy.Operations):  # type: ignore[misc]
+class PointFileSystem:
     """The method names and signatures are those of mfusepy."""
 
     use_ns = True
 
     def __init__(self, store: Store, view: View, on_mounted: Callable[[], None]) -> None:
+        self.is_initialized = False
         self._store = store
         self._view = view
         self._on_mounted = on_mounted
@@ -83,6 +84,7 @@ class PointFileSystem(mfusepy.Operations):  # type: ignore[misc]
 
     def init_with_config(self, connection: Any, _config: Any) -> None:
         connection.enable_capability(mfusepy.FuseCapability.POSIX_ACL)
+        self.is_initialized = True
         self._on_mounted()
 
     def statfs(self, path: str) -> dict[str, int]:

@@ -12,11 +12,17 @@ import msgspec
 
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination import plan
-from fidsync.recovery.destination.index import Index, State, Tree, open_index, read_saved_state
+from fidsync.recovery.destination.index import (
+    DestinationError,
+    Index,
+    State,
+    Tree,
+    open_index,
+    read_saved_state,
+)
 from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS, Step
 from fidsync.recovery.destination.update import (
     Destination,
-    DestinationError,
     Report,
     create_report,
     lock_destination,

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
+    DestinationError,
     Index,
     State,
     Tree,
@@ -15,7 +16,6 @@ from fidsync.recovery.destination.index import (
 from fidsync.recovery.destination.plan import plan_copy, plan_single_entry
 from fidsync.recovery.destination.steps import STEPS
 from fidsync.recovery.destination.update import (
-    DestinationError,
     Report,
     create_report,
     lock_destination,

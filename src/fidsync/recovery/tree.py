@@ -13,7 +13,12 @@ import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, to_bitmap, to_series
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    to_bitmap,
+)
 from fidsync.changelog.fid import OBJECT_ID_BITS, ROOT_FID, SEQUENCE_BITS, format_fid
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError
@@ -22,6 +27,8 @@ from fidsync.text import escape_text
 
 # Inode lookups decode whole row groups, so large batches are much cheaper per row.
 BATCH_ROW_COUNT = 500_000
+
+_MAX_SYMLINK_BYTES = 4096
 
 
 class PathNotFoundError(FidsyncError):
@@ -64,10 +71,31 @@ def iterate_inodes(rows: pl.DataFrame) -> Iterator[Inode]:
     return map(Inode._make, rows.select(Inode._fields).iter_rows())
 
 
+def is_invalid_inode() -> pl.Expr:
+    required = pl.col("mode", "uid", "gid", "link_count", "size", "device", "^.time_ns$")
+    target, size = pl.col("symlink_target"), pl.col("size")
+    has_content = has_file_type(stat.S_IFREG) | has_file_type(stat.S_IFDIR)
+    return (
+        pl.any_horizontal(required.is_null())
+        | (size < 0)
+        # Otherwise a device node could be restored as a large file, and be written through.
+        | (~has_content & (size > _MAX_SYMLINK_BYTES))
+        | (has_file_type(stat.S_IFLNK) & (target.is_null() | target.bin.contains(b"\0")))
+    )
+
+
+def read_valid_inodes(view: View, fids: BitMap64) -> pl.DataFrame:
+    inodes = view.read_inodes(fids)
+    for fid in inodes.filter(is_invalid_inode())["fid"]:
+        raise CorruptDataError(f"inode {format_fid(fid)} has invalid attributes")
+    if inodes.height < len(fids):
+        fid = (fids - to_bitmap(inodes["fid"])).min()
+        raise CorruptDataError(f"FID {format_fid(fid)} has no inode")
+    return inodes
+
+
 def read_inode(view: View, fid: int) -> Inode:
-    for inode in iterate_inodes(view.read_inodes(BitMap64([fid]))):
-        return inode
-    raise CorruptDataError(f"inode {format_fid(fid)} is missing from the repository")
+    return next(iterate_inodes(read_valid_inodes(view, BitMap64([fid]))))
 
 
 def split_path(path: bytes) -> list[bytes]:
@@ -120,10 +148,8 @@ def join_inodes(view: View, entries: pl.DataFrame) -> pl.DataFrame:
     """Return `parent_fid`, `name` and the inode row of each of `entries`, in order."""
     entries = entries.select("parent_fid", "name", "fid")
     _reject_entries(entries.filter(is_invalid_entry()), "has an invalid name or FID")
-    inodes = view.read_inodes(to_bitmap(entries["fid"]))
-    joined = entries.join(inodes, on="fid", how="left", maintain_order="left")
-    _reject_entries(joined.filter(pl.col("mode").is_null()), "has no inode")
-    return joined
+    inodes = read_valid_inodes(view, to_bitmap(entries["fid"]))
+    return entries.join(inodes, on="fid", how="left", maintain_order="left")
 
 
 def list_directory(view: View, fid: int) -> Iterator[tuple[bytes, Inode]]:
@@ -135,10 +161,6 @@ def list_directory(view: View, fid: int) -> Iterator[tuple[bytes, Inode]]:
 
 def get_directory_fids(inodes: pl.DataFrame) -> BitMap64:
     return to_bitmap(inodes.filter(has_file_type(stat.S_IFDIR))["fid"])
-
-
-def has_fid_in(fids: BitMap64, column: str = "fid") -> pl.Expr:
-    return pl.col(column).is_in(to_series(fids).implode())
 
 
 def walk_directories(
@@ -157,7 +179,7 @@ def walk_directories(
             rows = join_inodes(view, entries)
             directories = rows.filter(has_file_type(stat.S_IFDIR))
             fids = to_bitmap(directories["fid"])
-            is_repeated = pl.col("fid").is_duplicated() | has_fid_in(fids & visited_fids)
+            is_repeated = pl.col("fid").is_duplicated() | is_in_bitmap(fids & visited_fids)
             _reject_entries(directories.filter(is_repeated), "is a second link to a directory")
             visited_fids |= fids
             next_fids |= select_directories(fids)
@@ -171,7 +193,7 @@ def find_paths(view: View, fids: BitMap64, path: bytes = b"/") -> dict[int, dict
     The repository has no index by child, so this walks the subtree.
     """
     root_fid = resolve_path(view, path).fid
-    is_selected = has_fid_in(fids)
+    is_selected = is_in_bitmap(fids)
     frames = [
         rows.filter(is_selected | has_file_type(stat.S_IFDIR)).select(ENTRY_SCHEMA.names())
         for rows in walk_directories(view, BitMap64([root_fid] if fids else []))

@@ -1,16 +1,14 @@
 """A process pool for work that the GIL would serialize."""
 
 import itertools
-import multiprocessing
 import os
-import signal
-import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor
 from typing import Self, TypeVar
 
 from fidsync.errors import FidsyncError
+from fidsync.processes import create_process_pool
 
 TaskT = TypeVar("TaskT")
 ResultT = TypeVar("ResultT")
@@ -45,30 +43,26 @@ class WorkerPool:
             yield from ((task, function(task)) for task in tasks)
             return
         if self._executor is None:
-            # The thread pool of Polars does not survive a fork.
-            context = multiprocessing.get_context("spawn")
-            self._executor = ProcessPoolExecutor(self._worker_count, context, _initialize_worker)
-        futures: deque[tuple[TaskT, Future[ResultT]]] = deque()
+            self._executor = create_process_pool(self._worker_count, _limit_threads)
         try:
-            for task in tasks:
-                futures.append((task, self._executor.submit(function, task)))
-                if len(futures) > 2 * self._worker_count:
-                    yield futures[0][0], futures.popleft()[1].result()
-            while futures:
-                yield futures[0][0], futures.popleft()[1].result()
+            yield from map_in_order(self._executor, function, tasks, 2 * self._worker_count)
         except BrokenExecutor as error:
             raise FidsyncError("a worker process was killed; run the command again") from error
 
 
-def _initialize_worker() -> None:
+def map_in_order(
+    executor: Executor, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT], depth: int
+) -> Iterator[tuple[TaskT, ResultT]]:
+    """Unlike `Executor.map`, submit only `depth` tasks ahead of the consumer."""
+    futures: deque[tuple[TaskT, Future[ResultT]]] = deque()
+    for task in tasks:
+        futures.append((task, executor.submit(function, task)))
+        if len(futures) > depth:
+            task, future = futures.popleft()
+            yield task, future.result()
+    for task, future in futures:
+        yield task, future.result()
+
+
+def _limit_threads() -> None:
     os.environ["POLARS_MAX_THREADS"] = "1"
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-
-
-def _exit_with_parent() -> None:
-    """An orphaned worker would race with the command that resumes its work."""
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)

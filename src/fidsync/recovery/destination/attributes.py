@@ -7,8 +7,6 @@ from collections import Counter
 
 from fidsync.recovery.tree import Inode
 
-IS_PRIVILEGED = os.geteuid() == 0
-
 # The caller lacks a privilege, or the destination file system lacks a feature.
 _REFUSAL_ERRORS = {errno.EPERM, errno.EACCES, errno.ENOTSUP, errno.EINVAL, errno.E2BIG}
 # Other attributes that only the destination has, such as a Lustre layout, belong to it.
@@ -27,7 +25,7 @@ class AttributeWriter:
         """`target` is a descriptor, or a path whose last component is not followed."""
         follow = isinstance(target, int)  # The `os` functions require this of a descriptor.
         mode = 0 if inode.is_excluded else stat.S_IMODE(inode.mode)
-        if not IS_PRIVILEGED and stat.S_ISDIR(inode.mode):
+        if stat.S_ISDIR(inode.mode) and os.geteuid() != 0:
             mode |= stat.S_IRUSR | stat.S_IXUSR  # Other workers still open paths through it.
         # The owner comes first: changing it clears the set-ID bits and the capabilities.
         try:

@@ -11,7 +11,6 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-from fidsync.recovery.destination.attributes import IS_PRIVILEGED
 from fidsync.recovery.destination.index import Disposal, Index, Origin
 from fidsync.recovery.tree import Link
 
@@ -27,9 +26,9 @@ def close_descriptor(descriptor: int) -> Iterator[int]:
         os.close(descriptor)
 
 
-def make_writable(descriptor: int) -> None:
-    if not IS_PRIVILEGED and not (mode := os.fstat(descriptor).st_mode) & stat.S_IWUSR:
-        os.chmod(descriptor, stat.S_IMODE(mode) | stat.S_IWUSR)
+def make_writable(target: int | str) -> None:
+    if os.geteuid() != 0 and not (mode := os.stat(target).st_mode) & stat.S_IWUSR:
+        os.chmod(target, stat.S_IMODE(mode) | stat.S_IWUSR)
 
 
 def get_staged_name(fid: int) -> str:
@@ -41,12 +40,13 @@ class Directories(abc.ABC):
 
     def __init__(self, index: Index, root_fid: int, root: int, staging: int) -> None:
         self._index = index
-        self._root_fid = root_fid
+        self._root_fid = self._last_fid = root_fid
         self._root = root
         self.staging = staging
         self._descriptors: OrderedDict[int, int] = OrderedDict()
 
     def open_directory(self, fid: int) -> int:
+        self._last_fid = fid
         chain = []
         while fid != self._root_fid and fid not in self._descriptors:
             parent_fid, name = self._find_link(fid)
@@ -67,6 +67,14 @@ class Directories(abc.ABC):
         descriptor = self.open_directory(fid)
         make_writable(descriptor)
         return descriptor
+
+    def get_last_path(self) -> bytes:
+        """Return the relative path of the directory that was requested last."""
+        names, fid = [], self._last_fid
+        while fid != self._root_fid:
+            fid, name = self._find_link(fid)
+            names.append(name)
+        return b"/".join(reversed(names))
 
     def close(self) -> None:
         while self._descriptors:

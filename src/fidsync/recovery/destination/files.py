@@ -1,5 +1,6 @@
 """The steps of an update that create and modify everything but directories."""
 
+import errno
 import itertools
 import os
 import stat
@@ -9,7 +10,7 @@ from contextlib import suppress
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type
+from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.content import (
     Chunk,
@@ -17,7 +18,12 @@ from fidsync.recovery.destination.content import (
     load_chunks,
     write_chunks,
 )
-from fidsync.recovery.destination.directories import Directories, close_descriptor, get_staged_name
+from fidsync.recovery.destination.directories import (
+    Directories,
+    close_descriptor,
+    get_staged_name,
+    make_writable,
+)
 from fidsync.recovery.destination.index import SYNTHETIC_ROOT_FID, Origin
 from fidsync.recovery.destination.tasks import (
     TASK_BYTES,
@@ -28,7 +34,7 @@ from fidsync.recovery.destination.tasks import (
     open_destination,
 )
 from fidsync.recovery.handle import open_cached_repository, open_cached_view
-from fidsync.recovery.tree import Inode, Link, has_fid_in, iterate_inodes
+from fidsync.recovery.tree import Inode, Link, iterate_inodes
 
 _CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
@@ -58,7 +64,7 @@ def write_files(task: EntryTask) -> FailureCounts:
             small_files.select("fid", offset=pl.lit(0, pl.Int64), length="size")
         )
         store = open_cached_repository(update.view.url).store
-        chunks = load_chunks(store, rows, has_fid_in(existing_fids) & is_in_base(update))
+        chunks = load_chunks(store, rows, is_in_bitmap(existing_fids) & is_in_base(update))
 
         # A file inherits an ACL from a directory that already has its attributes.
         inherits_xattrs = update.base is not None or update.target.root_fid == SYNTHETIC_ROOT_FID
@@ -101,12 +107,13 @@ def write_range(task: RangeTask) -> FailureCounts:
 def open_file(directories: Directories, link: Link) -> int:
     """Open an existing file for writing. The caller resets its mode."""
     parent = directories.open_directory(link.parent_fid)
-    flags = os.O_WRONLY | os.O_NOFOLLOW | os.O_NONBLOCK
-    try:
-        return os.open(link.name, flags, dir_fd=parent)
-    except PermissionError:
-        os.chmod(link.name, 0o600, dir_fd=parent, follow_symlinks=False)
-        return os.open(link.name, flags, dir_fd=parent)
+    with close_descriptor(os.open(link.name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as handle:
+        # A tampered repository can claim that an existing device node is now a regular file.
+        if not stat.S_ISREG(os.fstat(handle).st_mode):
+            raise OSError(errno.EINVAL, "Not a regular file", link.name)
+        path = f"/proc/self/fd/{handle}"
+        make_writable(path)
+        return os.open(path, os.O_WRONLY)
 
 
 def _create_inode(

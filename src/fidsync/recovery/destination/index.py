@@ -53,6 +53,10 @@ CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, state BLOB);
 """
 
 
+class DestinationError(FidsyncError):
+    """The destination cannot be used."""
+
+
 class Origin(enum.IntEnum):
     """Where the inode of a pending entry is in the base tree."""
 
@@ -129,7 +133,7 @@ def open_index(path: Path) -> Iterator[Index]:
             connection.execute("PRAGMA synchronous = EXTRA")
             yield Index(path, connection)
     except sqlite3.DatabaseError as error:
-        raise FidsyncError(f"cannot use the index {path}: {error}") from error
+        raise DestinationError(f"cannot use the index {path}: {error}") from error
 
 
 def read_saved_state(path: Path) -> State | None:

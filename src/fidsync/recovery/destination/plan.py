@@ -9,7 +9,7 @@ from collections.abc import Iterable
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
+from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap, to_series
 from fidsync.changelog.fid import format_fid
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.destination.index import (
@@ -25,8 +25,8 @@ from fidsync.recovery.tree import (
     Inode,
     batch_pages,
     get_directory_fids,
-    has_fid_in,
     join_inodes,
+    read_valid_inodes,
     walk_directories,
 )
 from fidsync.repository.tables import ENTRIES, INODES
@@ -66,7 +66,7 @@ def plan_difference(index: Index, view: View, base: Tree) -> None:
         added = changes.filter(is_added)
         parent_fids = to_bitmap(added["parent_fid"])
         # The walk below finds the entries of directories that the destination lacks.
-        added = added.filter(~has_fid_in(select_unknown(parent_fids), "parent_fid"))
+        added = added.filter(~is_in_bitmap(select_unknown(parent_fids), "parent_fid"))
         added = join_inodes(view, added)
         _insert_pending(index, added)
         new_directories |= select_unknown(get_directory_fids(added))
@@ -229,7 +229,7 @@ def _add_changed_inodes(index: Index, view: View, changed_fids: BitMap64) -> Non
 def _move_to_pending(index: Index, view: View, fids: BitMap64) -> None:
     indexed_fids = to_series(BitMap64(fid for fid in fids if index.list_links("unchanged", fid)))
     for batch in indexed_fids.to_frame().iter_slices(BATCH_ROW_COUNT):
-        inodes = view.read_inodes(to_bitmap(batch["fid"]))
+        inodes = read_valid_inodes(view, to_bitmap(batch["fid"]))
         index.connection.executemany(
             f"INSERT INTO pending SELECT *, ?, {Origin.SAME_NAME} FROM unchanged WHERE fid = ?",
             inodes.select("size", "fid").iter_rows(),

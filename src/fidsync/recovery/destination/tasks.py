@@ -4,7 +4,7 @@ import itertools
 import os
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +17,14 @@ from fidsync.recovery.destination.directories import (
     TargetDirectories,
     close_descriptor,
 )
-from fidsync.recovery.destination.index import Index, Key, Origin, Tree, open_index
+from fidsync.recovery.destination.index import (
+    DestinationError,
+    Index,
+    Key,
+    Origin,
+    Tree,
+    open_index,
+)
 from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.repository.packs import CHUNK_BYTES
 from fidsync.repository.tables import CHUNKS
@@ -107,8 +114,13 @@ def open_destination(update: Update, tree: Tree) -> Iterator[tuple[Index, Direct
         staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
         stack.callback(os.close, staging)
         directories_class = TargetDirectories if tree == update.target else BaseDirectories
-        with closing(directories_class(index, tree.root_fid, root, staging)) as directories:
+        directories = directories_class(index, tree.root_fid, root, staging)
+        stack.callback(directories.close)
+        try:
             yield index, directories
+        except OSError as error:
+            path = update.destination / os.fsdecode(directories.get_last_path())
+            raise DestinationError(f"cannot update directory {path}: {error}") from error
 
 
 def _list_range_offsets(update: Update, fid: int, size: int, is_new: bool) -> Iterator[int]:

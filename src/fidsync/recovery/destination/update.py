@@ -12,14 +12,13 @@ from pathlib import Path
 import msgspec
 from pyroaring import BitMap64
 
-from fidsync.errors import FidsyncError
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     close_descriptor,
     make_writable,
 )
-from fidsync.recovery.destination.index import FIRST_KEY, Index, State
+from fidsync.recovery.destination.index import FIRST_KEY, DestinationError, Index, State
 from fidsync.recovery.destination.steps import Step
 from fidsync.recovery.destination.tasks import FailureCounts, Update
 from fidsync.recovery.handle import ViewHandle
@@ -30,10 +29,6 @@ from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.manifest import Point
 
 CHECKPOINT_INTERVAL_SECONDS = 30.0
-
-
-class DestinationError(FidsyncError):
-    """The destination cannot be used."""
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,125 @@
+"""`fidsync verify`."""
+
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich import filesize
+
+from fidsync.cli.options import JsonOption
+from fidsync.cli.output import ExitCode, print_json, print_line
+from fidsync.cli.recovery_options import (
+    OptionalConfigOption,
+    RepositoryOption,
+    TimeOption,
+    WorkersOption,
+    abbreviate_paths,
+    open_repository,
+    select_point,
+    show_progress,
+)
+from fidsync.config import load_config
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.verification.scrub import Scrubber
+from fidsync.recovery.verification.verify import Verification, Verifier
+from fidsync.sender.control import hold_snapshot
+from fidsync.source.factory import open_source
+from fidsync.source.interface import Snapshot
+from fidsync.text import parse_rate
+
+
+def run_command(
+    config_path: OptionalConfigOption = None,
+    url: RepositoryOption = None,
+    point_id: Annotated[
+        int | None, typer.Option("--point", metavar="ID", help="Check only this recovery point.")
+    ] = None,
+    time_text: TimeOption = None,
+    is_against_source: Annotated[
+        bool, typer.Option("--against-source", help="Compare a new point with its snapshot.")
+    ] = False,
+    is_repair: Annotated[
+        bool, typer.Option("--repair", help="Fetch damaged data that the source still has.")
+    ] = False,
+    timeout_seconds: Annotated[
+        float,
+        typer.Option("--timeout", metavar="SECONDS", min=0, help="Wait this long for a new point."),
+    ] = 600,
+    rate_text: Annotated[
+        str | None, typer.Option("--rate", metavar="RATE", help="Limit the scrub, as in 500MB/s.")
+    ] = None,
+    checkpoint_path: Annotated[
+        Path | None,
+        typer.Option("--checkpoint", metavar="FILE", help="Save progress here and resume from it."),
+    ] = None,
+    worker_count: WorkersOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Check the checksums of all retained data, and the tree of the newest recovery point.
+
+    The exit code is 3 if there is damage or a difference.
+    """
+    if (is_against_source or is_repair) and config_path is None:
+        raise ConfigurationError("--against-source and --repair read the source; use -c FILE")
+    if is_against_source and (point_id, time_text, checkpoint_path) != (None, None, None):
+        raise ConfigurationError(
+            "--against-source creates its own point, so it excludes --point, --at and --checkpoint"
+        )
+    bytes_per_second = None if rate_text is None else parse_rate(rate_text)
+    repository = open_repository(config_path, url)
+    point_id = select_point(repository, point_id, time_text)
+    with ExitStack() as stack:
+        report_progress = stack.enter_context(show_progress())
+
+        def open_new_snapshot() -> tuple[int, Snapshot]:
+            assert config_path is not None
+            report_progress("Waiting for a new point", 0, None)
+            config = load_config(config_path)
+            reply = stack.enter_context(hold_snapshot(config, timeout_seconds))
+            source = stack.enter_context(closing(open_source(config)))
+            return reply.point_id, source.open_snapshot(reply.snapshot_name)
+
+        snapshot = None
+        if is_against_source:
+            point_id, snapshot = open_new_snapshot()
+        scrubber = Scrubber(
+            repository, point_id, checkpoint_path, bytes_per_second, report_progress
+        )
+        verifier = Verifier(repository, scrubber, worker_count, report_progress)
+        verification = verifier.check_backup(snapshot)
+        if is_repair and verification.damaged_objects:
+            verifier.repair_chunks(verification, snapshot or open_new_snapshot()[1])
+    (print_json if as_json else _print_verification)(verification)
+    if checkpoint_path:
+        checkpoint_path.unlink(missing_ok=True)
+    if not verification.is_intact:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
+    if not as_json:
+        result = "equals the source" if is_against_source else "is a valid tree"
+        print_line(f"No damage found. Point {verification.point_id} {result}.")
+
+
+def _print_verification(verification: Verification) -> None:
+    print_line(
+        f"Checked {verification.run_count:,} table runs and {verification.chunk_count:,} chunks "
+        f"({filesize.decimal(verification.data_bytes)})."
+    )
+    if verification.repaired_chunk_count:
+        print_line(f"Chunks repaired: {verification.repaired_chunk_count:,}.")
+    for damage in verification.damaged_objects:
+        print_line(f"damaged: {damage.error}")
+        if ids := damage.point_ids:
+            print_line(f"  affected points: {len(ids):,} (first {ids[0]}, last {ids[-1]})")
+        _print_paths(damage.paths)
+    for problem in verification.problems:
+        print_line(
+            f"point {verification.point_id}: {problem.description} "
+            f"(inodes: {problem.inode_count:,})"
+        )
+        _print_paths(problem.paths)
+
+
+def _print_paths(paths: list[bytes]) -> None:
+    for line in abbreviate_paths(paths):
+        print_line(f"  {line}")

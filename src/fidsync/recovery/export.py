@@ -1,0 +1,148 @@
+"""Reads a recovery point or a local directory as a stream of tree entries."""
+
+import errno
+import itertools
+import os
+import stat
+from collections import deque
+from collections.abc import Iterator
+from pathlib import Path
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import has_file_type
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import FidsyncError
+from fidsync.recovery.destination.directories import close_descriptor
+from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.tree import Inode, iterate_inodes, read_inode, walk_directories
+from fidsync.repository.packs import CHUNK_BYTES, read_chunk_data
+from fidsync.repository.store import Store
+from fidsync.repository.view import View
+from fidsync.source.tree import TreeEntry
+from fidsync.text import escape_text
+
+_BATCH_ENTRY_COUNT = 20_000
+_BATCH_BYTES = 32 << 20
+
+Chunks = Iterator[tuple[int, bytes]]
+
+
+def read_point(store: Store, view: View) -> Iterator[TreeEntry]:
+    directory_paths = {ROOT_FID: b""}
+    yield _convert_inode(b"", read_inode(view, ROOT_FID), iter(()))
+    for level in walk_directories(view, BitMap64([ROOT_FID])):
+        # In FID order, the chunks of consecutive files are consecutive too.
+        for rows in level.sort("fid").iter_slices(_BATCH_ENTRY_COUNT):
+            files = rows.filter(has_file_type(stat.S_IFREG))
+            ranges = files.select("fid", offset=pl.lit(0, pl.Int64), length="size")
+            chunk_rows = view.read_chunks(ranges)
+            chunk_counts = dict(chunk_rows["fid"].value_counts().iter_rows())
+            all_chunks = _read_stored_chunks(store, chunk_rows)
+            links = rows.select("parent_fid", "name").iter_rows()
+            for (parent_fid, name), inode in zip(links, iterate_inodes(rows), strict=True):
+                path = os.path.join(directory_paths[parent_fid], name)
+                if stat.S_ISDIR(inode.mode):
+                    directory_paths[inode.fid] = path
+                chunks = itertools.islice(all_chunks, chunk_counts.pop(inode.fid, 0))
+                yield _convert_inode(path, inode, chunks)
+                deque(chunks, maxlen=0)  # Skips the chunks that the caller did not read.
+
+
+def read_directory(root: Path) -> Iterator[TreeEntry]:
+    """Raises an error after the last entry if the tree changed while it was read."""
+    signature = 0
+    for path, short_path, status in _walk_directory(root):
+        signature += _hash_status(path, status)
+        is_linked = status.st_nlink > 1 and not stat.S_ISDIR(status.st_mode)
+        yield TreeEntry(
+            path=path,
+            # An overlay can keep the inode number of a link that it copied up and then modified.
+            link_key=(status.st_dev, status.st_ino, status.st_ctime_ns) if is_linked else None,
+            mode=status.st_mode,
+            uid=status.st_uid,
+            gid=status.st_gid,
+            size=status.st_size,
+            device=status.st_rdev,
+            atime_ns=status.st_atime_ns,
+            mtime_ns=status.st_mtime_ns,
+            symlink_target=os.readlink(short_path) if stat.S_ISLNK(status.st_mode) else None,
+            xattrs=_read_xattrs(short_path),
+            chunks=_read_file(short_path) if stat.S_ISREG(status.st_mode) else iter(()),
+        )
+    if signature != sum(_hash_status(path, status) for path, _, status in _walk_directory(root)):
+        raise FidsyncError(f"{root} changed while it was read; stop the programs that write to it")
+
+
+def _convert_inode(path: bytes, inode: Inode, chunks: Chunks) -> TreeEntry:
+    """As in a restore, an excluded file is empty and has mode 000."""
+    return TreeEntry(
+        path=path,
+        link_key=inode.fid if inode.link_count > 1 and not stat.S_ISDIR(inode.mode) else None,
+        mode=stat.S_IFMT(inode.mode) if inode.is_excluded else inode.mode,
+        uid=inode.uid,
+        gid=inode.gid,
+        size=0 if inode.is_excluded else inode.size,
+        device=inode.device,
+        atime_ns=inode.atime_ns,
+        mtime_ns=inode.mtime_ns,
+        symlink_target=inode.symlink_target,
+        xattrs=inode.decode_xattrs(),
+        chunks=chunks,
+    )
+
+
+def _read_stored_chunks(store: Store, rows: pl.DataFrame) -> Chunks:
+    batch_index = pl.col("length").cum_sum() // _BATCH_BYTES
+    for _, batch in rows.group_by(batch_index.alias("batch_index"), maintain_order=True):
+        yield from zip(batch["offset"], read_chunk_data(store, batch), strict=True)
+
+
+def _walk_directory(root: Path) -> Iterator[tuple[bytes, bytes, os.stat_result]]:
+    """Yield each relative path, an equivalent path that is below PATH_MAX, and its status."""
+
+    def raise_error(error: OSError) -> None:
+        name = escape_text(str(error.filename))
+        raise FidsyncError(f"cannot list {name} below {root}: {error.strerror}") from error
+
+    with close_descriptor(os.open(root, os.O_RDONLY | os.O_DIRECTORY)) as root_descriptor:
+        yield b"", b"/proc/self/fd/%d/." % root_descriptor, os.fstat(root_descriptor)
+        staging_name = os.fsencode(Destination(root, root_descriptor).staging_path.name)
+        directories = os.fwalk(b".", onerror=raise_error, dir_fd=root_descriptor)
+        for directory, directory_names, file_names, descriptor in directories:
+            if directory == b"." and staging_name in directory_names:  # The index of a mirror.
+                directory_names.remove(staging_name)
+            for name in directory_names + file_names:
+                short_path = b"/proc/self/fd/%d/%s" % (descriptor, name)
+                yield os.path.join(directory[2:], name), short_path, os.lstat(short_path)
+
+
+def _hash_status(path: bytes, status: os.stat_result) -> int:
+    return hash((path, status.st_size, status.st_mtime_ns, status.st_ctime_ns))
+
+
+def _read_xattrs(path: bytes) -> dict[bytes, bytes]:
+    try:
+        names = os.listxattr(path, follow_symlinks=False)
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return {}
+    return {os.fsencode(name): os.getxattr(path, name, follow_symlinks=False) for name in names}
+
+
+def _read_file(path: bytes) -> Chunks:
+    with close_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW)) as descriptor:
+        offset = 0
+        while True:
+            try:
+                offset = os.lseek(descriptor, offset, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno != errno.ENXIO:
+                    raise
+                return
+            data = os.pread(descriptor, CHUNK_BYTES - offset % CHUNK_BYTES, offset)
+            if data != bytes(len(data)):  # Not every file system reports its holes.
+                yield offset, data
+            offset += len(data)

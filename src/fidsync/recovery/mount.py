@@ -1,0 +1,131 @@
+"""Mounting a recovery point, read-only or under a writable overlay."""
+
+import logging
+import os
+import secrets
+import subprocess
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+import mfusepy
+import msgspec
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.encoding import decode_json, encode_json
+from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.files import write_file_atomically
+from fidsync.recovery.destination.attributes import AttributeWriter
+from fidsync.recovery.filesystem import PointFileSystem
+from fidsync.recovery.tree import read_inode
+from fidsync.repository.repository import Repository
+from fidsync.repository.store import Store, StoreError
+from fidsync.repository.view import View
+
+_CACHE_SECONDS = 86400  # A point never changes.
+_BASE_FILE_NAME = "base.json"
+
+logger = logging.getLogger(__name__)
+
+
+class MountError(FidsyncError):
+    """The kernel or libfuse refused a mount."""
+
+
+class OverlayBase(msgspec.Struct, frozen=True):
+    """The point under an overlay. The overlay's files are meaningless on any other."""
+
+    repository_id: str
+    point_id: int
+    hold_label: str
+
+
+def serve_point(store: Store, view: View, mountpoint: Path, on_mounted: Callable[[], None]) -> None:
+    """Return once `mountpoint` is unmounted, or on SIGINT or SIGTERM."""
+    file_system = PointFileSystem(store, view, on_mounted)
+    try:
+        mfusepy.FUSE(
+            file_system,
+            str(mountpoint.absolute()),
+            fsname=f"fidsync-point-{view.point_id}",
+            foreground=True,
+            ro=True,
+            use_ino=True,
+            default_permissions=True,
+            allow_other=os.geteuid() == 0,
+            kernel_cache=True,
+            attr_timeout=_CACHE_SECONDS,
+            entry_timeout=_CACHE_SECONDS,
+            negative_timeout=_CACHE_SECONDS,
+        )
+    except RuntimeError as error:
+        if not file_system.is_initialized:  # libfuse also reports a signal as an error.
+            raise MountError(f"cannot mount {mountpoint}: libfuse returned {error}") from error
+
+
+def prepare_overlay(repository: Repository, directory: Path, point_id: int | None) -> OverlayBase:
+    """Create or reopen an overlay directory, and exempt its point from retention."""
+    if os.geteuid() != 0:
+        raise ConfigurationError(
+            "--writable mounts the kernel's overlay file system; run it as root"
+        )
+    repository_id, base_path = repository.read_manifest().repository_id, directory / _BASE_FILE_NAME
+    if not base_path.exists():
+        point = repository.catalog.find_point(repository.read_manifest(), point_id)
+        directory.mkdir(0o700, parents=True, exist_ok=True)
+        if any(directory.iterdir()):
+            raise ConfigurationError(f"--writable {directory} is neither empty nor an overlay")
+        base = OverlayBase(repository_id, point.point_id, f"overlay-{secrets.token_hex(4)}")
+        write_file_atomically(base_path, encode_json(base))
+    base = decode_json(base_path.read_bytes(), OverlayBase, str(base_path))
+    if base.repository_id != repository_id or point_id not in (None, base.point_id):
+        raise ConfigurationError(
+            f"--writable {directory} holds changes to point {base.point_id} of repository "
+            f"{base.repository_id}; select that point, or choose an empty directory"
+        )
+    try:
+        repository.add_hold(base.hold_label, base.point_id)
+    except StoreError as error:  # A read-only or full repository must stay usable.
+        logger.warning("cannot hold the point of the overlay", extra={"error": str(error)})
+    return base
+
+
+def serve_overlay(
+    store: Store, view: View, directory: Path, mountpoint: Path, on_mounted: Callable[[], None]
+) -> None:
+    """Like `serve_point`, with all changes written to `directory`."""
+    _create_layers(view, directory)
+    mountpoint, lower = mountpoint.resolve(), directory.resolve() / "lower"
+    original_device = mountpoint.stat().st_dev
+    errors: list[str] = []
+
+    def mount_overlay() -> None:
+        # Relative paths need no escaping. The last two options make a rename or a chmod cheap.
+        options = "lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=on,metacopy=on"
+        command = ["mount", "-t", "overlay", "-o", options, "fidsync-overlay", str(mountpoint)]
+        result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+        if result.returncode:
+            errors.append(" ".join(result.stderr.split()))
+        else:
+            on_mounted()
+        # The overlay then has the only reference, so unmounting it ends the FUSE session.
+        subprocess.run(["umount", "--lazy", lower])
+
+    try:
+        serve_point(store, view, lower, threading.Thread(target=mount_overlay).start)
+    finally:
+        if mountpoint.stat().st_dev != original_device:
+            subprocess.run(["umount", "--lazy", mountpoint])
+    if errors:
+        raise MountError(f"cannot mount an overlay with --writable {directory}: {errors[0]}")
+
+
+def _create_layers(view: View, directory: Path) -> None:
+    # `work` is created last, so that an interrupted preparation is repeated.
+    if not (directory / "work").exists():
+        (directory / "lower").mkdir(exist_ok=True)
+        (directory / "upper").mkdir(exist_ok=True)
+        # The root of an overlay has the attributes of its upper layer.
+        attributes = AttributeWriter(removes_xattrs=True)
+        attributes.write_attributes(bytes(directory / "upper"), read_inode(view, ROOT_FID))
+        (directory / "work").mkdir()

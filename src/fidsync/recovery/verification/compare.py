@@ -1,0 +1,142 @@
+"""Comparing a recovery point with the snapshot that it was made from.
+
+If each inode and each directory of the point equals the source's, and the point is a tree, then
+the source has nothing else. The comparison trusts neither records nor data versions.
+"""
+
+import functools
+import stat
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import (
+    INODE_SCHEMA,
+    RANGE_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    to_bitmap,
+)
+from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.tree import get_directory_fids
+from fidsync.recovery.verification.scrub import split_by_length
+from fidsync.recovery.verification.structure import Problems
+from fidsync.recovery.workers import map_in_order
+from fidsync.repository.packs import CHUNK_BYTES, hash_chunks
+from fidsync.repository.tables import CHUNKS, INODES
+from fidsync.repository.view import View
+from fidsync.source.interface import Snapshot
+
+_THREAD_COUNT = 8
+_RANGE_END = pl.col("offset") + pl.col("length")
+_BATCH_INODE_COUNT = 20_000
+_EXTENT_BATCH_BYTES = 64 << 30
+# A read changes the access time without a record.
+_COMPARED_COLUMNS = [
+    name for name in INODE_SCHEMA if name not in ("fid", "atime_ns", "data_version")
+]
+
+
+def compare_with_snapshot(
+    view: View, snapshot: Snapshot, report_progress: ReportProgress
+) -> Problems:
+    """Data is compared by hash; a scrub shows that the packs match the hashes."""
+    problems: Problems = defaultdict(BitMap64)
+    inodes = (
+        rows for page in view.scan_table(INODES) for rows in page.iter_slices(_BATCH_INODE_COUNT)
+    )
+    chunks = (rows for page in view.scan_table(CHUNKS) for rows in split_by_length(page))
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        for table, compare, batches in [
+            (INODES, _compare_inodes, inodes),
+            (CHUNKS, _compare_chunks, chunks),
+        ]:
+            row_count, total_count = 0, sum(run.row_count for run in view.list_runs(table))
+            function = functools.partial(compare, view, snapshot)
+            for batch, differences in map_in_order(executor, function, batches, _THREAD_COUNT):
+                for subject, fids in differences.items():
+                    problems[f"{subject} differs from the source"] |= fids
+                row_count += batch.height
+                report_progress(f"Comparing {table.name}", row_count, total_count)
+    return {description: fids for description, fids in problems.items() if fids}
+
+
+def _compare_inodes(view: View, snapshot: Snapshot, inodes: pl.DataFrame) -> Problems:
+    fids = to_bitmap(inodes["fid"])
+    pairs = inodes.join(snapshot.read_inodes(fids), on="fid", suffix="_source")
+    differences = {"existence": fids - to_bitmap(pairs["fid"])}
+    for name in _COMPARED_COLUMNS:
+        differences[name] = to_bitmap(
+            pairs["fid"].filter(pairs[name].ne_missing(pairs[f"{name}_source"]))
+        )
+
+    directory_fids = get_directory_fids(pairs)
+    digests = _digest_listings(view.list_entries(directory_fids)).items()
+    source_digests = _digest_listings(snapshot.list_directories(directory_fids)).items()
+    differences["listing"] = BitMap64(fid for fid, _ in digests ^ source_digests)
+
+    files = pairs.filter(
+        has_file_type(stat.S_IFREG, "mode_source") & ~is_in_bitmap(view.point.excluded_fids)
+    )
+    differences["data"] = BitMap64()
+    for holes in _list_holes(view, snapshot, files.select("fid", size="size_source")):
+        data = np.frombuffer(snapshot.read_data(holes), np.uint8)
+        starts = (holes["length"].cum_sum() - holes["length"]).to_numpy()
+        differences["data"] |= to_bitmap(holes.filter(np.maximum.reduceat(data, starts) > 0)["fid"])
+    return differences
+
+
+def _compare_chunks(_view: View, snapshot: Snapshot, chunks: pl.DataFrame) -> Problems:
+    # The inode comparison reports the files that are absent or shorter at the source.
+    inodes = snapshot.read_inodes(to_bitmap(chunks["fid"])).filter(has_file_type(stat.S_IFREG))
+    chunks = chunks.join(inodes, on="fid", maintain_order="left")
+    chunks = chunks.filter(pl.col("offset") + pl.col("length") <= pl.col("size"))
+    hashes = hash_chunks(snapshot.read_data(chunks.select(*RANGE_SCHEMA)), chunks["length"])
+    return {"data": to_bitmap(chunks["fid"].filter(hashes != chunks["hash"]))}
+
+
+def _digest_listings(pages: Iterable[pl.DataFrame]) -> dict[int, int]:
+    """Sum the hashes of each directory's entries, which needs neither an order nor memory."""
+    digests: dict[int, int] = defaultdict(int)
+    for page in pages:
+        hashes = page.select("parent_fid", hash=pl.struct("name", "fid").hash().cast(pl.Int128))
+        for fid, digest in hashes.group_by("parent_fid").sum().iter_rows():
+            digests[fid] += digest
+    return digests
+
+
+def _list_holes(view: View, snapshot: Snapshot, files: pl.DataFrame) -> Iterator[pl.DataFrame]:
+    """Yield batches of the ranges that are allocated at the source but are holes in `view`."""
+    extents = snapshot.list_extents(to_bitmap(files["fid"])).join(files, on="fid")
+    extents = extents.with_columns(
+        length=pl.min_horizontal("length", pl.col("size") - pl.col("offset"))
+    )
+    for batch in split_by_length(_split_ranges(extents, _EXTENT_BATCH_BYTES), _EXTENT_BATCH_BYTES):
+        pieces = _split_ranges(batch, CHUNK_BYTES)
+        slots = pieces.select("fid", offset="aligned_offset", length=pl.lit(1, pl.Int64))
+        chunks = view.read_chunks(slots).select(
+            "fid", aligned_offset="offset", chunk_end=_RANGE_END
+        )
+        start = pl.max_horizontal("offset", "chunk_end")
+        holes = pieces.join(chunks, on=["fid", "aligned_offset"], how="left")
+        holes = holes.select("fid", offset=start, length=_RANGE_END - start)
+        yield from split_by_length(holes.filter(pl.col("length") > 0))
+
+
+def _split_ranges(ranges: pl.DataFrame, alignment: int) -> pl.DataFrame:
+    """Split `ranges` at the multiples of `alignment`."""
+    aligned_offsets = pl.int_ranges(
+        pl.col("offset") // alignment * alignment, _RANGE_END, alignment
+    )
+    start = pl.max_horizontal("offset", "aligned_offset")
+    end = pl.min_horizontal(_RANGE_END, pl.col("aligned_offset") + alignment)
+    return (
+        ranges.filter(pl.col("length") > 0)
+        .with_columns(aligned_offset=aligned_offsets)
+        .explode("aligned_offset")
+        .select("fid", "aligned_offset", offset=start, length=end - start)
+    )

@@ -1,0 +1,147 @@
+"""Reading stored objects back and checking their checksums.
+
+Chunks are read in key order. Unlike the names of runs and packs, a key survives compaction, so
+it can be the checkpoint of a scrub that takes weeks.
+"""
+
+import functools
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import to_bitmap
+from fidsync.encoding import decode_json, encode_json
+from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.files import write_file_atomically
+from fidsync.recovery.handle import open_cached_repository
+from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.packs import read_intact_chunks
+from fidsync.repository.repository import Repository
+from fidsync.repository.runs import Run
+from fidsync.repository.store import Store, StoreError, verify_checksum
+from fidsync.repository.tables import CHUNKS
+from fidsync.repository.view import View
+
+BATCH_BYTES = 64 << 20
+CHECKPOINT_INTERVAL_SECONDS = 10.0
+
+
+class Checkpoint(msgspec.Struct, kw_only=True):
+    repository_id: str
+    point_id: int | None  # None for all retained points.
+    next_key: tuple[int, int, int] = (0, 0, 0)  # Epoch, FID and offset.
+    chunk_count: int = 0
+    data_bytes: int = 0
+    damaged_fids: dict[str, BitMap64] = {}  # By pack key.
+
+
+class Scrubber:
+    def __init__(
+        self,
+        repository: Repository,
+        point_id: int | None,
+        checkpoint_path: Path | None,
+        bytes_per_second: float | None,
+        report_progress: ReportProgress,
+    ) -> None:
+        repository_id = repository.read_manifest().repository_id
+        self.checkpoint = _load_checkpoint(checkpoint_path, repository_id, point_id)
+        self._repository = repository
+        self._checkpoint_path = checkpoint_path
+        self._bytes_per_second = bytes_per_second
+        self._report_progress = report_progress
+        self._next_read_time = self._next_checkpoint_time = time.monotonic()
+
+    def check_runs(self, runs: list[Run]) -> dict[Run, str]:
+        """Return the damaged runs, each with its error."""
+        errors = {}
+        for index, run in enumerate(runs):
+            self._report_progress("Checking tables", index, len(runs))
+            self._limit_rate(run.size)
+            try:
+                verify_checksum(run.key, self._repository.store.get(run.key), run.checksum)
+            except (CorruptDataError, StoreError) as error:
+                errors[run] = str(error)
+        return errors
+
+    def check_chunks(self, runs: list[Run], view: View | None, pool: WorkerPool) -> None:
+        """Check the chunks of `view`, or all versions in `runs`, and update `checkpoint`."""
+        checkpoint = self.checkpoint
+        runs = [run for run in runs if run.table == CHUNKS.name]
+        total_count = sum(run.row_count for run in runs)
+        check_batch = functools.partial(_check_batch, self._repository.store.url)
+        for epoch in sorted({run.epoch for run in runs if run.epoch >= checkpoint.next_key[0]}):
+            start = max(checkpoint.next_key, (epoch, 0, 0))[1:]
+            batches = self._list_batches([run for run in runs if run.epoch == epoch], view, start)
+            for batch, damaged in pool.run_tasks(check_batch, batches):
+                for (pack_key,), rows in damaged.group_by("pack_key"):
+                    fids = checkpoint.damaged_fids.setdefault(str(pack_key), BitMap64())
+                    fids |= to_bitmap(rows["fid"])
+                checkpoint.next_key = epoch, batch["fid"][-1], batch["offset"][-1] + 1
+                checkpoint.chunk_count += batch.height
+                checkpoint.data_bytes += int(batch["length"].sum())
+                self._save_checkpoint()
+                self._report_progress("Checking data", checkpoint.chunk_count, total_count)
+
+    def _list_batches(
+        self, runs: list[Run], view: View | None, start: tuple[int, int]
+    ) -> Iterator[pl.DataFrame]:
+        if view:
+            pages = view.scan_table(CHUNKS, start)
+        else:
+            pages = self._repository.scanner.scan_versions(
+                CHUNKS,
+                runs,
+                lambda bounds: bounds.overlaps_range(start, None),
+                lambda rows: CHUNKS.slice_range(rows, start, None).filter(~pl.col("deleted")),
+                use_cache=False,
+            )
+        batch_bytes = min(BATCH_BYTES, int(self._bytes_per_second or BATCH_BYTES))
+        for page in pages:
+            for batch in split_by_length(page, batch_bytes):
+                self._limit_rate(int(batch["length"].sum()))
+                yield batch
+
+    def _limit_rate(self, byte_count: int) -> None:
+        if self._bytes_per_second:
+            time.sleep(max(0, self._next_read_time - time.monotonic()))
+            self._next_read_time = time.monotonic() + byte_count / self._bytes_per_second
+
+    def _save_checkpoint(self) -> None:
+        if self._checkpoint_path and time.monotonic() >= self._next_checkpoint_time:
+            write_file_atomically(self._checkpoint_path, encode_json(self.checkpoint))
+            self._next_checkpoint_time = time.monotonic() + CHECKPOINT_INTERVAL_SECONDS
+
+
+def split_by_length(rows: pl.DataFrame, batch_bytes: int = BATCH_BYTES) -> list[pl.DataFrame]:
+    """Split `rows`, in order, into batches whose total `length` is about `batch_bytes`."""
+    rows = rows.with_columns(batch_index=pl.col("length").cum_sum() // batch_bytes)
+    return rows.partition_by("batch_index", include_key=False)
+
+
+def find_damaged_chunks(store: Store, chunks: pl.DataFrame) -> pl.DataFrame:
+    try:
+        return chunks.filter([data is None for data in read_intact_chunks(store, chunks)])
+    except StoreError:  # Such as a bad sector, which must not hide the state of the other packs.
+        packs = chunks.partition_by("pack_key")
+        if len(packs) == 1:
+            return chunks
+        return pl.concat(find_damaged_chunks(store, rows) for rows in packs)
+
+
+def _check_batch(url: str, chunks: pl.DataFrame) -> pl.DataFrame:
+    return find_damaged_chunks(open_cached_repository(url).store, chunks)
+
+
+def _load_checkpoint(path: Path | None, repository_id: str, point_id: int | None) -> Checkpoint:
+    if path is None or not path.exists():
+        return Checkpoint(repository_id=repository_id, point_id=point_id)
+    checkpoint = decode_json(path.read_bytes(), Checkpoint, f"checkpoint {path}")
+    if (checkpoint.repository_id, checkpoint.point_id) != (repository_id, point_id):
+        raise ConfigurationError(f"checkpoint {path} belongs to another repository or --point")
+    return checkpoint

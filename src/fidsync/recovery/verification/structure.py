@@ -1,0 +1,83 @@
+"""Checking that the tables of a recovery point describe one tree."""
+
+import stat
+from collections import defaultdict
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.tree import (
+    batch_pages,
+    get_directory_fids,
+    is_invalid_entry,
+    is_invalid_inode,
+)
+from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.view import View
+
+# A description of each problem, and the inodes that have it.
+Problems = dict[str, BitMap64]
+
+
+def check_structure(view: View) -> Problems:
+    """Memory use is a few FID bitmaps, and one row for each file with several links."""
+    problems: Problems = defaultdict(BitMap64)
+    inode_fids, directory_fids = BitMap64(), BitMap64()
+    # The rows of each file sum to its links in the inode table minus those in the entry table.
+    link_balances = [pl.DataFrame(schema={"fid": pl.UInt64, "count": pl.Int64})]
+    for inodes in view.scan_table(INODES):
+        invalid = inodes.filter(is_invalid_inode())
+        problems["inode has invalid attributes"] |= to_bitmap(invalid["fid"])
+        inode_fids |= to_bitmap(inodes["fid"])
+        directory_fids |= get_directory_fids(inodes)
+        linked = inodes.filter(~has_file_type(stat.S_IFDIR) & (pl.col("link_count") != 1))
+        link_balances.append(linked.select("fid", count=pl.col("link_count").cast(pl.Int64) - 1))
+
+    named_fids, parent_fids = BitMap64([ROOT_FID]), BitMap64()
+    for entries in batch_pages(view.scan_table(ENTRIES)):
+        invalid = entries.filter(is_invalid_entry())
+        problems["directory has an invalid entry"] |= to_bitmap(invalid["parent_fid"])
+        parent_fids |= to_bitmap(entries["parent_fid"])
+        counts = entries["fid"].drop_nulls().value_counts()
+        fids = to_bitmap(counts["fid"])
+        is_first = (~is_in_bitmap(fids & named_fids)).cast(pl.Int64)
+        counts = counts.with_columns(count=is_first - pl.col("count"))
+        link_balances.append(counts.filter(pl.col("count") != 0))
+        named_fids |= fids
+
+    balances = pl.concat(link_balances).group_by("fid").sum().filter(pl.col("count") != 0)
+    problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
+    problems["entry has no inode"] = named_fids - inode_fids
+    problems["inode has no entry"] = inode_fids - named_fids
+    unreachable_fids = parent_fids - _find_reachable_directories(view, directory_fids)
+    problems["parent of an entry is not a reachable directory"] = unreachable_fids
+    problems["chunk is outside a regular file"] = _find_misplaced_chunks(view)
+    return {description: fids for description, fids in problems.items() if fids}
+
+
+def _find_reachable_directories(view: View, directory_fids: BitMap64) -> BitMap64:
+    reachable_fids, level_fids = BitMap64(), directory_fids & BitMap64([ROOT_FID])
+    while level_fids:
+        reachable_fids |= level_fids
+        child_fids = BitMap64()
+        for entries in view.list_entries(level_fids):
+            child_fids |= to_bitmap(entries["fid"].drop_nulls()) & directory_fids
+        level_fids = child_fids - reachable_fids
+    return reachable_fids
+
+
+def _find_misplaced_chunks(view: View) -> BitMap64:
+    is_valid = (
+        has_file_type(stat.S_IFREG)
+        & (pl.col("offset") % CHUNK_BYTES == 0)
+        & pl.col("length").is_between(1, CHUNK_BYTES)
+        & pl.col("offset").is_between(0, pl.col("size") - pl.col("length"))
+    )
+    fids = BitMap64()
+    for chunks in view.scan_table(CHUNKS):
+        rows = chunks.join(view.read_inodes(to_bitmap(chunks["fid"])), on="fid", how="left")
+        fids |= to_bitmap(rows.filter(~is_valid.fill_null(False))["fid"])
+    return fids

@@ -1,0 +1,160 @@
+"""Verification from start to finish: scrub, repair, structure and comparison with the source."""
+
+import stat
+from collections import defaultdict
+from contextlib import suppress
+
+import msgspec
+import polars as pl
+
+from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap, unite_bitmaps
+from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.verification.compare import compare_with_snapshot
+from fidsync.recovery.verification.damage import (
+    Damage,
+    describe_damaged_packs,
+    describe_damaged_runs,
+    name_files,
+    read_damaged_rows,
+)
+from fidsync.recovery.verification.scrub import Scrubber
+from fidsync.recovery.verification.structure import check_structure
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.manifest import Manifest
+from fidsync.repository.packs import hash_chunks
+from fidsync.repository.repair import repair_packs
+from fidsync.repository.repository import Repository
+from fidsync.repository.runs import Run
+from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.view import View
+from fidsync.source.errors import UnreadableFileError
+from fidsync.source.interface import Snapshot
+
+_MAX_EXAMPLE_COUNT = 1000
+
+
+class Problem(msgspec.Struct, frozen=True):
+    description: str
+    inode_count: int
+    paths: list[bytes]  # Of the first inodes.
+
+
+class Verification(msgspec.Struct, kw_only=True):
+    point_id: int  # The point whose tree was checked.
+    run_count: int
+    chunk_count: int
+    data_bytes: int
+    damaged_objects: list[Damage]
+    problems: list[Problem] = []
+    repaired_chunk_count: int = 0
+
+    @property
+    def is_intact(self) -> bool:
+        return not self.damaged_objects and not self.problems
+
+
+class Verifier:
+    def __init__(
+        self,
+        repository: Repository,
+        scrubber: Scrubber,
+        worker_count: int | None,
+        report_progress: ReportProgress,
+    ) -> None:
+        self._repository = repository
+        self._scrubber = scrubber
+        self._worker_count = worker_count
+        self._report_progress = report_progress
+        self._run_errors: dict[Run, str] = {}
+
+    def check_backup(self, snapshot: Snapshot | None = None) -> Verification:
+        """Check the scrubber's point, or the objects of all points and the tree of the newest.
+
+        `snapshot` is the source at the cut of that point.
+        """
+        checkpoint = self._scrubber.checkpoint
+        is_single_point = checkpoint.point_id is not None
+        with self._repository.open_point(checkpoint.point_id) as view:
+            view_runs = [
+                run for table in (ENTRIES, INODES, CHUNKS) for run in view.list_runs(table)
+            ]
+            runs = view_runs if is_single_point else self._list_intact_runs(view.manifest)
+            self._run_errors = self._scrubber.check_runs(runs)
+            is_readable = self._run_errors.keys().isdisjoint(view_runs)
+            with WorkerPool(self._worker_count) as pool:
+                intact_runs = [run for run in runs if run not in self._run_errors]
+                scope = view if is_single_point and is_readable else None
+                self._scrubber.check_chunks(intact_runs, scope, pool)
+            return Verification(
+                point_id=view.point_id,
+                run_count=len(runs),
+                chunk_count=checkpoint.chunk_count,
+                data_bytes=checkpoint.data_bytes,
+                damaged_objects=self._describe_damage(
+                    view.manifest, self._read_damaged_rows(view.manifest)
+                ),
+                problems=self._check_tree(view, snapshot) if is_readable else [],
+            )
+
+    def repair_chunks(self, verification: Verification, snapshot: Snapshot) -> None:
+        """Replace the damaged chunks that `snapshot` still has, and update `verification`."""
+        with self._repository.pin_manifest() as manifest:
+            damaged = self._read_damaged_rows(manifest)
+        sizes = snapshot.read_inodes(to_bitmap(damaged["fid"])).filter(has_file_type(stat.S_IFREG))
+        present = damaged.join(sizes, on="fid").filter(
+            pl.col("offset") + pl.col("length") <= pl.col("size")
+        )
+        ranges = defaultdict(list)
+        for chunk_hash, *chunk_range in present.select("hash", *RANGE_SCHEMA).iter_rows():
+            ranges[chunk_hash].append(chunk_range)
+
+        def read_replacement(chunk_hash: bytes) -> bytes | None:
+            for chunk_range in ranges[chunk_hash]:
+                request = pl.DataFrame([chunk_range], RANGE_SCHEMA, orient="row")
+                with suppress(UnreadableFileError):
+                    data = snapshot.read_data(request)
+                    if hash_chunks(data, request["length"])[0] == chunk_hash:
+                        return bytes(data)
+            return None
+
+        repair_packs(self._repository, set(present["pack_key"]), read_replacement)
+        with self._repository.pin_manifest() as manifest:
+            remaining = self._read_damaged_rows(manifest)
+            verification.damaged_objects = self._describe_damage(manifest, remaining)
+        repaired = damaged.join(remaining, on=[*CHUNKS.key_columns, "hash"], how="anti")
+        verification.repaired_chunk_count = repaired.height
+
+    def _check_tree(self, view: View, snapshot: Snapshot | None) -> list[Problem]:
+        self._report_progress("Checking the tree", 0, None)
+        problems = check_structure(view)
+        if snapshot is not None:
+            problems |= compare_with_snapshot(view, snapshot, self._report_progress)
+        examples = {
+            description: fids[:_MAX_EXAMPLE_COUNT] for description, fids in problems.items()
+        }
+        names = name_files(view, unite_bitmaps(examples.values()))
+        return [
+            Problem(
+                description,
+                len(problems[description]),
+                sorted(name for fid in fids for name in names[fid]),
+            )
+            for description, fids in examples.items()
+        ]
+
+    def _list_intact_runs(self, manifest: Manifest) -> list[Run]:
+        runs = self._repository.catalog.list_runs(manifest)
+        return [run for run in runs if run not in self._run_errors]
+
+    def _read_damaged_rows(self, manifest: Manifest) -> pl.DataFrame:
+        runs, damaged_fids = (
+            self._list_intact_runs(manifest),
+            self._scrubber.checkpoint.damaged_fids,
+        )
+        return read_damaged_rows(self._repository, manifest, runs, damaged_fids)
+
+    def _describe_damage(self, manifest: Manifest, damaged_rows: pl.DataFrame) -> list[Damage]:
+        return [
+            *describe_damaged_runs(self._repository, manifest, self._run_errors),
+            *describe_damaged_packs(self._repository, manifest, damaged_rows),
+        ]

@@ -1,0 +1,84 @@
+import contextlib
+import itertools
+import os
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from fidsync.recovery.destination import steps, update
+from fidsync.repository.repository import Repository
+from tests.recovery.model import Model
+
+NOBODY_UID = 65534
+_MODIFYING_CALLS = [
+    "mkdir",
+    "rename",
+    "link",
+    "unlink",
+    "symlink",
+    "rmdir",
+    "pwrite",
+    "ftruncate",
+    "chmod",
+    "utime",
+]
+
+
+@pytest.fixture
+def model(tmp_path):
+    return Model(Repository.open(str(tmp_path / "repository"), create=True))
+
+
+@pytest.fixture
+def repository_arguments(model):
+    return ["--repository", model.repository.store.url]
+
+
+@pytest.fixture
+def unprivileged_directory():
+    """Drop root's privileges, and yield a directory that the remaining user owns."""
+    original_uid = os.geteuid()
+    os.seteuid(original_uid or NOBODY_UID)
+    try:
+        with tempfile.TemporaryDirectory() as directory:
+            yield Path(directory)
+    finally:
+        os.seteuid(original_uid)
+
+
+@pytest.fixture
+def small_tasks(monkeypatch):
+    """Split a step into tasks of a few entries, with a checkpoint after each."""
+    split_entries = steps.split_entries
+    monkeypatch.setattr(
+        steps,
+        "split_entries",
+        lambda update, rows: split_entries(update, ((fid, 16 << 20) for fid, _ in rows)),
+    )
+    monkeypatch.setattr(update, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(update, "sync_file_system", lambda _descriptor: None)
+
+
+@pytest.fixture
+def crash_after(monkeypatch):
+    """Return a context manager that aborts its block before the Nth modifying system call."""
+
+    @contextlib.contextmanager
+    def crash_after(call_count):
+        counter = itertools.count()
+
+        def wrap_call(function):
+            def call(*arguments, **options):
+                if next(counter) >= call_count:
+                    raise KeyboardInterrupt
+                return function(*arguments, **options)
+
+            return call
+
+        with monkeypatch.context() as patch, contextlib.suppress(KeyboardInterrupt):
+            for name in _MODIFYING_CALLS:
+                patch.setattr(os, name, wrap_call(getattr(os, name)))
+            yield
+
+    return crash_after

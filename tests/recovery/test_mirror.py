@@ -1,0 +1,208 @@
+import os
+import shutil
+
+import pytest
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError
+from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
+from fidsync.recovery.tree import PathNotFoundError
+from fidsync.repository.repository import Repository
+from tests.recovery.model import Model
+from tests.support.cli import run_fidsync, run_fidsync_json, start_fidsync
+from tests.support.trees import assert_trees_equal
+from tests.support.waiting import wait_until
+
+
+def update_mirror(model, destination, path=b"/"):
+    index_path = get_default_index_path(destination)
+    with open_mirror(model.repository, destination, index_path, path, worker_count=1) as mirror:
+        return None if mirror.is_current() else mirror.update_tree()
+
+
+def read_point_id(destination):
+    try:
+        return read_mirror_status(get_default_index_path(destination)).point_id
+    except DestinationError:
+        return None
+
+
+def record_calls(monkeypatch, name):
+    calls, function = [], getattr(os, name)
+
+    def call(*arguments, **options):
+        calls.append(arguments)
+        return function(*arguments, **options)
+
+    monkeypatch.setattr(os, name, call)
+    return calls
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("MIRROR_SEED_COUNT", 2))))
+@pytest.mark.parametrize("subtree", ["", "top"])
+def test_random_history_with_crashes_and_pruning(
+    unprivileged_directory, small_tasks, crash_after, seed, subtree
+):
+    model = Model(Repository.open(str(unprivileged_directory / "repository"), create=True), seed)
+    destination, trees = unprivileged_directory / "mirror", {}
+    for _ in range(12):
+        if (ROOT_FID, b"top") not in model.entries:
+            model.add_directory("top")
+        model.mutate_randomly(model.random.choice([3, 20, 60]))
+        point_id = model.publish()
+        if (ROOT_FID, b"top") not in model.entries or model["top"].mode & 0o100000:
+            continue
+        if model.random.random() < 0.3:
+            model.prune_points(*trees)
+        trees[point_id] = model.describe_tree(subtree)
+        for _ in range(model.random.choice([0, 1, 3])):
+            with crash_after(model.random.randrange(40)):
+                update_mirror(model, destination, subtree.encode())
+        if model.random.random() < 0.6:
+            update_mirror(model, destination, subtree.encode())
+            assert read_point_id(destination) == point_id
+        if mirrored_id := read_point_id(destination):
+            assert_trees_equal(destination, trees[mirrored_id])
+
+
+def test_parallel_workers_apply_random_renames(model, tmp_path, small_tasks):
+    with open_mirror(model.repository, tmp_path / "mirror", tmp_path / "index", b"/", 2) as mirror:
+        for _ in range(8):
+            model.mutate_randomly(150)
+            model.publish()
+            mirror.update_tree()
+            assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+def test_directory_rename_is_one_rename(model, tmp_path, monkeypatch):
+    model.add_sample_tree()
+    model.add_directory("archive")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    model.rename("run", "archive/old")
+    model.publish()
+    renames, writes = record_calls(monkeypatch, "rename"), record_calls(monkeypatch, "pwrite")
+    report = update_mirror(model, tmp_path / "mirror")
+    assert (renames, writes, report.written_entry_count) == ([(b"run", b"old")], [], 2)
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+@pytest.mark.parametrize("is_base_pruned", [False, True])
+def test_swap_and_inversion_rewrite_no_data(model, tmp_path, monkeypatch, is_base_pruned):
+    for path in ["a", "b", "parent", "parent/child"]:
+        model.add_directory(path)
+        model.add_file(f"{path}/file", path.encode())
+    base_id = model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    for paths in ["a t", "b a", "t b", "parent/child t", "parent t/child", "t parent"]:
+        model.rename(*paths.split())
+    model.publish()
+    if is_base_pruned:
+        model.prune_points(base_id)
+    writes = record_calls(monkeypatch, "pwrite")
+    update_mirror(model, tmp_path / "mirror")
+    assert writes == []
+    assert (tmp_path / "mirror/parent/child/file").read_text() == "parent"
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+@pytest.mark.parametrize("last_index", [2, 1000])
+def test_only_changed_chunks_are_written(model, tmp_path, monkeypatch, last_index):
+    model.add_file("file")
+    for index in (0, 1, last_index):
+        model["file"].write_chunk(index, b"old data")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    model["file"].write_chunk(1, b"new")
+    model.rename("file", "renamed")
+    model.publish()
+    writes = record_calls(monkeypatch, "pwrite")
+    update_mirror(model, tmp_path / "mirror")
+    assert [data for _, data, _ in writes] == [b"new"]
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+def test_new_entries_do_not_inherit_an_acl(model, tmp_path):
+    model.add_sample_tree()
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    model.add_file("run/new", b"data")
+    model.add_directory("run/new-directory")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+def test_new_epoch_reuses_no_fid(model, tmp_path):
+    model.mutate_randomly(80)
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    model = model.begin_epoch()
+    model.mutate_randomly(80)
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+def test_deleted_subtree_leaves_the_mirror_intact(model, tmp_path):
+    model.add_sample_tree()
+    model.publish()
+    update_mirror(model, tmp_path / "mirror", b"/run")
+    model.rename("run", "moved")
+    model.publish()
+    with pytest.raises(PathNotFoundError):
+        update_mirror(model, tmp_path / "mirror", b"/run")
+    with pytest.raises(DestinationError, match="--path /run"):
+        update_mirror(model, tmp_path / "mirror", b"/moved")
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree("moved"))
+
+
+def test_deleted_destination_is_copied_again(model, tmp_path):
+    model.add_file("file", b"data")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    shutil.rmtree(tmp_path / "mirror")
+    update_mirror(model, tmp_path / "mirror")
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+def test_symlink_in_place_of_a_directory_is_not_followed(model, tmp_path):
+    model.add_directory("directory")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    (tmp_path / "mirror/directory").rename(tmp_path / "outside")
+    (tmp_path / "mirror/directory").symlink_to(tmp_path / "outside")
+    model.add_file("directory/file")
+    model.publish()
+    with pytest.raises(DestinationError, match="directory"):
+        update_mirror(model, tmp_path / "mirror")
+    assert not any((tmp_path / "outside").iterdir())
+
+
+@pytest.mark.parametrize("name", [b"../outside", b"second-link"])
+def test_tampered_changes_are_rejected_before_any_write(model, tmp_path, name):
+    fid = model.add_directory("directory")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    expected = model.describe_tree()
+    model.entries[fid, name] = fid
+    model.publish()
+    with pytest.raises(CorruptDataError):
+        update_mirror(model, tmp_path / "mirror")
+    assert_trees_equal(tmp_path / "mirror", expected)
+
+
+def test_command_follows_new_points(model, repository_arguments, tmp_path):
+    destination = tmp_path / "mirror"
+    model.add_sample_tree()
+    point_id = model.publish()
+    arguments = ["mirror", *repository_arguments, destination]
+    assert run_fidsync_json(*arguments, "--once")["point_id"] == point_id
+    with start_fidsync(*arguments):
+        model.unlink("sparse")
+        point_id = model.publish()
+        wait_until(lambda: read_point_id(destination) == point_id)
+        assert "another restore or mirror" in run_fidsync(*arguments, expected_exit_code=1).stderr
+        assert f"equals point {point_id}" in run_fidsync("mirror", "--status", destination).stdout
+    assert_trees_equal(destination, model.describe_tree())

@@ -1,0 +1,170 @@
+import os
+import stat
+
+import pytest
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError
+from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.restore import restore_point
+from fidsync.recovery.tree import PathNotFoundError
+from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.repository import Repository
+from tests.recovery.model import ACL_755, Model, Node
+from tests.support.cli import run_fidsync, run_fidsync_json
+from tests.support.trees import assert_trees_equal, read_tree
+
+
+def test_command_restores_every_kind_of_inode(model, repository_arguments, tmp_path):
+    model.add_sample_tree()
+    model.add_file("large", size=1 << 40)
+    for index in range(0, 130_000, 1000):
+        model["large"].write_chunk(index, b"%d" % index)
+    point_id = model.publish()
+    os.setxattr(tmp_path, "system.posix_acl_default", ACL_755)
+    report = run_fidsync_json("restore", *repository_arguments, "--workers", 2, tmp_path / "output")
+    assert report["point_id"] == point_id
+    assert_trees_equal(tmp_path / "output", model.describe_tree())
+    assert (tmp_path / "output/sparse").stat().st_blocks * 512 <= 16384
+    assert (tmp_path / "output/large").stat().st_blocks * 512 <= CHUNK_BYTES
+
+
+def test_command_restores_a_directory_as_it_was_at_a_time(model, repository_arguments, tmp_path):
+    model.add_sample_tree()
+    model.publish(time_ns=60 * 10**9)
+    expected = model.describe_tree("run")
+    model.unlink("run/output")
+    model.publish(time_ns=120 * 10**9)
+    selection = ["--at", "1970-01-01T09:01:59+09:00", "--path", "/run/"]
+    run_fidsync("restore", *repository_arguments, *selection, tmp_path / "output")
+    assert_trees_equal(tmp_path / "output", expected)
+
+
+def test_file_is_restored_into_the_destination(model, tmp_path):
+    model.add_sample_tree()
+    model.publish()
+    restore_point(model.repository, tmp_path / "output", path=b"/run/tool")
+    tree = read_tree(tmp_path / "output")
+    assert tree.keys() == {b".", b"tool"}
+    assert tree[b"tool"] == model.describe_tree("run")[b"tool"]
+
+
+def test_depth_exceeds_path_max_and_the_descriptor_cache(model, tmp_path):
+    fid = ROOT_FID
+    for _ in range(600):
+        fid = model.add_node((fid, b"d" * 20), Node(stat.S_IFDIR | 0o755))
+    model.entries[fid, b"link"] = model.add_file("file", b"data")
+    model.publish()
+    restore_point(model.repository, tmp_path / "output")
+    assert_trees_equal(tmp_path / "output", model.describe_tree())
+
+
+def test_interrupted_restore_resumes_its_own_point(model, tmp_path, small_tasks, crash_after):
+    for index in range(40):
+        model.add_file(f"file-{index}", b"%d" % index)
+    point_id, expected, output = model.publish(), model.describe_tree(), tmp_path / "output"
+    with crash_after(61):
+        restore_point(model.repository, output, worker_count=1)
+    assert not (output / "file-39").exists()
+    ctime_ns = (output / "file-0").stat().st_ctime_ns
+    model.unlink("file-39")
+    newer_id = model.publish()
+    with pytest.raises(DestinationError, match=f"interrupted restore of --point {point_id}"):
+        restore_point(model.repository, output, newer_id)
+    assert restore_point(model.repository, output, worker_count=1).point_id == point_id
+    assert (output / "file-0").stat().st_ctime_ns == ctime_ns
+    assert_trees_equal(output, expected)
+
+
+def test_non_empty_destination_is_refused(model, tmp_path):
+    model.publish()
+    (tmp_path / "output/.hidden").mkdir(parents=True)
+    expected = read_tree(tmp_path / "output")
+    with pytest.raises(DestinationError, match="not empty"):
+        restore_point(model.repository, tmp_path / "output")
+    assert_trees_equal(tmp_path / "output", expected)
+
+
+def test_missing_path_is_an_error(model, tmp_path):
+    model.add_file("file")
+    model.publish()
+    with pytest.raises(PathNotFoundError, match="/file/child"):
+        restore_point(model.repository, tmp_path / "output", path=b"/file/child")
+
+
+def test_excluded_file_is_reported_and_not_filled_with_zeros(model, tmp_path):
+    model.add_directory("run")
+    model.add_file("run/unreadable", size=100, data_version=None)
+    model.publish()
+    report = restore_point(model.repository, tmp_path / "output")
+    assert report.excluded_files == [b"run/unreadable"]
+    status = (tmp_path / "output/run/unreadable").stat()
+    assert (status.st_size, status.st_mode) == (0, stat.S_IFREG)
+
+
+def test_unprivileged_restore_counts_what_it_cannot_set(unprivileged_directory):
+    model = Model(Repository.open(str(unprivileged_directory / "repository"), create=True))
+    model.add_directory("locked", mode=0)
+    model.add_file("locked/tool", b"data", 0o4755, uid=0)
+    model.add_node((ROOT_FID, b"null"), Node(stat.S_IFCHR | 0o666, device=os.makedev(1, 3)))
+    model.publish()
+    report = restore_point(model.repository, unprivileged_directory / "output")
+    assert report.failure_counts == {
+        "cannot set the owner: Operation not permitted": 1,
+        "cannot create a special file: Operation not permitted": 1,
+    }
+    assert (unprivileged_directory / "output/locked/tool").stat().st_mode == stat.S_IFREG | 0o755
+
+
+@pytest.mark.parametrize("name", ["..", ".", "", "../outside", "{}/outside", "a\0b"])
+def test_tampered_name_is_rejected(model, tmp_path, name):
+    model.add_node((ROOT_FID, name.format(tmp_path).encode()), Node(stat.S_IFREG | 0o644))
+    model.publish()
+    with pytest.raises(CorruptDataError, match="invalid name"):
+        restore_point(model.repository, tmp_path / "output")
+    assert sorted(os.listdir(tmp_path)) == ["output", "repository"]
+
+
+def test_entry_below_a_symlink_is_not_written(model, tmp_path):
+    (tmp_path / "outside").mkdir()
+    expected = read_tree(tmp_path / "outside")
+    target = bytes(tmp_path / "outside")
+    symlink = Node(stat.S_IFLNK | 0o700, symlink_target=target, xattrs={b"user.a": b"1"})
+    model.add_node((ROOT_FID, b"symlink"), symlink)
+    model.add_file("symlink/file")
+    model.publish()
+    restore_point(model.repository, tmp_path / "output")
+    assert_trees_equal(tmp_path / "outside", expected)
+
+
+@pytest.mark.parametrize(("fid", "message"), [(ROOT_FID, "second link"), (99, "has no inode")])
+def test_cycle_and_dangling_entry_are_rejected(model, tmp_path, fid, message):
+    model.entries[model.add_directory("directory"), b"entry"] = fid
+    model.publish()
+    with pytest.raises(CorruptDataError, match=message):
+        restore_point(model.repository, tmp_path / "output")
+
+
+@pytest.mark.parametrize(
+    "node",
+    [
+        Node(stat.S_IFREG, uid=None),
+        Node(stat.S_IFREG, size=-1),
+        Node(stat.S_IFLNK, symlink_target=b"a\0b"),
+        Node(stat.S_IFIFO | 0o600, size=1 << 30, chunks={0: b"data for a special file"}),
+    ],
+)
+def test_invalid_inode_is_rejected(model, tmp_path, node):
+    model.add_node((ROOT_FID, b"entry"), node)
+    model.publish()
+    with pytest.raises(CorruptDataError, match="invalid attributes"):
+        restore_point(model.repository, tmp_path / "output")
+
+
+def test_damaged_pack_stops_the_restore(model, tmp_path):
+    model.add_file("file", model.random.randbytes(1000))
+    model.publish()
+    [pack] = tmp_path.rglob("*.pack")
+    pack.write_bytes(pack.read_bytes()[:-4] + b"flip")
+    with pytest.raises(CorruptDataError, match=pack.name):
+        restore_point(model.repository, tmp_path / "output")
