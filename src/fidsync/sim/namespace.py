@@ -2,6 +2,9 @@
 
 Every shard that an operation involves receives the whole operation, and checks and applies the
 parts that it owns. An entry belongs to the shard of its directory.
+
+Operations that hold no conflicting locks must commute, times included: a snapshot and the live
+tables can receive them in different orders, and no record would cover the difference.
 """
 
 import errno
@@ -151,8 +154,9 @@ class Namespace:
         link_count = parent.link_count
         if is_directory(new_fid or old_fid):
             link_count += bool(new_fid) - bool(old_fid)
-        elif parent.mtime_ns == time_ns:
+        elif parent.mtime_ns == parent.ctime_ns >= time_ns:
             return
+        time_ns = max(time_ns, parent.ctime_ns)
         parent = replace(parent, link_count=link_count, mtime_ns=time_ns, ctime_ns=time_ns)
         self.inodes.put(entry[0], parent)
 
@@ -177,6 +181,7 @@ class Namespace:
         else:
             link_count = 0
         parent_fid, name = link
+        time_ns = max(time_ns, inode.ctime_ns)
         self.inodes.put(
             fid,
             replace(

@@ -115,7 +115,7 @@ class Participant:
     def apply_decisions(self, decisions: Decisions, namespace: Namespace) -> None:
         for transaction_id, committed_indexes in decisions.items():
             if transaction := self._prepared.get(transaction_id):
-                for index in committed_indexes:
+                for index in transaction.operations.keys() & committed_indexes:
                     namespace.apply_operation(transaction.operations[index], transaction.time_ns)
 
     def abort_orphaned_transactions(self) -> None:
