@@ -30,10 +30,6 @@ class Cluster(LocalCluster):
             settings[key] = settings.get(key, {}) | value if isinstance(value, dict) else value
         self.write_settings(settings)
 
-    def get_node(self, name):
-        [node] = [node for node in self.list_nodes() if node.name == name]
-        return node
-
     def start_nodes(self, *names):
         """Start the named nodes, or all nodes that are down."""
         self.start([self.get_node(name) for name in names] or None)

@@ -1,9 +1,12 @@
-"""Reads directory trees through the kernel and compares them."""
+"""Reads trees through the kernel or the simulator's client, and compares them."""
 
 import errno
 import hashlib
 import os
 import stat
+
+from fidsync.sim.client import SimulatorClient
+from fidsync.sim.client_tree import read_all_files
 
 _BLOCK_BYTES = 1 << 20
 
@@ -25,6 +28,24 @@ def read_tree(root):
             tree[path] = _read_fields(short_path, status)
             inode_numbers[path] = status.st_ino
     return add_first_links(tree, inode_numbers)
+
+
+def read_source_tree(config):
+    """Like `read_tree`, for a simulated file system whose files fit in memory."""
+    tree, fids = {}, {}
+    with SimulatorClient(config) as client:
+        for path, attributes, data in read_all_files(client):
+            is_file = stat.S_ISREG(attributes.mode)
+            offsets = range(0, len(data), _BLOCK_BYTES)
+            blocks = ((offset, data[offset : offset + _BLOCK_BYTES]) for offset in offsets)
+            fields = ["mode", "uid", "gid", "mtime_ns", "device", "symlink_target", "xattrs"]
+            tree[path or b"."] = {
+                **{field: getattr(attributes, field) for field in fields},
+                "size": attributes.size if is_file else None,
+                "content": _hash_blocks(blocks) if is_file else None,
+            }
+            fids[path or b"."] = attributes.fid
+    return add_first_links(tree, fids)
 
 
 def add_first_links(tree, inode_numbers):
@@ -65,7 +86,7 @@ def _read_fields(path, status):
         "mtime_ns": status.st_mtime_ns,
         "device": status.st_rdev,
         "size": status.st_size if is_file else None,
-        "content": _hash_content(path) if is_file else None,
+        "content": _hash_blocks(_read_data_blocks(path)) if is_file else None,
         "symlink_target": os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
         "xattrs": {
             os.fsencode(name): os.getxattr(path, name, follow_symlinks=False)
@@ -74,9 +95,16 @@ def _read_fields(path, status):
     }
 
 
-def _hash_content(path):
+def _hash_blocks(blocks):
     """Hash the blocks that are not all zeros, so that holes cost no time and equal zeros."""
     digest = hashlib.sha256()
+    for offset, block in blocks:
+        if block != bytes(len(block)):
+            digest.update(offset.to_bytes(8) + block)
+    return digest.hexdigest()
+
+
+def _read_data_blocks(path):
     offset = 0
     with open(path, "rb", buffering=0) as file:
         while True:
@@ -85,8 +113,6 @@ def _hash_content(path):
             except OSError as error:
                 if error.errno != errno.ENXIO:
                     raise
-                return digest.hexdigest()
-            block = os.pread(file.fileno(), _BLOCK_BYTES, offset)
-            if block != bytes(len(block)):
-                digest.update(offset.to_bytes(8) + block)
+                return
+            yield offset, os.pread(file.fileno(), _BLOCK_BYTES, offset)
             offset += _BLOCK_BYTES

@@ -96,6 +96,10 @@ class LocalCluster:
         }
         return [self._describe_node(role, node) for role, nodes in roles.items() for node in nodes]
 
+    def get_node(self, name: str) -> Node:
+        [node] = [node for node in self.list_nodes() if node.name == name]
+        return node
+
     def start(self, nodes: Sequence[Node] | None = None) -> None:
         """Start those of `nodes` (by default, all) that are down, and wait until they reply."""
         tls = self.load_config().primary_tls

@@ -1,0 +1,97 @@
+"""Promotion ends the epoch of a lost source, and failback begins the epoch of its replacement."""
+
+import secrets
+from collections.abc import Iterable, Iterator
+from typing import Protocol
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import FidsyncError
+from fidsync.recovery.progress import ReportProgress
+from fidsync.repository.manifest import Manifest, Point
+from fidsync.repository.repository import Repository
+from fidsync.repository.view import View
+from fidsync.source.interface import Source, StateStore
+from fidsync.source.tree import TreeEntry
+
+_PROGRESS_INTERVAL_ENTRIES = 1000
+
+
+class FailbackError(FidsyncError):
+    """The repository or the new source is not in the state that failback requires."""
+
+
+class SourceWriter(Protocol):
+    def is_empty(self) -> bool: ...
+
+    def remove_tree(self) -> None: ...
+
+    def write_entries(self, entries: Iterable[TreeEntry]) -> None: ...
+
+    def write_root_attributes(self) -> None: ...
+
+
+def promote_backup(repository: Repository) -> tuple[Point, str]:
+    """Fence the primary. Return its last point and the label of a hold on it. Idempotent."""
+    point = repository.catalog.find_point(repository.promote(), None)
+    label = f"end-of-epoch-{point.epoch}"
+    repository.add_hold(label, point.point_id, move=True)
+    return point, label
+
+
+def needs_failback(manifest: Manifest, source_identity: str) -> bool:
+    """Return False if a failback to this source has completed."""
+    if manifest.promoted:
+        return True
+    if manifest.epoch > 1 and manifest.source_identity == source_identity:
+        return False
+    raise FailbackError(
+        f"source {manifest.source_identity} can still publish to the repository; "
+        "fence it with `fidsync promote` first"
+    )
+
+
+def fill_source(
+    manifest: Manifest,
+    state_store: StateStore,
+    writer: SourceWriter,
+    entries: Iterable[TreeEntry],
+    report_progress: ReportProgress,
+) -> None:
+    """Copy `entries` to a source that is empty, or holds only an interrupted copy.
+
+    A marker in the state store identifies an interrupted copy. Only the root's owner can access
+    the source while the marker exists, so removing that copy removes no user's work.
+    """
+    marker_key = f".failback/{manifest.repository_id}/{manifest.epoch}"
+    if state_store.get(marker_key) is None and not writer.is_empty():
+        raise FailbackError(
+            "the new source is not empty; format it, or pass --no-copy to replicate it as it is"
+        )
+    attempt_id = secrets.token_bytes(16)
+    state_store.delete(marker_key)
+    state_store.create(marker_key, attempt_id)
+
+    def count_entries() -> Iterator[TreeEntry]:
+        for index, entry in enumerate(entries):
+            if index % _PROGRESS_INTERVAL_ENTRIES == 0:
+                report_progress("Copying files", index, manifest.entry_count)
+            yield entry
+
+    writer.remove_tree()
+    writer.write_entries(count_entries())
+    if state_store.get(marker_key) != attempt_id:
+        raise FailbackError("another failback is filling the same source")
+    state_store.delete(marker_key)
+    writer.write_root_attributes()
+
+
+def check_filled(source: Source, view: View) -> None:
+    """Refuse a source that evidently does not hold the data of `view`."""
+    names = [name for page in view.list_entries(BitMap64([ROOT_FID])) for name in page["name"]]
+    if names and not any(source.resolve_path(b"/" + name) for name in names):
+        raise FailbackError(
+            f"the new source has none of the top-level entries of point {view.point_id}; "
+            "copy the data to it before you pass --no-copy"
+        )

@@ -1,0 +1,102 @@
+import contextlib
+import os
+import random
+
+import pytest
+
+from fidsync.errors import FidsyncError
+from fidsync.recovery.export import read_directory
+from fidsync.recovery.failback import FailbackError, fill_source
+from fidsync.recovery.progress import ignore_progress
+from fidsync.recovery.restore import restore_point
+from fidsync.repository.manifest import Manifest
+from fidsync.repository.repository import Repository
+from fidsync.sender.control import request_sync
+from fidsync.sim.client import SimulatorClient
+from fidsync.source.factory import open_source
+from fidsync.source.simulator_writer import SimulatorWriter
+from tests.support.trees import assert_trees_equal, read_source_tree
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def tree(tmp_path):
+    root = tmp_path / "tree"
+    (root / "run/empty").mkdir(parents=True)
+    (root / "run/large").write_bytes(random.Random(1).randbytes(9 << 20))
+    (root / "new\nline \udcff").write_bytes(b"odd name")
+    (root / "zeros").write_bytes(bytes(5000))
+    (root / "empty").touch()
+    with (root / "sparse").open("wb") as file:
+        file.seek(3_000_000)
+        file.write(b"data")
+        file.truncate(6_000_000)
+    for index in range(3):
+        os.link(root / "run/large", root / f"large-link{index}")
+        os.link(root / "sparse", root / f"run/sparse-link{index}")
+    os.symlink("run", root / "directory-symlink")
+    os.symlink("absent", root / "dangling-symlink")
+    os.mkfifo(root / "fifo")
+    for path in (root, root / "run", root / "zeros"):
+        if os.geteuid() == 0:
+            os.chown(path, 1001, 1002)
+        os.setxattr(path, "user.origin", b"\0model")
+        path.chmod(0o6751)
+    return root
+
+
+def fill_cluster(cluster, entries):
+    config, manifest = cluster.config, Manifest(repository_id="test")
+    with contextlib.closing(open_source(config)) as source, SimulatorClient(config) as client:
+        state_store = source.shards[0].state_store
+        fill_source(manifest, state_store, SimulatorWriter(client), entries, ignore_progress)
+
+
+def test_only_an_interrupted_copy_is_replaced(create_cluster, tree):
+    def read_while_deleting():
+        for entry in read_directory(tree):
+            yield entry
+            if entry.path == b"run/large":
+                (tree / "empty").unlink()
+
+    cluster = create_cluster(senders=0, receivers=0)
+    with pytest.raises(FidsyncError, match="changed while it was read"):
+        fill_cluster(cluster, read_while_deleting())
+    assert read_source_tree(cluster.config)[b"."]["mode"] & 0o777 == 0o700
+
+    fill_cluster(cluster, read_directory(tree))
+    with pytest.raises(FailbackError, match="not empty"):
+        fill_cluster(cluster, read_directory(tree / "run"))
+    assert_trees_equal(read_source_tree(cluster.config), tree)
+
+
+def test_failback_from_a_point_fences_the_old_primary(create_cluster, tree, tmp_path):
+    old = create_cluster()
+    repository = Repository.open(old.config.repository)
+    fill_cluster(old, read_directory(tree))
+    point_id = request_sync(old.config, 120)
+    new = create_cluster(shards=3, storage_nodes=1, repository=old.config.repository)
+    assert "`fidsync promote` first" in new.run("failback", expected_exit_code=1).stderr
+
+    with SimulatorClient(old.config) as client:
+        client.unlink("/zeros")
+        last_point_id = request_sync(old.config, 120)
+        old.run("promote", input="n\n", expected_exit_code=1)
+        assert not repository.read_manifest().promoted
+        assert old.run_json("promote", input="y\n")["point_id"] == last_point_id
+        client.write_file("/after-promotion", b"never published")
+    wait_until(lambda: "promoted" in old.read_log("sender0"))
+
+    assert "top-level" in new.run("failback", "--no-copy", expected_exit_code=1).stderr
+    result = new.run("failback", "--from", tree / "run/empty", expected_exit_code=2)
+    assert "still mounted" in result.stderr
+    assert new.run_json("failback", "--point", point_id)["epoch"] == 2
+    assert "already complete" in new.run("failback").stderr
+    assert_trees_equal(read_source_tree(new.config), tree)
+
+    assert request_sync(new.config, 120) > last_point_id
+    wait_until(lambda: "belongs to another source" in old.read_log("sender0"))
+    for name, restored_id in {"old-epoch": point_id, "new-epoch": None}.items():
+        restore_point(repository, tmp_path / name, restored_id, worker_count=1)
+        assert_trees_equal(tmp_path / name, tree)
+    assert repository.read_manifest().holds == {"end-of-epoch-1": last_point_id}
