@@ -21,6 +21,10 @@ SERVER_COMMAND = [
 
 
 class Filer(http.client.HTTPConnection):
+    def __init__(self, address):
+        """`address` has the form HOST:HTTP_PORT.GRPC_PORT."""
+        super().__init__(address.rpartition(".")[0])
+
     def call(self, method, path, body=None):
         """Return the body of the reply, or None if `path` does not exist."""
         self.request(method, f"/data/{path}", body, {"Accept": "application/json"})
@@ -74,7 +78,7 @@ def _run_server(directory, addresses):
         for service in ["master", "volume", "filer"]
         for option in ["port", "port.grpc"]
     }
-    address = f"127.0.0.1:{ports['filer.port']}"
+    address = f"127.0.0.1:{ports['filer.port']}.{ports['filer.port.grpc']}"
     directory.mkdir()
     with run_daemon([*SERVER_COMMAND, *(f"-{key}={ports[key]}" for key in ports)], directory):
         wait_until(is_ready)

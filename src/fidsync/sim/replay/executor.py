@@ -110,7 +110,7 @@ def _run_streams(streams: list[_Stream], worker: Worker) -> None:
                 yield from execute_operation(paths, operation)
             except (OSError, UnicodeEncodeError) as error:
                 name = type(operation).__name__.lower()
-                failures.append(f"line {line_number}: {name} {operation.path} failed: {error}")
+                failures.append(f"line {line_number}: {name} {operation.path!r} failed: {error}")
 
     worker.client.run_tasks(map(run_stream, streams))
     if failures:
