@@ -1,3 +1,7 @@
+import errno
+import os
+import stat
+
 import pytest
 
 from fidsync.repository import catalog, levels, runs, scan
@@ -38,3 +42,14 @@ def s3_url(s3_environment, monkeypatch, tmp_path):
 @pytest.fixture(params=["directory", "s3"])
 def store_url(request, tmp_path):
     return request.getfixturevalue("s3_url") if request.param == "s3" else str(tmp_path / "store")
+
+
+@pytest.fixture
+def full_disk(monkeypatch):
+    """Fail the `fsync` of every regular file, as delayed allocation does on a full disk."""
+
+    def sync_file(descriptor):
+        if stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(os, "fsync", sync_file)

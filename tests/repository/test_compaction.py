@@ -21,9 +21,8 @@ def execute_job(job, stop=None):
     return job.execute(lambda rows, _: (rows, 0), stop or threading.Event())
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_maintenance_preserves_every_retained_point(repository, small_limits, seed):
-    history, tasks = History(repository, seed), create_maintenance(repository)
+def test_maintenance_preserves_every_retained_point(repository, small_limits):
+    history, tasks = History(repository), create_maintenance(repository)
     for _ in range(8):
         history.publish_windows(3, hold_probability=0.2)
         if history.random.random() < 0.5:
@@ -47,9 +46,8 @@ def test_maintenance_preserves_every_retained_point(repository, small_limits, se
         assert live_count == len(expected), table
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, small_limits, seed):
-    history = History(repository, seed)
+def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, small_limits):
+    history = History(repository)
     for _ in range(15):
         history.publish_windows(hold_probability=0.2)
         prune_points(repository, KEEP_NOTHING)

@@ -8,7 +8,7 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import FidsyncError
-from fidsync.repository.runs import Run
+from fidsync.repository.runs import Run, UInt63
 from fidsync.repository.store import compute_checksum, verify_checksum
 from fidsync.repository.window import Plan, Position
 
@@ -35,10 +35,10 @@ class WindowStats(msgspec.Struct, frozen=True, kw_only=True):
 class Point(msgspec.Struct, frozen=True, kw_only=True):
     """A recovery point."""
 
-    point_id: int
+    point_id: UInt63
     epoch: int
-    cut_time_ns: int  # Of the last cut that found the source in this state.
-    first_cut_time_ns: int
+    cut_time_ns: UInt63  # Of the last cut that found the source in this state.
+    first_cut_time_ns: UInt63
     clock_ns: int  # Repository clock when `cut_time_ns` was published.
     indexes: list[int]
     open_fids: BitMap64
@@ -102,7 +102,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     plan: Plan | None = None
     plan_id: int | None = None  # The sequence number of the manifest that opened `plan`.
 
-    last_point_id: int = 0
+    last_point_id: UInt63 = 0
     newest_point: Point | None = None
     inline_points: list[Point] = []  # Between the points of `point_pages` and `newest_point`.
     point_pages: list[Page] = []

@@ -27,14 +27,16 @@ ROW_GROUP_MEMORY_BYTES = 4 << 20  # Reached only by rows with large xattrs.
 _ROW_GROUPS_FIELD = b"fidsync.row_groups"
 _PACK_USAGE_FIELD = b"fidsync.pack_usage"
 
+UInt63 = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
 
 class Bounds(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The inclusive key and point ranges of some rows."""
 
-    first_key: Annotated[Key, msgspec.Meta(min_length=1)]
-    last_key: Annotated[Key, msgspec.Meta(min_length=1)]
-    min_point_id: int
-    max_point_id: int
+    first_key: Key
+    last_key: Key
+    min_point_id: UInt63
+    max_point_id: UInt63
     row_count: int
 
     @property
@@ -44,6 +46,9 @@ class Bounds(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def last_fid(self) -> int:
         return cast(int, self.last_key[0])
+
+    def has_valid_keys(self, table: Table) -> bool:
+        return table.is_valid_key(self.first_key) and table.is_valid_key(self.last_key)
 
     def overlaps_range(self, start: Key | None, end: Key | None) -> bool:
         return (start is None or start <= self.last_key) and (end is None or self.first_key < end)
@@ -72,9 +77,7 @@ class Run(Bounds, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.table not in TABLES:
             raise ValueError(f"run {self.key} has unknown table {self.table!r}")
-        table = TABLES[self.table]
-        expected = [table.schema[name].to_python() for name in table.key_columns]
-        if any(list(map(type, key)) != expected for key in (self.first_key, self.last_key)):
+        if not self.has_valid_keys(TABLES[self.table]):
             raise ValueError(f"key bounds of run {self.key} do not match table {self.table}")
 
 
@@ -175,6 +178,9 @@ class RunReader:
             self.groups = decode_json(
                 self._get_field(_ROW_GROUPS_FIELD), list[RowGroup], f"footer of run {run.key}"
             )
+            for index, group in enumerate(self.groups):
+                if group.index != index or not group.has_valid_keys(TABLES[run.table]):
+                    raise ValueError(f"row group {index} has invalid bounds")
             self.first_fids = np.array([group.first_fid for group in self.groups], np.uint64)
             self.last_fids = np.array([group.last_fid for group in self.groups], np.uint64)
 

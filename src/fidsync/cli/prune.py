@@ -1,0 +1,48 @@
+"""`fidsync prune`."""
+
+import threading
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import ConfigOption, JsonOption
+from fidsync.cli.output import print_json, print_table
+from fidsync.config import load_config
+from fidsync.recovery.times import format_time
+from fidsync.repository.maintenance import Maintenance
+from fidsync.repository.repository import Repository
+from fidsync.repository.retention import prune_points
+
+
+def run_command(
+    config_path: ConfigOption,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="List the expired points and change nothing.")
+    ] = False,
+    reclaim: Annotated[
+        bool, typer.Option(help="Free their space now, which reads every table in full.")
+    ] = True,
+    is_json: JsonOption = False,
+) -> None:
+    """Remove the recovery points that the retention policy no longer keeps.
+
+    Running receivers do this by themselves, at a limited rate. The command is safe beside them,
+    and safe to interrupt.
+    """
+    config = load_config(config_path)
+    repository = Repository.open(config.repository)
+    points = prune_points(repository, config.retention, dry_run=dry_run)
+    deleted_count = 0
+    if reclaim and not dry_run:
+        deleted_count = Maintenance(repository, None, threading.Event()).reclaim_space()
+    if is_json:
+        point_ids = [point.point_id for point in points]
+        print_json({"point_ids": point_ids, "deleted_object_count": deleted_count})
+        return
+    if points:
+        rows = ([point.point_id, format_time(point.cut_time_ns)] for point in points)
+        print_table(["POINT", "CUT TIME"], rows)
+    if dry_run:
+        print(f"Points that would be pruned: {len(points):,}.")
+    else:
+        print(f"Points pruned: {len(points):,}. Objects deleted: {deleted_count:,}.")

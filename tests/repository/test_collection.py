@@ -1,0 +1,184 @@
+"""Garbage collection, repacking and repair."""
+
+import random
+import threading
+from pathlib import Path
+
+import pytest
+
+from fidsync.errors import CorruptDataError
+from fidsync.repository import collector, pins
+from fidsync.repository.compaction import CompactionJob
+from fidsync.repository.levels import Merge
+from fidsync.repository.manifest import get_plan_prefix
+from fidsync.repository.repair import repair_packs
+from fidsync.repository.repository import Repository
+from fidsync.repository.retention import prune_points
+from fidsync.repository.store import ObjectMissingError
+from fidsync.repository.tables import CHUNKS
+from tests.repository.model import (
+    KEEP_NOTHING,
+    History,
+    Window,
+    create_maintenance,
+    list_runs,
+    read_state,
+    read_table,
+)
+
+FILE_BYTES = 200_000
+
+
+def reclaim_space(repository):
+    other = Repository.open(repository.store.url)
+    prune_points(other, KEEP_NOTHING)
+    return create_maintenance(other).reclaim_space()
+
+
+def publish_files(repository, fids):
+    window = Window(repository)
+    for fid in fids:
+        window.set_chunk(fid, 0, random.Random(fid).randbytes(FILE_BYTES), resets_file=True)
+    window.publish()
+    return window.state
+
+
+def delete_files(repository, state, fids):
+    window = Window(repository, state)
+    for fid in fids:
+        window.set_chunk(fid, 0, None, resets_file=True)
+    window.publish()
+    return window.state
+
+
+def read_newest_state(repository):
+    reader = Repository.open(repository.store.url)
+    with reader.open_point() as view:
+        return read_state(reader, view)
+
+
+def list_packs(repository):
+    return sorted(Path(repository.store.url).rglob("*.pack"))
+
+
+def test_sparse_pack_is_rewritten_and_a_nearly_full_one_is_not(repository):
+    state = publish_files(repository, range(20))
+    original_packs = list_packs(repository)
+    state = delete_files(repository, state, [0])
+    reclaim_space(repository)
+    assert list_packs(repository) == original_packs
+    state = delete_files(repository, state, range(15))
+    reclaim_space(repository)
+    assert sum(path.stat().st_size for path in list_packs(repository)) < 5.01 * FILE_BYTES
+    assert read_newest_state(repository) == state
+
+
+def test_small_packs_are_merged_in_batched_collections(repository, monkeypatch):
+    monkeypatch.setattr(collector, "KEYS_PER_BATCH", 3)
+    history = History(repository)
+    history.publish_windows(1)
+    history.publish_windows(14, hold_probability=1)
+    reclaim_space(repository)
+    assert len(list_packs(repository)) == 1
+    history.check_points()
+
+
+def test_pin_keeps_a_pruned_point_until_it_expires(repository, monkeypatch):
+    state = publish_files(repository, [1])
+    with repository.open_point() as view:
+        for _ in range(6):
+            delete_files(repository, state, [1])
+        reclaim_space(repository)
+        assert read_state(repository, view) == state
+        monkeypatch.setattr(pins, "PIN_TIMEOUT_SECONDS", -1)
+        reclaim_space(repository)
+        with pytest.raises(ObjectMissingError):
+            read_state(repository, view)
+
+
+def test_collection_waits_for_a_reader_that_has_not_completed_its_pin(repository, monkeypatch):
+    state = publish_files(repository, [1])
+    reader = Repository.open(repository.store.url)
+
+    def read_before_collection():
+        manifest = repository.read_manifest()
+        delete_files(repository, state, [1])
+        reclaim_space(repository)
+        return manifest
+
+    monkeypatch.setattr(reader.chain, "read_newest", read_before_collection)
+    with reader.open_point() as view:
+        assert read_state(reader, view) == state
+
+
+def test_full_repository_is_read_without_a_pin(repository, request):
+    state = publish_files(repository, [1])
+    request.getfixturevalue("full_disk")
+    assert read_newest_state(repository) == state
+
+
+def test_open_plan_keeps_its_outputs_and_the_chunks_that_it_reuses(repository):
+    state = delete_files(repository, publish_files(repository, range(5)), range(4))
+    window = Window(repository, state)
+    [location] = read_table(repository.open_plan_view(window.plan_id), CHUNKS).to_dicts()
+    window.set_chunk(9, 0, state.chunks[4, 0], location=location)
+    window.set_chunk(9, 1, b"new")
+    window.write_outputs()
+    reclaim_space(repository)
+    assert repository.read_manifest().totals.repacked_bytes > 0
+    window.publish()
+    reclaim_space(repository)
+    assert read_newest_state(repository) == window.state
+
+
+def test_open_compaction_keeps_its_outputs(repository, monkeypatch):
+    state = delete_files(repository, publish_files(repository, [1, 2]), [1])
+    job = CompactionJob.claim(repository, lambda _, runs, __: Merge(runs, 1), None)
+    put = repository.store.put
+    monkeypatch.setattr(
+        repository.store, "put", lambda *item: (put(*item), reclaim_space(repository))
+    )
+    job.execute(lambda rows, _: (rows, 0), threading.Event())
+    assert len(list_runs(repository)) == 1
+    assert read_newest_state(repository) == state
+
+
+def test_abandoned_outputs_are_deleted_and_foreign_objects_are_not(repository):
+    window = Window(repository)
+    window.set_chunk(1, 0, b"data")
+    window.write_outputs()
+    repository.store.put(get_plan_prefix(window.plan_id) + "results/interrupted.tmp", b"")
+    repository.store.put("data/README", b"")
+    Window(repository).publish()
+    assert reclaim_space(repository) == 3
+    assert [path.name for path in Path(repository.store.url, "data").iterdir()] == ["README"]
+
+
+def test_packs_of_a_damaged_run_are_kept_and_the_damage_is_reported(repository):
+    delete_files(repository, publish_files(repository, [1, 2]), [1])
+    damaged_key = list_runs(repository)[0].key
+    repository.store.put(damaged_key, b"damaged")
+    prune_points(repository, KEEP_NOTHING)
+    tasks = create_maintenance(repository)
+    for step in (tasks.reclaim_space, tasks.check_integrity):
+        with pytest.raises(CorruptDataError, match=damaged_key):
+            step()
+    assert tasks.collect_garbage() == 0
+
+
+def test_damaged_chunk_survives_repacking_until_it_is_repaired(repository):
+    state = delete_files(repository, publish_files(repository, range(6)), range(3))
+    with repository.open_point() as view:
+        expected_hash = read_table(view, CHUNKS)["hash"][-1]
+    [path] = list_packs(repository)
+    path.write_bytes(path.read_bytes()[:-1])
+    pack_keys = [str(path.relative_to(repository.store.url))]
+    reclaim_space(repository)
+    repair_packs(repository, pack_keys, lambda _: b"other data")
+    with pytest.raises(CorruptDataError, match=pack_keys[0]):
+        read_newest_state(repository)
+
+    repair_packs(repository, pack_keys, {expected_hash: state.chunks[5, 0]}.__getitem__)
+    reclaim_space(repository)
+    assert read_newest_state(repository) == state
+    assert not path.exists()

@@ -1,0 +1,26 @@
+import msgspec
+
+from fidsync.repository.repository import Repository
+from tests.repository.model import KEEP_NOTHING, History
+
+
+def test_hold_release_and_prune(create_cluster):
+    cluster = create_cluster(settings={"retention": msgspec.to_builtins(KEEP_NOTHING)}, start=False)
+    repository = Repository.open(cluster.config.repository, create=True)
+    history = History(repository)
+    history.publish_windows(4)
+
+    assert cluster.run_json("hold", "audit", "--point", 2) == {"label": "audit", "point_id": 2}
+    assert "already holds point 2" in cluster.run("hold", "audit", expected_exit_code=2).stderr
+    manifest = repository.read_manifest()
+    assert "would be pruned: 2" in cluster.run("prune", "--dry-run").stdout
+    assert repository.read_manifest() == manifest
+
+    result = cluster.run_json("prune")
+    assert result["point_ids"] == [1, 3]
+    assert result["deleted_object_count"] > 0
+    history.check_points()
+    assert "was pruned" in cluster.run("hold", "late", "--point", 1, expected_exit_code=1).stderr
+
+    cluster.run("release", "audit")
+    assert "no hold" in cluster.run("release", "audit", expected_exit_code=2).stderr

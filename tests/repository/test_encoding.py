@@ -1,0 +1,136 @@
+"""Runs, packs and manifests return what was written, or raise `CorruptDataError`."""
+
+import contextlib
+import json
+import random
+
+import polars as pl
+import pytest
+import zstandard
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.manifest import UnsupportedFormatError, decode_manifest, encode_manifest
+from fidsync.repository.packs import CHUNK_BYTES, encode_pack, hash_chunks, read_chunk_data
+from fidsync.repository.runs import encode_run, read_run
+from fidsync.repository.store import compute_checksum
+from fidsync.repository.tables import CHUNKS, WEIGHTS
+from tests.repository.model import FIDS, NAMES, History
+
+WEIGHT_ROWS = sorted((fid, name, 1, 1) for fid in FIDS[::4] for name in NAMES * 2)
+
+
+def generate_damaged_copies(data, count):
+    generator = random.Random(0)
+    for offset in generator.sample(range(len(data)), count):
+        yield data[:offset]
+        yield (
+            data[:offset] + bytes([data[offset] ^ 1 << generator.randrange(8)]) + data[offset + 1 :]
+        )
+
+
+def build_pack(chunks):
+    data, lengths = b"".join(chunks), pl.Series("length", map(len, chunks))
+    locations, pack = encode_pack("object", data, lengths)
+    rows = locations.with_columns(lengths, hash_chunks(data, lengths), fid=1, offset=0)
+    return CHUNKS.conform_rows(rows), pack
+
+
+def build_run():
+    return encode_run(
+        WEIGHTS, pl.DataFrame(WEIGHT_ROWS[::-1], WEIGHTS.schema, orient="row"), "object"
+    )
+
+
+def test_run_returns_any_key_range(repository, small_limits):
+    run, data = build_run()
+    repository.store.put(run.key, data)
+    bounds = [None, (0,), (FIDS[4],), (FIDS[4], b"a\x01"), (FIDS[4] + 1, b""), (2**64 - 1,)]
+    for start in bounds:
+        for end in bounds:
+            expected = [row for row in WEIGHT_ROWS if (start or ()) <= row[:2] < (end or (2**64,))]
+            assert read_run(repository.store, run, start, end).rows() == expected
+
+
+def test_any_damage_to_a_run_is_detected(repository, tmp_path):
+    run, data = build_run()
+    for damaged in generate_damaged_copies(data[4:], 300):  # Nothing reads the magic number.
+        (tmp_path / "repository" / run.key).write_bytes(data[:4] + damaged)
+        with pytest.raises(CorruptDataError):
+            read_run(repository.store, run)
+
+
+def test_pack_returns_chunks_of_any_size_in_any_order(repository):
+    generator = random.Random(0)
+    lengths = [1, CHUNK_BYTES, 70_000, 70_000, 5, 131_072, 131_071, CHUNK_BYTES, *[999] * 300]
+    chunks = [generator.randbytes(length) for length in lengths] + [bytes(CHUNK_BYTES)]
+    rows, pack = build_pack(chunks)
+    assert len(pack) < 1.001 * sum(lengths)
+    repository.store.put("object", pack)
+    for indexes in (range(len(chunks)), [200, 0, 0, 5], []):
+        data = read_chunk_data(repository.store, rows[pl.Series(indexes, dtype=pl.UInt32)])
+        assert data == [chunks[index] for index in indexes]
+
+
+def test_damaged_pack_never_returns_wrong_data(repository, tmp_path):
+    chunks = [b"compressible " * 20, random.Random(0).randbytes(100)]
+    rows, pack = build_pack(chunks)
+    for damaged in generate_damaged_copies(pack, len(pack)):
+        (tmp_path / "repository" / "object").write_bytes(damaged)
+        with contextlib.suppress(CorruptDataError):
+            assert read_chunk_data(repository.store, rows) == chunks
+
+
+def test_decompression_bomb_is_refused(repository):
+    rows, _ = build_pack([b"\0"])
+    bomb = zstandard.compress(bytes(16 * CHUNK_BYTES))
+    repository.store.put("object", bomb)
+    with pytest.raises(CorruptDataError, match="exceeds"):
+        read_chunk_data(repository.store, rows.with_columns(frame_length=len(bomb)))
+
+
+def test_any_damage_to_a_manifest_is_detected(repository):
+    History(repository).publish_windows(2)
+    manifest = repository.read_manifest()
+    data = encode_manifest(manifest)
+    assert decode_manifest("key", data) == manifest
+    for damaged in generate_damaged_copies(data, 500):
+        with pytest.raises(CorruptDataError):
+            decode_manifest("key", damaged)
+
+
+def test_tampered_manifest_with_a_valid_checksum_gives_a_clear_error(repository, small_limits):
+    History(repository).publish_windows(4)
+    original = encode_manifest(repository.read_manifest())
+    values = [None, -1, 0, 2**63, 2**70, "", "../x", "AAAA", "/" * 40, [], [-1], [2**70, 0], {}]
+
+    @settings(max_examples=150, suppress_health_check=list(HealthCheck))
+    @given(st.randoms(use_true_random=True), st.sampled_from(values))
+    def check_tampered_field(generator, value):
+        container = document = json.loads(original)["manifest"]
+        name = generator.choice(["inline_runs"] * 5 + ["run_pages", "point_pages", "newest_point"])
+        while (child := container[name]) and isinstance(child, dict | list):
+            container = child
+            name = generator.choice(list(child) if isinstance(child, dict) else range(len(child)))
+        container[name] = value
+        body = json.dumps(document).encode()
+        data = b'{"checksum":"%b","manifest":%b}' % (compute_checksum(body).encode(), body)
+        try:
+            manifest = decode_manifest("key", data)
+            repository.catalog.list_points(manifest)
+            view = repository.open_view(manifest, None)
+            view.read_inodes(BitMap64(FIDS))
+            list(view.list_entries(BitMap64(FIDS)))
+        except FidsyncError as error:
+            assert str(error)
+
+    check_tampered_field()
+
+
+def test_newer_format_is_refused(repository):
+    data = encode_manifest(replace(repository.read_manifest(), format_version=2))
+    with pytest.raises(UnsupportedFormatError, match="format version 2"):
+        decode_manifest("key", data)

@@ -1,0 +1,73 @@
+import itertools
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from fidsync.config import RetentionConfig
+from fidsync.repository.manifest import WindowStats
+from fidsync.repository.repository import Repository
+from fidsync.repository.retention import DAY_NS, HOUR_NS, prune_points, select_expired_points
+from tests.repository.model import KEEP_NOTHING, History, Window
+
+
+def test_default_policy_thins_forty_days_of_points(repository):
+    template, points, step_ns = Window(repository).publish().newest_point, [], HOUR_NS // 4
+    for index in range(40 * DAY_NS // step_ns):
+        points.append(replace(template, point_id=index, clock_ns=index * step_ns))
+        for point in select_expired_points(points, {7}, RetentionConfig()):
+            points.remove(point)
+    ages = [points[-1].point_id - point.point_id for point in points[1:]]
+    assert ages[::-1] == [*range(4), *range(4, 2 * 96, 4), *range(2 * 96, 30 * 96, 96)]
+    assert points[0].point_id == 7
+
+
+def test_last_point_of_an_epoch_is_kept_like_a_daily_point(repository):
+    template = Window(repository).publish().newest_point
+    points = [
+        replace(template, epoch=epoch, clock_ns=clock_ns)
+        for epoch, clock_ns in [(1, 1), (1, 2), (2, 3), (2, 9 * DAY_NS)]
+    ]
+    assert select_expired_points(points, (), RetentionConfig()) == points[:1]
+
+
+def test_clock_jumps_expire_nothing(repository, monkeypatch):
+    for days in (500, 900, 100, 4000):
+        monkeypatch.setattr(time, "time_ns", (days * DAY_NS).__int__)
+        # Each host's monotonic clock has its own origin.
+        monkeypatch.setattr(time, "monotonic_ns", itertools.count(days * DAY_NS).__next__)
+        receiver = Repository.open(repository.store.url)
+        Window(receiver, time_ns=time.time_ns()).publish()
+        assert prune_points(receiver, RetentionConfig(keep_all_seconds=1)) == []
+
+
+def test_points_do_not_expire_while_nothing_is_published(repository, monkeypatch):
+    History(repository).publish_windows(3)
+    monkeypatch.setattr(time, "monotonic_ns", (time.monotonic_ns() + 99 * DAY_NS).__int__)
+    assert prune_points(repository, RetentionConfig()) == []
+
+
+def test_newest_and_held_points_are_never_pruned(repository, small_limits):
+    History(repository).publish_windows(6)
+    repository.add_hold("audit", 2)
+    assert [point.point_id for point in prune_points(repository, KEEP_NOTHING)] == [1, 3, 4, 5]
+    assert [point.point_id for point in repository.list_points()] == [2, 6]
+
+
+@pytest.mark.parametrize(
+    ("entry_counts", "expected_point_id"),
+    [
+        ([100_000, 100_500, 80_000], 2),
+        ([100_000, 100_000, 96_000, 96_100, 92_000, 88_000, 40_000, 0], 2),
+        ([600, 100], 1),
+        ([100_000, 91_000], None),
+        ([2000, 1500], None),
+        ([50, 0], None),
+    ],
+)
+def test_mass_deletion_holds_the_point_before_it(repository, entry_counts, expected_point_id):
+    for old_count, new_count in itertools.pairwise([0, *entry_counts]):
+        stats = WindowStats(inserted_entry_count=new_count, deleted_entry_count=old_count)
+        manifest = Window(repository).publish(stats=stats)
+    expected = {f"mass-deletion-{expected_point_id}": expected_point_id}
+    assert manifest.holds == (expected if expected_point_id else {})

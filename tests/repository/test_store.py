@@ -1,0 +1,145 @@
+"""The contract of a store, on both backends, and what is particular to each."""
+
+import http.client
+import http.server
+import os
+import stat
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.repository.store import ObjectMissingError, StoreError, open_store
+
+
+@pytest.fixture
+def store(store_url):
+    store = open_store(store_url)
+    store.initialize()
+    return store
+
+
+def test_put_replaces_and_delete_is_idempotent(store):
+    store.put("a/b/c", b"old")
+    store.put("a/b/c", memoryview(b"0123456789"))
+    assert store.get("a/b/c") == b"0123456789"
+    assert store.get_range("a/b/c", 7, 3) == b"789"
+    store.delete("a/b/c")
+    store.delete("a/b/c")
+    with pytest.raises(ObjectMissingError, match="a/b/c"):
+        store.get("a/b/c")
+    with pytest.raises(ObjectMissingError, match="a/b/c"):
+        store.get_range("a/b/c", 0, 1)
+
+
+@pytest.mark.parametrize(("offset", "length"), [(8, 3), (10, 1), (-1, 2), (0, 2**62), (3, -1)])
+def test_range_outside_the_object_is_corruption(store, offset, length):
+    store.put("key", b"0123456789")
+    with pytest.raises(CorruptDataError, match="no range"):
+        store.get_range("key", offset, length)
+
+
+def test_exactly_one_concurrent_create_succeeds_even_with_equal_data(store):
+    with ThreadPoolExecutor(8) as executor:
+        for key in map("a/{}".format, range(5)):
+            assert sum(executor.map(store.create, [key] * 8, [b"same"] * 8)) == 1
+    assert not store.create("a/0", b"other")
+    assert store.get("a/0") == b"same"
+
+
+def test_listing_is_sorted_and_matches_any_prefix(store):
+    keys = ["a/1.x", "a/1/b/c", "a/1/d", "a/10/e", "ab/f"]
+    for key in reversed(keys):
+        store.put(key, b"")
+    assert store.list_keys("a") == keys
+    assert store.list_keys("a/1") == keys[:4]
+    assert store.list_keys("a/1/") == keys[1:3]
+    assert store.list_keys("absent/") == []
+
+
+@pytest.mark.parametrize("key", ["../outside", "/absolute", "a//b", "a/./b", "", "a\0b"])
+def test_key_cannot_escape_the_store(store, key):
+    with pytest.raises(CorruptDataError, match="normalized"):
+        store.get(key)
+
+
+@pytest.mark.parametrize("url", ["", "ftp://backup"])
+def test_unsupported_url_is_refused(url):
+    with pytest.raises(ConfigurationError, match="s3://BUCKET/PREFIX"):
+        open_store(url)
+
+
+def test_directory_write_syncs_the_file_and_every_directory(repository, monkeypatch):
+    root, synced = Path(repository.store.url), []
+    path = root / "data/1/object"
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append((os.fstat(fd).st_ino, path.exists())))
+    repository.store.put("data/1/object", b"data")
+    expected = [(root, False), (root / "data", False), (path, False), (path.parent, True)]
+    assert synced == [(item.stat().st_ino, is_visible) for item, is_visible in expected]
+    assert not any(stat.S_IMODE(item.stat().st_mode) & 0o077 for item, _ in expected)
+
+
+def test_full_disk_is_named_and_leaves_no_partial_object(repository, full_disk):
+    with pytest.raises(StoreError, match="No space left on device"):
+        repository.store.put("object", b"data")
+    assert list(repository.store.scan_keys("object")) == []
+
+
+def test_missing_root_is_not_recreated(tmp_path):
+    with pytest.raises(StoreError):
+        open_store(str(tmp_path / "unmounted")).put("data/1/object", b"data")
+    assert list(tmp_path.iterdir()) == []
+
+
+class FaultyProxy(http.server.BaseHTTPRequestHandler):
+    """Forwards requests to the test's S3 server, with the faults that `server` selects."""
+
+    def forward_request(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        connection = http.client.HTTPConnection(self.server.upstream)
+        connection.request(self.command, self.path, body, dict(self.headers))
+        reply = connection.getresponse()
+        if self.command == "PUT" and self.server.lost_reply_count:
+            self.server.lost_reply_count -= 1
+            return self.send_error(503)
+        is_ignored = reply.status == 412 and self.server.ignores_conditions
+        self.send_response_only(200 if is_ignored else reply.status)
+        for name, value in ({"ETag": '"0"'} | dict(reply.headers)).items():
+            self.send_header(name, value)
+        self.end_headers()
+        return self.wfile.write(reply.read())
+
+    do_GET = do_HEAD = do_PUT = forward_request  # noqa: N815
+
+
+@pytest.fixture
+def proxy(s3_url, monkeypatch):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FaultyProxy) as server:
+        server.upstream = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
+        server.lost_reply_count, server.ignores_conditions = 0, False
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def test_s3_create_recognizes_its_own_write_after_a_lost_reply(s3_url, proxy):
+    proxy.lost_reply_count = 1
+    assert open_store(s3_url).create("key", b"data")
+    assert proxy.lost_reply_count == 0
+
+
+def test_s3_server_that_ignores_create_if_absent_is_refused(s3_url, proxy):
+    proxy.ignores_conditions = True
+    with pytest.raises(StoreError, match="does not honor create-if-absent"):
+        open_store(s3_url).initialize()
+
+
+def test_s3_errors_name_their_cause(s3_url, monkeypatch):
+    with pytest.raises(StoreError, match="bucket does not exist"):
+        open_store("s3://absent/prefix").initialize()
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(StoreError, match="SignatureDoesNotMatch"):
+        open_store(s3_url).list_keys("manifests/")
