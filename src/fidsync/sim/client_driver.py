@@ -107,7 +107,10 @@ class Driver:
         self._resume_task(task, None)
 
     def poll_tasks(self, timeout_seconds: float = 1.0) -> None:
-        """Send queued calls, wait up to `timeout_seconds` for replies, and resume their tasks."""
+        """Send queued calls, wait up to `timeout_seconds` for replies, and resume their tasks.
+
+        Once a server has sent a heartbeat, this waits for its reply regardless of the timeout.
+        """
         if self._failure:
             raise self._failure
         try:

@@ -117,19 +117,18 @@ class PathApi:
 
     def open(self, path: SourcePath, flags: int = os.O_RDWR, mode: int = 0o644) -> Task[Handle]:
         """Open a regular file. `flags` has an access mode, and O_CREAT, O_EXCL or O_TRUNC."""
-        is_exclusive = bool(flags & os.O_CREAT and flags & os.O_EXCL)
+        creates = bool(flags & os.O_CREAT)
+        is_exclusive = creates and bool(flags & os.O_EXCL)
         while True:
-            parent_fid, name, fid = yield from self._find_path(path, not is_exclusive)
+            parent_fid, name, fid = yield from self._find_path(path, not is_exclusive, creates)
             if fid and not is_exclusive:
                 is_writable = flags & os.O_ACCMODE != os.O_RDONLY
                 try:
                     return (yield from self.fids.open(fid, is_writable, bool(flags & os.O_TRUNC)))
                 except FileNotFoundError:
                     continue  # The file was removed or replaced after the lookup.
-            if not flags & os.O_CREAT:
+            if not creates:
                 raise create_os_error(errno.ENOENT)
-            if _has_trailing_slash(path):
-                raise create_os_error(errno.EISDIR)
             try:
                 return (yield from self.fids.create(parent_fid, name, mode))
             except FileExistsError:
@@ -171,14 +170,16 @@ class PathApi:
         if not is_directory((yield from self.fids.lookup(parent_fid, name))):
             raise create_os_error(errno.ENOTDIR)
 
-    def _find_path(self, path: SourcePath, follow_symlinks: bool) -> Task[tuple[int, bytes, int]]:
+    def _find_path(
+        self, path: SourcePath, follow_symlinks: bool, creates: bool = False
+    ) -> Task[tuple[int, bytes, int]]:
         parent_fid, name = yield from self.resolve_parent(path)
         if _has_trailing_slash(path):
             name += b"/"
-        return (yield from self._walk_path(parent_fid, name, follow_symlinks))
+        return (yield from self._walk_path(parent_fid, name, follow_symlinks, creates))
 
     def _walk_path(
-        self, fid: int, path: bytes, follow_symlinks: bool
+        self, fid: int, path: bytes, follow_symlinks: bool, creates: bool = False
     ) -> Task[tuple[int, bytes, int]]:
         """Return the parent FID, name and FID of `path` below `fid`. The FID is 0 if absent."""
         parent_fid, name = fid, b"."
@@ -192,6 +193,8 @@ class PathApi:
                 raise create_os_error(errno.ENOTDIR)
             if component in (b"", b"."):
                 continue
+            if creates and remaining and not any(remaining):  # A trailing slash.
+                raise create_os_error(errno.EISDIR)
             parent_fid, name = fid, component
             fid = yield from self.fids.find_entry(parent_fid, name)
             if is_symlink(fid) and (remaining or follow_symlinks):

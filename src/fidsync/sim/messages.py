@@ -82,6 +82,7 @@ class ServerStats(msgspec.Struct):
     barrier_count: int = 0
     current_index: int = 0
     cleared_index: int = 0
+    inode_count: int = 0
 
 
 class GetStats(Request[ServerStats]):

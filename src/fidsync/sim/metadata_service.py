@@ -5,7 +5,7 @@ import itertools
 import logging
 from array import array
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from fidsync.config import SimulatorConfig
@@ -105,7 +105,7 @@ class MetadataService(Service):
             self.apply_operations(batch, outcomes, apply)
             self._shard.changelog.enforce_limits(self._emergency_record_limit)
 
-    def execute_queries(self, queries: list[Query]) -> list[object]:
+    def execute_queries(self, queries: Sequence[Query]) -> list[object]:
         with self.database.open_transaction():
             return [try_query(self._shard.execute_query, query) for query in queries]
 
@@ -121,6 +121,7 @@ class MetadataService(Service):
         with self.database.lock:
             self.stats.current_index = self._shard.changelog.current_index
             self.stats.cleared_index = self._shard.changelog.get_cleared_index()
+            self.stats.inode_count = self._shard.count_inodes()
         return super().get_stats()
 
     def _execute_transaction(self, handler: _Handler, request: object) -> object:

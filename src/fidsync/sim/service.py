@@ -2,7 +2,7 @@
 
 import abc
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from fidsync.errors import FidsyncError
@@ -53,7 +53,7 @@ class Service(abc.ABC):
         """Run the modifications of `batch` that have no outcome, durably."""
 
     @abc.abstractmethod
-    def execute_queries(self, queries: list[Query]) -> list[object]:
+    def execute_queries(self, queries: Sequence[Query]) -> list[object]:
         """Return results that reflect only durable state."""
 
     @abc.abstractmethod

@@ -74,6 +74,9 @@ class Shard:
             root = Inode(stat.S_IFDIR | 0o755, 0, 0, 2, 0, now_ns, now_ns, now_ns, ROOT_FID, b"")
             self._inodes.put(ROOT_FID, root)
 
+    def count_inodes(self) -> int:
+        return len(self._inodes.rows)
+
     def open_snapshot(self, name: str) -> Namespace:
         return Namespace(
             self._shard_index,

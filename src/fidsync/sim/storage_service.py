@@ -8,7 +8,7 @@ changes before a snapshot from those after it.
 import errno
 import struct
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -68,7 +68,7 @@ class StorageService(Service):
                 batch, outcomes, lambda _, operation: self._modify_object(operation, batch.time_ns)
             )
 
-    def execute_queries(self, queries: list[Query]) -> list[object]:
+    def execute_queries(self, queries: Sequence[Query]) -> list[object]:
         results = [try_query(self._execute_query, query) for query in queries]
         self.database.commit()
         return results

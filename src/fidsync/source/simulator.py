@@ -78,6 +78,10 @@ class SimulatorSource:
     def get_identity(self) -> str:
         return self._source_config.identity  # Each server checks it against its disk.
 
+    def count_inodes(self) -> int:
+        shards = broadcast_request(self._metadata_servers, messages.GetStats())
+        return sum(shard.inode_count for shard in shards)
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         # Clients should not be frozen during TLS handshakes, or while a dead server times out.
         broadcast_request(self._servers, Ping())

@@ -1,0 +1,93 @@
+"""A simulated file system inside the test process, and readers of its snapshots."""
+
+import contextlib
+import secrets
+from pathlib import Path
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.changelog.decoder import decode_records
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.sim.client import SimulatorClient
+from fidsync.sim.server import SimulatorServer
+from fidsync.source.factory import open_source
+
+CONSUMER = "test"
+
+
+class FileSystem:
+    def __init__(self, config):
+        self.config = config
+        self.servers = {}
+        self.start_servers()
+        self.client = SimulatorClient(config)
+        self.source = open_source(config)
+        for shard in self.source.shards:
+            shard.register_consumer(CONSUMER)
+
+    def close(self):
+        self.client.close()
+        self.stop_servers()
+
+    def start_servers(self):
+        for node in self.config.list_source_nodes():
+            if node.name not in self.servers:
+                self.servers[node.name] = SimulatorServer(self.config, node.name)
+
+    def stop_servers(self, *names):
+        for name in names or list(self.servers):
+            self.servers.pop(name).close()
+        self.source.close()  # A server inside this process leaves its idle connections open.
+
+    def restart_servers(self):
+        self.stop_servers()
+        self.start_servers()
+
+    def measure_segments(self, role):
+        """Return the total size of the log segments of the servers with `role`."""
+        byte_count = 0
+        for node in self.config.list_source_nodes():
+            for path in Path(node.data_directory).glob("*.segment"):
+                with contextlib.suppress(FileNotFoundError):
+                    byte_count += path.stat().st_size if node.name.startswith(role) else 0
+        return byte_count
+
+
+def take_cut(source):
+    """Return the name and the indexes of a new snapshot, or None if the barrier did not hold."""
+    name = secrets.token_hex(8)
+    barrier = source.freeze(30)
+    try:
+        source.create_snapshot(name, barrier)
+    finally:
+        has_held = source.thaw(barrier)
+    return (name, barrier.indexes) if has_held else None
+
+
+def take_snapshot(source):
+    return source.open_snapshot(take_cut(source)[0])
+
+
+def read_entries(snapshot):
+    """Return the (parent_fid, name, fid) of every entry that is reachable from the root."""
+    entries, fids = set(), [ROOT_FID]
+    while fids:
+        rows = {row for page in snapshot.list_directories(BitMap64(fids)) for row in page.rows()}
+        fids = [fid for _, _, fid in rows - entries]
+        entries |= rows
+    return entries
+
+
+def read_inode(snapshot, fid):
+    return snapshot.read_inodes(BitMap64([fid])).row(0, named=True)
+
+
+def read_content(snapshot, fid):
+    ranges = pl.DataFrame([(fid, 0, read_inode(snapshot, fid)["size"])], RANGE_SCHEMA, orient="row")
+    return bytes(snapshot.read_data(ranges))
+
+
+def read_records(shard, start_index=0, end_index=1 << 62):
+    return decode_records(shard.read_records(start_index, end_index))
