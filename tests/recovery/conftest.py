@@ -8,6 +8,7 @@ import pytest
 
 from fidsync.recovery.destination import steps, update
 from fidsync.repository.repository import Repository
+from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import Model
 
 NOBODY_UID = 65534
@@ -33,6 +34,12 @@ def model(tmp_path):
 @pytest.fixture
 def repository_arguments(model):
     return ["--repository", model.repository.store.url]
+
+
+@pytest.fixture
+def client(cluster):
+    with SimulatorClient(cluster.config) as client:
+        yield client
 
 
 @pytest.fixture

@@ -50,21 +50,27 @@ def test_damaged_and_excluded_data_is_an_io_error(model, repository_arguments, t
 @pytest.mark.skipif(os.geteuid() != 0, reason="an overlay requires root")
 def test_overlay_keeps_writes_and_its_point(model, repository_arguments, tmp_path):
     model.add_sample_tree()
+    names = [f"file-{index}" for index in range(20)]
+    for name in names:
+        model.add_file(name, name.encode())
     point_id, mountpoint = model.publish(), tmp_path / "mount"
     arguments = [*repository_arguments, "--writable", tmp_path / "over,lay:1"]
     with mount_point(mountpoint, *arguments) as process:
+        for name in names[:10]:
+            (mountpoint / name).chmod(0o644)
         assert_trees_equal(mountpoint, model.describe_tree())
         (mountpoint / "run").rename(mountpoint / "renamed")
         with (mountpoint / "renamed/output").open("ab") as file:
             file.write(b"appended")
         (mountpoint / "sparse").unlink()
-        assert (mountpoint / "hard-link").read_bytes().endswith(b"appended")
         expected = read_tree(mountpoint)
         subprocess.run(["umount", mountpoint], check=True)
         process.wait(timeout=60)
     newer_id = model.publish()
     assert list(model.repository.read_manifest().holds.values()) == [point_id]
     with mount_point(mountpoint, *arguments):
+        # In this order, the FUSE node IDs of the modified files go to the other files.
+        assert len({(mountpoint / name).stat().st_ino for name in reversed(names)}) == len(names)
         assert_trees_equal(mountpoint, expected)
     result = run_fidsync("mount", *arguments, "--point", newer_id, mountpoint, expected_exit_code=2)
     assert f"holds changes to point {point_id}" in result.stderr

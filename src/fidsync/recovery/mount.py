@@ -100,8 +100,11 @@ def serve_overlay(
     errors: list[str] = []
 
     def mount_overlay() -> None:
-        # Relative paths need no escaping. The last two options make a rename or a chmod cheap.
-        options = "lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=on,metacopy=on"
+        # Relative paths need no escaping. `redirect_dir` permits directory renames. `index` and
+        # `metacopy` would trust stored FUSE file handles, which mean nothing after a remount.
+        options = (
+            "lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=on,index=off,metacopy=off"
+        )
         command = ["mount", "-t", "overlay", "-o", options, "fidsync-overlay", str(mountpoint)]
         result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
         if result.returncode:

@@ -1,0 +1,87 @@
+"""verify --against-source and --repair, on a running cluster."""
+
+import os
+import random
+from contextlib import closing
+
+import pytest
+
+from fidsync.recovery.progress import ignore_progress
+from fidsync.recovery.restore import restore_point
+from fidsync.recovery.verification.compare import compare_with_snapshot
+from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.repository import Repository
+from fidsync.sender.control import hold_snapshot, request_sync
+from fidsync.source.factory import open_source
+from tests.recovery.model import corrupt_packs
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(
+        {"replication": {"max_frozen_fraction": 1}}, shards=1, storage_nodes=1
+    )
+
+
+def test_comparison_finds_each_kind_of_difference(cluster, client):
+    names = ["same", "data", "hole", "tail", "mode", "xattrs", "size", "deleted"]
+    fids = {name: client.write_file(name, b"data") for name in names}
+    fids["directory"] = client.mkdir("directory")
+    client.write_file("directory/old-name", b"")
+    for name in ("same", "hole", "tail"):
+        client.truncate(name, 3 * CHUNK_BYTES)
+    client.write_file("same", bytes(100), CHUNK_BYTES + 5)
+    old_id = request_sync(cluster.config, 120)
+
+    for name, offset in {"data": 1, "hole": 2 * CHUNK_BYTES + 7, "tail": 100_000}.items():
+        client.write_file(name, b"x", offset)
+    client.chmod("mode", 0o600)
+    client.setxattr("xattrs", "user.a", b"")
+    client.truncate("size", 2)
+    client.unlink("deleted")
+    client.rename("directory/old-name", "directory/new-name")
+
+    repository = Repository.open(cluster.config.repository)
+    with (
+        hold_snapshot(cluster.config, 120) as reply,
+        closing(open_source(cluster.config)) as source,
+    ):
+        snapshot = source.open_snapshot(reply.snapshot_name)
+        with repository.open_point(reply.point_id) as view:
+            assert compare_with_snapshot(view, snapshot, ignore_progress) == {}
+        with repository.open_point(old_id) as view:
+            problems = compare_with_snapshot(view, snapshot, ignore_progress)
+    assert {
+        description.split()[0]: [name for name, fid in fids.items() if fid in different_fids]
+        for description, different_fids in problems.items()
+        if "time_ns" not in description
+    } == {
+        "data": ["data", "hole", "tail"],
+        "mode": ["mode"],
+        "xattrs": ["xattrs"],
+        "size": ["size"],
+        "existence": ["deleted"],
+        "listing": ["directory"],
+    }
+
+
+def test_repair_heals_old_points_with_data_that_the_source_still_has(cluster, client, tmp_path):
+    contents = {name: random.Random(name).randbytes(1000) for name in ("kept", "rewritten")}
+    for name, data in contents.items():
+        client.write_file(name, data)
+    handle = client.open("kept", os.O_WRONLY)
+    old_id = request_sync(cluster.config, 120)
+    client.close_file(handle)
+    client.write_file("rewritten", b"x" * 1000)
+    for data in contents.values():
+        corrupt_packs(cluster.directory / "repository", data)
+
+    result = cluster.run_json("verify", "--repair", expected_exit_code=3)
+    assert result["repaired_chunk_count"] >= 1
+    assert {path for damage in result["damaged_objects"] for path in damage["paths"]} == {
+        "/rewritten"
+    }
+    assert "equals the source" in cluster.run("verify", "--against-source").stdout
+    report = restore_point(Repository.open(cluster.config.repository), tmp_path, old_id, b"/kept")
+    assert (tmp_path / "kept").read_bytes() == contents["kept"]
+    assert report.open_files == [b"kept"]
