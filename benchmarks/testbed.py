@@ -10,6 +10,7 @@ import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import psutil
@@ -61,9 +62,28 @@ class Testbed(Cluster):
         wait_until(is_published, TIMEOUT_SECONDS, interval_seconds=0.02)
         return time.time() - start_time
 
-    def read_events(self, node, message):
+    def read_events(self, node, *messages):
         lines = self.read_log(node.name).splitlines()
-        return [json.loads(line) for line in lines if f'"{message}"' in line]
+        return [json.loads(line) for line in lines if any(text in line for text in messages)]
+
+    def sum_step_seconds(self, start_time):
+        """Return the time from each kind of the coordinator's log events to the next event."""
+        messages = ["cut taken", "tasks started", "window published"]
+        events = sorted(
+            (
+                datetime.fromisoformat(event["time"]).timestamp(),
+                event.get("task_type", event["message"]),
+            )
+            for node in self.select_nodes("sender")
+            for event in self.read_events(node, *messages)
+        )
+        step_seconds = defaultdict(float)
+        for (event_time, step), (next_time, _) in itertools.pairwise(events):
+            if next_time > start_time:
+                step_seconds[step.removesuffix("Task").split()[-1]] += next_time - max(
+                    event_time, start_time
+                )
+        return step_seconds
 
     def find_coordinator(self):
         def get_last_cut_time(node):
@@ -91,7 +111,7 @@ class Testbed(Cluster):
 
     @contextlib.contextmanager
     def report_resources(self):
-        """Print the cores that each role and its busiest node used, and the peak memory."""
+        """Print the cores of each role and its busiest node, peak memory, and time per step."""
         processes = {
             psutil.Process(pid): node.role for node in self.list_nodes() if (pid := node.get_pid())
         }
@@ -102,20 +122,22 @@ class Testbed(Cluster):
                 if role in REPLICATOR_ROLES:
                     peak_bytes[role] = max(peak_bytes[role], process.memory_info().rss)
 
-        start_time = time.monotonic()
+        start_time = time.time()
         start_cpu_seconds = {process: sum(process.cpu_times()[:2]) for process in processes}
         with _call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
             yield
         cores = defaultdict(list)
         for process, role in processes.items():
             cpu_seconds = sum(process.cpu_times()[:2]) - start_cpu_seconds[process]
-            cores[role].append(cpu_seconds / (time.monotonic() - start_time))
+            cores[role].append(cpu_seconds / (time.time() - start_time))
         print(
-            "  cores (busiest node):",
+            "  cores (max):",
             *(f"{role} {sum(values):.1f} ({max(values):.1f})" for role, values in cores.items()),
             "| peak MiB:",
             *(f"{role} {size >> 20}" for role, size in peak_bytes.items()),
         )
+        step_seconds = self.sum_step_seconds(start_time)
+        print("  steps, s:", *(f"{step} {seconds:.1f}" for step, seconds in step_seconds.items()))
 
 
 @contextlib.contextmanager
