@@ -46,20 +46,21 @@ class PointAgeTracker:
 
     def measure_age(self, manifest: Manifest, read_time: float) -> float | None:
         """`read_time` is the monotonic time at which the read of `manifest` began."""
-        now, wall_time_ns = time.monotonic(), time.time_ns()
         point, plan, position = manifest.newest_point, manifest.plan, manifest.position
         position_time_ns = position.cut.time_ns if position else None
         point_time_ns = point.cut_time_ns if point else position_time_ns
-        cut_times = {}
-        for time_ns in filter(None, (point_time_ns, plan.cut.time_ns if plan else None)):
-            estimate = max(self._min_cut_time, now - max(0, wall_time_ns - time_ns) / 1e9)
-            cut_times[time_ns] = self._cut_times.get(time_ns, estimate)
-        self._cut_times = cut_times
+        cut_times = {point_time_ns: self._convert_time(point_time_ns)} if point_time_ns else {}
         if position_time_ns != self._position_time_ns:
             self._position_time_ns = position_time_ns
             self._min_cut_time = self._previous_read_time
-        self._previous_read_time = read_time
-        return now - cut_times[point_time_ns] if point_time_ns else None
+        if plan:
+            cut_times[plan.cut.time_ns] = self._convert_time(plan.cut.time_ns)
+        self._cut_times, self._previous_read_time = cut_times, read_time
+        return time.monotonic() - cut_times[point_time_ns] if point_time_ns else None
+
+    def _convert_time(self, cut_time_ns: int) -> float:
+        estimate = time.monotonic() - max(0, time.time_ns() - cut_time_ns) / 1e9
+        return self._cut_times.get(cut_time_ns, max(self._min_cut_time, estimate))
 
 
 class BackupObserver:

@@ -1,0 +1,48 @@
+# Load these rules at both sites. Each site scrapes the metrics_address of its own nodes, in a job
+# whose name starts with "fidsync". Use one job per replicated file system.
+groups:
+  - name: fidsync
+    rules:
+      - alert: FidsyncPointStale
+        expr: >-
+          max by (job) (fidsync_point_age_seconds > fidsync_max_point_age_seconds)
+          or max by (job) (fidsync_alert{name="point_stale"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: The newest recovery point is older than the objective.}
+
+      - alert: FidsyncReplicationStopped
+        expr: min by (job) (fidsync_alert{name="replication_stopped"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: No recovery point can be published. `fidsync status` gives the cause.}
+
+      - alert: FidsyncNotReporting
+        expr: >-
+          (count by (job) (up{job=~"fidsync.*"}) unless count by (job) (fidsync_state))
+          or absent(up{job=~"fidsync.*"})
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: No node of this site reports a state.}
+
+      - alert: FidsyncMassDeletion
+        expr: max by (job) (fidsync_alert{name="mass_deletion"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: A large share of the files was deleted. The point before it is held.}
+
+      - alert: FidsyncResyncRequired
+        expr: max by (job, name) (fidsync_alert{name=~"backlog_cap_exceeded|records_lost"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: Records were folded or lost. `fidsync status` lists the subtrees.}
+
+      - alert: FidsyncBacklogNearCap
+        expr: max by (job) (fidsync_alert{name="backlog_near_cap"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: A change log is past half of the backlog cap.}
+
+      - alert: FidsyncDegraded
+        expr: >-
+          max by (job, name)
+          (fidsync_alert{name=~"node_unreachable|node_error|files_excluded|paused"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "`fidsync status` reports {{ $labels.name }}."}

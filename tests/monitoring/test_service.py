@@ -1,0 +1,91 @@
+"""Metrics and webhook events of real nodes."""
+
+import json
+import shutil
+import subprocess
+import threading
+import urllib.request
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+
+from fidsync.sim.client import SimulatorClient
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def webhook():
+    """Yield a URL and the events that it accepts. Each site's first attempt fails."""
+    events, rejected_sites = [], set()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            if is_accepted := event["site"] in rejected_sites:
+                events.append(event)
+            rejected_sites.add(event["site"])
+            self.send_response(204 if is_accepted else 503)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}/events", events
+        server.shutdown()
+
+
+def wait_for_event(events, site, state, alert_names):
+    def is_newest_event_expected():
+        newest = next((event for event in reversed(events) if event["site"] == site), None)
+        summary = newest and (newest["state"], [alert["name"] for alert in newest["alerts"]])
+        return summary == (state, alert_names)
+
+    wait_until(is_newest_event_expected)
+
+
+def scrape_metrics(node):
+    with urllib.request.urlopen(f"http://{node.metrics_address}/metrics") as response:
+        text = response.read().decode()
+    if shutil.which("promtool"):
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    return text.splitlines()
+
+
+def test_sites_report_mass_deletion_and_a_silent_primary(create_cluster, webhook):
+    url, events = webhook
+    settings = {"webhook_url": url, "poll_interval_seconds": 0.3, "max_point_age_seconds": 10}
+    cluster = create_cluster(
+        {"monitoring": settings, "replication": {"max_frozen_fraction": 1}},
+        shards=1,
+        storage_nodes=1,
+    )
+    [sender], [receiver] = cluster.config.senders, cluster.config.receivers
+    with SimulatorClient(cluster.config) as client:
+        paths = [f"/{index}" for index in range(200)]
+        client.run_tasks(map(client.paths.mknod, paths))
+        point_id = cluster.run_json("sync")["point_id"]
+        client.run_tasks(map(client.paths.unlink, paths))
+
+    for site in ("primary", "backup"):
+        wait_for_event(events, site, "ok", ["mass_deletion"])
+    assert {
+        'fidsync_alert{name="mass_deletion"} 1.0',
+        'fidsync_shard_records_total{shard="0"} 400.0',
+        "fidsync_coordinator 1.0",
+    } <= set(scrape_metrics(sender))
+    assert f"fidsync release mass-deletion-{point_id}" in cluster.run("status").stdout
+    cluster.run("release", f"mass-deletion-{point_id}")
+    wait_for_event(events, "backup", "ok", [])
+
+    for name in ("sender0", "mds0", "oss0", "link"):
+        cluster.kill_node(name)
+    wait_for_event(events, "backup", "lagging", ["point_stale"])
+    assert 'fidsync_state{state="lagging"} 1.0' in scrape_metrics(receiver)
+    assert '"message": "status changed", "state": "lagging"' in cluster.read_log("receiver0")
+
+    cluster.start_nodes("link")
+    Path(cluster.config.primary_tls.key_file).unlink()  # A backup host has only its own key.
+    status = cluster.run_json("status", expected_exit_code=3)
+    assert (status["state"], status["backlog_records"]) == ("lagging", None)
+    assert status["point_id"] > point_id
+    assert status["point_age_seconds"] > 10

@@ -1,0 +1,171 @@
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from fidsync.config import Config, ReplicationConfig, SimulatorConfig
+from fidsync.errors import UnreachableError
+from fidsync.monitoring import observer
+from fidsync.monitoring.backup import BackupStatus
+from fidsync.monitoring.model import NodeStatus, PointSummary, SyncProgress
+from fidsync.monitoring.observer import Observation, Probe, ShardObservation, SourceObservation
+from fidsync.monitoring.report import format_status
+from fidsync.monitoring.service import ChangeDetector
+from fidsync.monitoring.status import evaluate_status
+from fidsync.sender.flags import IndexRange
+from fidsync.sender.state import Controls, Publication, RecordLoss, WalkProgress
+from fidsync.source.interface import Consumer, LogState
+
+NOW_NS = 10**18
+CUT_TIME_NS = NOW_NS - 60 * 10**9
+CONFIG = Config(
+    repository="unused",
+    source=SimulatorConfig(identity="unused", metadata_servers=[], storage_servers=[]),
+    primary_tls=None,
+    backup_tls=None,
+    replication=ReplicationConfig(backlog_cap_records=1000),
+)
+PUBLICATION = Publication(
+    repository_id="unused",
+    point_id=7,
+    indexes=[100],
+    cut_time_ns=CUT_TIME_NS,
+    recovery_point_id=7,
+    recovery_point_time_ns=CUT_TIME_NS,
+    walk=None,
+    record_loss=None,
+)
+POINT = PointSummary(
+    point_id=7, cut_time_ns=CUT_TIME_NS, entry_count=1, record_count=1, sent_bytes=1, hold_labels=[]
+)
+BACKUP = BackupStatus(recent_points=[POINT], point_age_seconds=60)
+WALK = WalkProgress(
+    reason="initial sync",
+    start_time_ns=CUT_TIME_NS,
+    visited_inode_count=250,
+    listed_directory_count=5,
+    pending_inode_count=10,
+    pending_directory_count=10,
+)
+SENDER = NodeStatus(name="sender0", role="sender", is_coordinator=True)
+RECEIVER = NodeStatus(name="receiver0", role="receiver")
+DEAD_SENDER = NodeStatus(name="sender1", role="sender", is_reachable=False, errors=["refused"])
+PAUSED_SOURCE = SourceObservation(PUBLICATION, Controls(is_paused=True))
+
+
+def create_shards(current_index, position=100, flag_ranges=()):
+    return [ShardObservation(LogState(current_index, Consumer(1, position)), list(flag_ranges))]
+
+
+def create_source(loss_age_seconds):
+    loss = RecordLoss(NOW_NS - loss_age_seconds * 10**9, "records are missing")
+    return SourceObservation(replace(PUBLICATION, record_loss=loss), Controls())
+
+
+def build_status(**changes):
+    healthy = Observation(
+        time_ns=NOW_NS,
+        includes_primary=True,
+        source=SourceObservation(PUBLICATION, Controls()),
+        shards=create_shards(110),
+        nodes=[SENDER, RECEIVER],
+        backup=BACKUP,
+    )
+    return evaluate_status(replace(healthy, **changes), CONFIG)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_state", "expected_alerts"),
+    [
+        ({}, "ok", ""),
+        ({"nodes": [SENDER, DEAD_SENDER, RECEIVER]}, "ok", "node_unreachable"),
+        ({"nodes": [SENDER, replace(RECEIVER, errors=["disk full"])]}, "ok", "node_error"),
+        ({"nodes": [DEAD_SENDER, RECEIVER]}, "lagging", "replication_stopped node_unreachable"),
+        ({"nodes": [replace(SENDER, errors=["EIO"]), RECEIVER]}, "lagging", "replication_stopped"),
+        ({"backup": replace(BACKUP, point_age_seconds=301)}, "lagging", "point_stale"),
+        ({"backup": replace(BACKUP, is_promoted=True)}, "lagging", "replication_stopped"),
+        ({"backup": replace(BACKUP, excluded_file_count=1)}, "ok", "files_excluded"),
+        ({"backup": replace(BACKUP, full_walk_reason="lost")}, "resync_required", "records_lost"),
+        ({"backup": replace(BACKUP, walk=WALK)}, "resync_required", ""),
+        ({"backup": BackupStatus(is_initial_sync=True)}, "initial_sync", ""),
+        (
+            {"backup": BackupStatus(is_initial_sync=True, point_age_seconds=301)},
+            "initial_sync",
+            "point_stale",
+        ),
+        ({"backup": None, "source": None}, "lagging", "replication_stopped"),
+        ({"source": PAUSED_SOURCE}, "paused", "paused"),
+        ({"source": create_source(loss_age_seconds=60)}, "ok", "records_lost"),
+        ({"source": create_source(loss_age_seconds=3601)}, "ok", ""),
+        (
+            {"shards": [ShardObservation(LogState(110, None), [])]},
+            "resync_required",
+            "records_lost",
+        ),
+        ({"shards": create_shards(110, 100, [IndexRange(50, 100)])}, "ok", ""),
+        (
+            {"source": PAUSED_SOURCE, "shards": create_shards(1200, 250, [IndexRange(100, 250)])},
+            "resync_required",
+            "backlog_cap_exceeded paused",
+        ),
+    ],
+)
+def test_state_and_alerts(changes, expected_state, expected_alerts):
+    status = build_status(**changes)
+    assert status.state == expected_state
+    assert [alert.name for alert in status.alerts] == expected_alerts.split()
+    assert all(alert.message in format_status(status) for alert in status.alerts)
+
+
+def test_either_site_supplies_the_point():
+    without_backup = build_status(backup=None)
+    without_primary = build_status(source=None, shards=[UnreachableError("refused")])
+
+    for status in (without_backup, without_primary):
+        assert (status.state, status.point_id, status.point_age_seconds) == ("lagging", 7, 60)
+    assert (without_backup.backlog_records, without_primary.backlog_records) == (10, None)
+
+
+def test_warning_before_the_cap_has_the_time_left():
+    [alert] = build_status(shards=create_shards(700)).alerts  # 600 records in 60 seconds.
+    assert alert.name == "backlog_near_cap"
+    assert "600 of at most 1,000 records; 40 s left" in alert.message
+
+
+def test_initial_sync_estimate_extrapolates_the_average_rate():
+    status = build_status(
+        backup=BackupStatus(is_initial_sync=True, walk=WALK),
+        source=SourceObservation(PUBLICATION, Controls(), inode_count=1000),
+    )
+    assert status.sync_progress == SyncProgress("initial sync", 250, 1000, 180)
+    assert "250 of about 1,000 inodes, about 3 min left" in format_status(status)
+
+
+def test_only_lasting_changes_are_reported():
+    ok, lagging = build_status(), build_status(backup=None)
+    statuses = [ok, ok, ok, lagging, ok, ok, lagging, lagging, lagging, ok, ok]
+    events = filter(None, map(ChangeDetector("sender0", "sender").detect_change, statuses))
+
+    transitions = [(event.previous_state, event.state) for event in events]
+    assert transitions == [(None, "ok"), ("ok", "lagging"), ("lagging", "ok")]
+
+
+def test_second_node_reports_only_while_the_first_is_unreachable():
+    detector = ChangeDetector("sender0", "sender")
+    healthy = build_status(nodes=[NodeStatus(name="sender1", role="sender"), SENDER, RECEIVER])
+    degraded = build_status(nodes=[DEAD_SENDER, SENDER, RECEIVER])
+
+    events = map(detector.detect_change, [healthy, healthy, degraded, degraded, healthy, healthy])
+    assert [index for index, event in enumerate(events) if event] == [3]
+
+
+def test_hung_query_times_out_and_is_not_repeated(monkeypatch):
+    monkeypatch.setattr(observer, "_PROBE_TIMEOUT_SECONDS", 0.01)
+    released = threading.Event()
+    old_threads = set(threading.enumerate())
+    probe = Probe(released.wait)
+    for _ in range(3):
+        probe.start_query()
+        assert isinstance(probe.wait_for_result(), UnreachableError)
+    assert len(set(threading.enumerate()) - old_threads) == 1
+    released.set()
