@@ -32,7 +32,7 @@ def run_s3_server(directory):
     command = [executable, "server", "--quiet", "--address", address, directory / "data"]
     with subprocess.Popen(command, env=environment) as process:
         try:
-            wait_until(lambda: _is_ready(address))
+            wait_until(lambda: is_ready(address))
             yield get_s3_environment(address, password)
         finally:
             process.kill()
@@ -48,7 +48,7 @@ def get_s3_environment(address, password):
     }
 
 
-def _is_ready(address):
+def is_ready(address):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with contextlib.suppress(OSError), opener.open(f"http://{address}/minio/health/cluster"):
         return True

@@ -1,5 +1,6 @@
 """The chain of manifests. Creating the next one with create-if-absent is the only way to commit."""
 
+import contextlib
 import secrets
 import time
 from collections.abc import Callable
@@ -17,7 +18,7 @@ from fidsync.repository.manifest import (
     get_manifest_key,
     parse_sequence,
 )
-from fidsync.repository.store import ObjectMissingError, Store
+from fidsync.repository.store import ObjectMissingError, Store, StoreError
 
 # A manifest is deleted only when the chain is at least this far past it.
 KEPT_MANIFEST_COUNT = 8
@@ -33,6 +34,7 @@ class ManifestChain:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._last_decoded: tuple[bytes, Manifest] | None = None
+        self._last_synced: Manifest | None = None
         self._clock_offset_ns = -time.monotonic_ns()
 
     @property
@@ -84,6 +86,8 @@ class ManifestChain:
         while (sequence := self._find_newest_sequence()) is not None:
             try:
                 manifest = self.read_manifest(sequence)
+                with contextlib.suppress(StoreError):  # Failing storage must stay readable.
+                    self.sync_manifest(manifest)
                 return manifest, function(manifest)
             except ObjectMissingError:
                 if sequence == failed_sequence:
@@ -93,7 +97,9 @@ class ManifestChain:
 
     def sync_manifest(self, manifest: Manifest) -> None:
         """Make `manifest` durable. It is visible slightly earlier, and its writer can crash."""
-        self._store.sync(get_manifest_key(manifest.sequence))
+        if manifest is not self._last_synced:
+            self._store.sync(get_manifest_key(manifest.sequence))
+            self._last_synced = manifest
 
     def commit(self, update: Callable[[Manifest], Manifest]) -> Manifest:
         """Apply `update` to the newest manifest atomically, and return the durable result.
@@ -115,6 +121,7 @@ class ManifestChain:
         if not self._store.create(get_manifest_key(manifest.sequence), data):
             return False
         self._last_decoded = data, manifest
+        self._last_synced = manifest
         # A process that was paused can recreate a deleted manifest, which commits nothing.
         newest = self._find_newest_sequence()
         return newest is not None and newest < manifest.sequence + KEPT_MANIFEST_COUNT

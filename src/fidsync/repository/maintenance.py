@@ -166,6 +166,7 @@ def run_maintenance(
         threading.Thread(target=collect_continuously),
     ]
     for thread in threads:
+        thread.daemon = True  # Every task is safe to abandon at any time.
         thread.start()
     while not stop.is_set():
         run_step("manifest cleanup", maintenance.clean_chain)
