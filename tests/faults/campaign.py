@@ -1,0 +1,122 @@
+"""Runs fault trials on parallel local clusters, and checks their histories.
+
+Usage: python -m tests.faults.campaign --seed 1 --faults 1000 --clusters 16
+"""
+
+import argparse
+import concurrent.futures
+import contextlib
+import multiprocessing
+import os
+import shutil
+import sys
+import tarfile
+import tempfile
+import traceback
+from pathlib import Path
+
+from tests.faults.disks import can_mount_volumes
+from tests.faults.report import Report, create_report, print_violations
+from tests.faults.s3_cluster import BUCKET, S3Cluster
+from tests.faults.trial import Trial, TrialOptions
+
+S3_NODE_LIFETIME_SECONDS = 45
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    add_argument = parser.add_argument
+    add_argument("--seed", type=int, required=True, help="cluster N uses this seed plus N")
+    add_argument("--faults", type=int, default=20, help="minimum total over all clusters")
+    add_argument("--clusters", type=int, default=1, help="each needs about one core")
+    add_argument("--load-rate", type=int, default=0, help="background changes/s on each cluster")
+    for name in ("shards", "storage_nodes", "senders", "receivers"):
+        add_argument(f"--{name.replace('_', '-')}", type=int, default=getattr(TrialOptions, name))
+    add_argument("--output-directory", type=Path, help="for the archive of each failed trial")
+    repository = parser.add_mutually_exclusive_group()
+    repository.add_argument("--repository", help="URL below which each cluster creates its own")
+    repository.add_argument(
+        "--s3-nodes", type=int, help="use a local MinIO cluster of 4 or more, and destroy one node"
+    )
+    return parser.parse_args()
+
+
+def run_trial(directory, options, fault_count):
+    trial = Trial(directory, options)
+    try:
+        with trial:
+            trial.start_replication_under_load()
+            trial.inject_random_faults(fault_count)
+            violations = trial.finish()
+    except Exception:
+        violations = {"trial_completes": [traceback.format_exc()]}
+    return violations, create_report(trial.history.read_events()), trial.load_report
+
+
+def archive_trial(directory, output_directory):
+    output_directory.mkdir(parents=True, exist_ok=True)
+    path = output_directory / f"{directory.name}.tar.gz"
+    with tarfile.open(path, "w:gz", compresslevel=4) as archive:
+        for name in ("fidsync.toml", "history", "logs"):
+            archive.add(directory / name, f"{directory.name}/{name}")
+    return path
+
+
+def run_campaign(arguments, directory, stack):
+    repository_url, s3_cluster = arguments.repository, stack.enter_context(S3Cluster())
+    if arguments.s3_nodes:
+        os.environ.update(s3_cluster.start_nodes(directory / "s3", arguments.s3_nodes))
+        repository_url = f"s3://{BUCKET}"
+    if not can_mount_volumes():
+        print("Power loss at the primary site is omitted: it needs root and loop devices.")
+    context = multiprocessing.get_context("spawn")
+    pool = stack.enter_context(concurrent.futures.ProcessPoolExecutor(arguments.clusters, context))
+    fault_count, seeds = -(-arguments.faults // arguments.clusters), {}
+    for seed in range(arguments.seed, arguments.seed + arguments.clusters):
+        options = TrialOptions(
+            seed=seed,
+            shards=arguments.shards,
+            storage_nodes=arguments.storage_nodes,
+            senders=arguments.senders,
+            receivers=arguments.receivers,
+            load_rate=arguments.load_rate,
+            repository=repository_url and f"{repository_url}/{directory.name}-seed{seed}",
+            uses_volumes=can_mount_volumes(),
+        )
+        seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed
+    if arguments.s3_nodes and concurrent.futures.wait(seeds, S3_NODE_LIFETIME_SECONDS).not_done:
+        s3_cluster.destroy_last_node()
+        print(f"Destroyed one of {arguments.s3_nodes} S3 nodes and its drive.")
+
+    total = Report()
+    for future in concurrent.futures.as_completed(seeds):
+        violations, report, load_report = future.result()
+        report.totals["violations"] = sum(map(len, violations.values()))
+        total.add_report(report)
+        trial_directory = directory / f"seed{seeds[future]}"
+        rate = f", {load_report['changes_per_second']:,.0f} changes/s" if load_report else ""
+        result = "FAILED" if violations else "passed"
+        print(f"seed {seeds[future]} {result}: {report.totals['faults']} faults{rate}")
+        if violations:
+            print_violations(violations)
+            archive_path = archive_trial(trial_directory, arguments.output_directory or directory)
+            print(f"  kept {trial_directory} and {archive_path}")
+        else:
+            shutil.rmtree(trial_directory)
+    return total
+
+
+def main():
+    arguments = parse_arguments()
+    sys.stdout.reconfigure(line_buffering=True)
+    directory = Path(tempfile.mkdtemp(prefix="fidsync-faults-"))
+    with contextlib.ExitStack() as stack:
+        report = run_campaign(arguments, directory, stack)
+    report.print_summary()
+    if report.totals["violations"]:
+        sys.exit(1)
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

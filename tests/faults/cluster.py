@@ -1,0 +1,184 @@
+"""A local cluster whose nodes run with probes, and reach each other through proxies."""
+
+import contextlib
+import dataclasses
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from fidsync.cluster.launcher import FIDSYNC_COMMAND
+from fidsync.cluster.process import stop_nodes
+from tests.faults.disks import DurabilityModel, LoopVolume
+from tests.faults.history import History, PathLinked, PathSynced, PathUnlinked, PromiseViolated
+from tests.faults.node import NodeState
+from tests.faults.proxy import ProxyState
+from tests.support.cluster import Cluster
+
+PROJECT_DIRECTORY = Path(__file__).parents[2]
+CLIENT_ROLES = ("mds", "sender")  # The other nodes open no connection to a peer.
+
+
+class FaultCluster(Cluster):
+    def __init__(self, directory, options, settings):
+        super().__init__(directory)
+        self.configure(options)
+        # With a loopback address of its own, no other cluster can take the port of a killed node.
+        host = "127." + ".".join(map(str, (os.getpid() | 1 << 23).to_bytes(3)))
+        self.config_path.write_text(self.config_path.read_text().replace("127.0.0.1", host))
+        self.update_settings(settings)
+        for name in ("faults", "deleted"):
+            (self.directory / name).mkdir()
+        self.history = History(self.directory / "history", "trial")
+        self.nodes = {node.name: self._add_probes(node) for node in super().list_nodes()}
+        self.volumes = {}
+        self.repository_lock = threading.Lock()  # A power loss would also end a reader.
+        repository = self.config.repository
+        self.repository_directory = None if "://" in repository else repository
+        self._node_states = {name: NodeState(self.repository_directory) for name in self.nodes}
+        self._running_names = set()
+        self._proxies = {}
+        self._proxy_states = {}
+        self._durability = DurabilityModel()
+        self._applied_disk_event_count = 0
+        self._exit_stack = contextlib.ExitStack()
+
+    def __enter__(self):
+        self.update_states(self.nodes)
+        for name in self.list_names(*CLIENT_ROLES):
+            self._start_proxy(name)
+        return self
+
+    def __exit__(self, *_exception):
+        with self._exit_stack:
+            self.kill_nodes(self.nodes)
+
+    def list_nodes(self):
+        return list(self.nodes.values())
+
+    def list_names(self, *roles):
+        return [node.name for node in self.nodes.values() if node.role in roles]
+
+    def mount_volumes(self):
+        for name in self.list_names("mds", "oss"):
+            self.volumes[name] = LoopVolume(self.nodes[name].data_directory)
+            self._exit_stack.callback(self.volumes[name].unmount)
+
+    def start_nodes(self, *names):
+        super().start_nodes(*names)
+        self._running_names.update(names or self.nodes)
+
+    def kill_nodes(self, names):
+        self._running_names.difference_update(names)
+        stop_nodes([self.nodes[name] for name in names], signal.SIGKILL)
+
+    def signal_nodes(self, names, signal_number):
+        for name in names:
+            self.nodes[name].send_signal(signal_number)
+
+    def update_states(self, names, **changes):
+        """Change fields of `NodeState`."""
+        for name in names:
+            self._node_states[name] = msgspec.structs.replace(self._node_states[name], **changes)
+            temporary_path = self.directory / "faults" / f"{name}.tmp"
+            temporary_path.write_bytes(msgspec.json.encode(self._node_states[name]))
+            temporary_path.replace(temporary_path.with_suffix(".json"))
+
+    def stop_at_step(self, role, step, timeout_seconds):
+        """Return the name of the first node of `role` that stops at `step`, or None."""
+        names = [name for name in self.list_names(role) if not self._is_stopped(name)]
+        deadline_ns = time.monotonic_ns() + int(timeout_seconds * 1e9)
+        self.update_states(names, stop_step=step, stop_deadline_ns=deadline_ns)
+        stopped_name = None
+        while not stopped_name and time.monotonic_ns() < deadline_ns:
+            time.sleep(0.02)
+            stopped_name = next(filter(self._is_stopped, names), None)
+        self.update_states(names, stop_step=None)
+        return stopped_name
+
+    def block_traffic(self, source_names, destination_names):
+        """Hold back what the sources send to the destinations, both requests and replies."""
+        self._update_proxies(source_names, "blocked_requests", destination_names)
+        self._update_proxies(destination_names, "blocked_replies", source_names)
+
+    def corrupt_traffic(self, client_names, server_names):
+        self._update_proxies(client_names, "corrupted", server_names)
+
+    def cut_backup_power(self, random):
+        self.kill_nodes(self.list_names("receiver"))
+        events = self.history.read_events(PathLinked, PathUnlinked, PathSynced)
+        for event in events[self._applied_disk_event_count :]:
+            self._durability.apply_event(event)
+        self._applied_disk_event_count = len(events)
+        with self.repository_lock:
+            self._durability.cut_power(Path(self.repository_directory), random)
+
+    def heal_faults(self):
+        for name in sorted(self._running_names):
+            if not self.nodes[name].get_pid():
+                self.history.record_event(PromiseViolated("no_internal_error", f"{name} exited"))
+        self.update_states(self.nodes, clock_offset_ns=0, disk_errno=0, ignores_lease=False)
+        for name in self._proxies:
+            self._set_proxy_state(name, ProxyState())
+        self.signal_nodes(self.nodes, signal.SIGCONT)
+        self.start_nodes()
+        if not self.get_link_settings().is_up:
+            self.set_link(is_up=True)
+
+    def _is_stopped(self, name):
+        pid = self.nodes[name].get_pid()
+        return bool(pid) and psutil.Process(pid).status() == psutil.STATUS_STOPPED
+
+    def _add_probes(self, node):
+        if node.role == "link":
+            return node
+        config_path = self._get_proxied_config_path(node.name)
+        arguments = [
+            config_path if node.role in CLIENT_ROLES and word == str(self.config_path) else word
+            for word in node.command[len(FIDSYNC_COMMAND) :]
+        ]
+        # Any local state of a node is then in the directory that a disk loss empties.
+        directory = node.data_directory
+        environment = [
+            f"HOME={directory}",
+            f"TMPDIR={directory}",
+            f"PYTHONPATH={PROJECT_DIRECTORY}/src:{PROJECT_DIRECTORY}",
+        ]
+        launcher = [sys.executable, "-m", "tests.faults.node", self.directory, node.role, node.name]
+        command = ["env", "-C", directory, *environment, *launcher, *arguments]
+        return dataclasses.replace(node, command=command)
+
+    def _get_proxied_config_path(self, name):
+        return self.directory / "faults" / f"{name}.toml"
+
+    def _start_proxy(self, name):
+        addresses = self._list_addresses(self.nodes.keys() - {name})
+        command = [sys.executable, "-m", "tests.faults.proxy", *addresses]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        proxy = subprocess.Popen(command, cwd=PROJECT_DIRECTORY, bufsize=0, **pipes)
+        self._proxies[name] = self._exit_stack.enter_context(proxy)
+        self._proxy_states[name] = ProxyState()
+        text = self.config_path.read_text()
+        proxy_addresses = proxy.stdout.readline().decode().split()
+        for address, proxy_address in zip(addresses, proxy_addresses, strict=True):
+            text = text.replace(f'"{address}"', f'"{proxy_address}"')
+        self._get_proxied_config_path(name).write_text(text)
+
+    def _list_addresses(self, names):
+        return [node.address for node in self.config.list_nodes() if node.name in names]
+
+    def _update_proxies(self, client_names, field, server_names):
+        for name in self._proxies.keys() & set(client_names):
+            state = self._proxy_states[name]
+            getattr(state, field).update(self._list_addresses(server_names))
+            self._set_proxy_state(name, state)
+
+    def _set_proxy_state(self, name, state):
+        self._proxy_states[name] = state
+        self._proxies[name].stdin.write(msgspec.json.encode(state) + b"\n")

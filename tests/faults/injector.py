@@ -1,0 +1,215 @@
+"""Injects random faults, at random times and at the steps that the nodes have reported."""
+
+import errno
+import shutil
+import signal
+import time
+from collections import Counter
+from contextlib import closing, suppress
+
+from fidsync.errors import FidsyncError
+from fidsync.source.factory import open_source
+from tests.faults.history import FaultInjected, FaultsHealed, RecordsDiscarded, StepDiscovered
+
+ROLES = ("sender", "receiver", "mds", "oss")
+ROLE_WEIGHTS = (5, 3, 2, 1)
+
+# Fault name to its weight, and the roles of the nodes to which it applies.
+FAULTS = {
+    "kill_node": (6, ROLES),
+    "kill_role": (1, ROLES),
+    "pause_node": (4, ROLES),
+    "lose_disk": (1, ("sender", "receiver")),
+    "partition_both_ways": (2, ROLES),
+    "partition_one_way": (3, ROLES),
+    "corrupt_traffic": (1, ("sender",)),
+    "cut_link": (1, ("link",)),
+    "duplicate_coordinator": (2, ("sender",)),
+    "jump_clock": (1, ROLES),
+    "fill_backup_disk": (1, ("receiver",)),
+    "fail_backup_disk": (1, ("receiver",)),
+    "cut_backup_power": (2, ("receiver",)),
+    "cut_server_power": (2, ("mds", "oss")),
+    "cut_primary_power": (1, ("mds",)),
+    "deregister_consumer": (0.5, ("mds",)),
+    "clear_unread_records": (0.5, ("mds",)),
+}
+DIRECTORY_FAULTS = {"fill_backup_disk", "fail_backup_disk", "cut_backup_power"}
+VOLUME_FAULTS = {"cut_server_power", "cut_primary_power"}
+
+STEP_TIMEOUT_SECONDS = 3
+
+
+class Injector:
+    """A method named in `FAULTS` injects that fault, and returns the affected nodes."""
+
+    def __init__(self, cluster, random):
+        self.fault_count = 0
+        self._cluster = cluster
+        self._random = random
+        self._step_counts = Counter()
+        self._active_faults = []
+        self._start_ns = 0
+        unavailable_faults = set() if cluster.repository_directory else set(DIRECTORY_FAULTS)
+        unavailable_faults |= set() if cluster.volumes else VOLUME_FAULTS
+        self.fault_names = [name for name in FAULTS if name not in unavailable_faults]
+
+    def choose_fault(self):
+        weights = [FAULTS[name][0] for name in self.fault_names]
+        return self._random.choices(self.fault_names, weights)[0]
+
+    def choose_step(self):
+        """Return a role, and one of its steps that have been tried least often."""
+        [role] = self._random.choices(ROLES, ROLE_WEIGHTS)
+        # A step appears once per report, so the rare steps cost few timeouts.
+        steps = [
+            event.step
+            for event in self._cluster.history.read_events(StepDiscovered)
+            if event.role == role
+        ]
+        self._random.shuffle(steps)
+        step = min(steps, key=lambda step: self._step_counts[role, step], default=None)
+        self._step_counts[role, step] += 1
+        return role, step
+
+    def inject_fault(self, fault_name, role=None, step=None, timeout_seconds=STEP_TIMEOUT_SECONDS):
+        """Inject the fault while a node of `role` is at `step`, or else after the timeout."""
+        cluster = self._cluster
+        self._start_ns = self._start_ns or time.monotonic_ns()
+        stopped_name = step and cluster.stop_at_step(role, step, timeout_seconds)
+        stopped_names = [stopped_name] if stopped_name else []
+        roles = FAULTS[fault_name][1]
+        if stopped_name in cluster.list_names(*roles):
+            name = stopped_name
+        else:
+            roles = self._random.choices(ROLES, ROLE_WEIGHTS) if roles == ROLES else roles
+            name = self._random.choice(cluster.list_names(*roles))
+        affected_names = getattr(self, fault_name)(name)
+        if stopped_name and fault_name != "pause_node":
+            time.sleep(0.1)  # Nodes and proxies apply a new state asynchronously.
+            cluster.signal_nodes(stopped_names, signal.SIGCONT)
+        event = FaultInjected(
+            fault_name,
+            sorted({*affected_names, *stopped_names}),
+            f"{role}: {step}" if stopped_name else None,
+        )
+        self._active_faults.append(event)
+        if affected_names:
+            self.fault_count += 1
+            cluster.history.record_event(event)
+        return event
+
+    def heal_faults(self):
+        self._cluster.heal_faults()
+        fault_names = [event.fault_name for event in self._active_faults]
+        node_names = [name for event in self._active_faults for name in event.node_names]
+        if fault_names:
+            self._cluster.history.record_event(
+                FaultsHealed(self._start_ns, fault_names, node_names)
+            )
+        self._active_faults, self._start_ns = [], 0
+
+    def kill_node(self, name):
+        self._cluster.kill_nodes([name])
+        return [name]
+
+    def kill_role(self, name):
+        names = self._cluster.list_names(self._cluster.nodes[name].role)
+        self._cluster.kill_nodes(names)
+        return names
+
+    def pause_node(self, name):
+        self._cluster.signal_nodes([name], signal.SIGSTOP)
+        return [name]
+
+    def lose_disk(self, name):
+        self._cluster.kill_nodes([name])
+        shutil.rmtree(self._cluster.nodes[name].data_directory, ignore_errors=True)
+        return [name]
+
+    def partition_both_ways(self, name):
+        peer_names = self._choose_peers(name)
+        self._cluster.block_traffic([name], peer_names)
+        self._cluster.block_traffic(peer_names, [name])
+        return [name]
+
+    def partition_one_way(self, name):
+        self._cluster.block_traffic(*self._random.sample([[name], self._choose_peers(name)], 2))
+        return [name]
+
+    def corrupt_traffic(self, name):
+        self._cluster.corrupt_traffic([name], self._choose_peers(name))
+        return [name]
+
+    def cut_link(self, name):
+        self._cluster.set_link(is_up=False)
+        return [name]
+
+    def duplicate_coordinator(self, _name):
+        names = self._cluster.list_names("sender")
+        self._cluster.update_states(names, ignores_lease=True)
+        return names
+
+    def jump_clock(self, name):
+        offset_seconds = self._random.choice([-1, 1]) * self._random.choice([30, 3600, 400 * 86400])
+        self._cluster.update_states([name], clock_offset_ns=offset_seconds * 10**9)
+        return [name]
+
+    def fill_backup_disk(self, _name):
+        names = self._cluster.list_names("receiver")
+        self._cluster.update_states(names, disk_errno=errno.ENOSPC)
+        return names
+
+    def fail_backup_disk(self, name):
+        self._cluster.update_states([name], disk_errno=errno.EIO)
+        return [name]
+
+    def cut_backup_power(self, _name):
+        self._cluster.cut_backup_power(self._random)
+        return self._cluster.list_names("receiver")
+
+    def cut_server_power(self, name):
+        self._cluster.kill_nodes([name])
+        self._cluster.volumes[name].cut_power()
+        return [name]
+
+    def cut_primary_power(self, _name):
+        names = self._cluster.list_names("mds", "oss", "sender")
+        self._cluster.kill_nodes(names)
+        for volume in self._cluster.volumes.values():
+            volume.cut_power()
+        return names
+
+    def deregister_consumer(self, name):
+        return self._modify_log(name, lambda shard, consumer: shard.deregister_consumer(consumer))
+
+    def clear_unread_records(self, name):
+        def clear_records(shard, consumer):
+            if end_index := shard.get_log_state(consumer).current_index:
+                shard_index = int(name.removeprefix("mds"))
+                self._cluster.history.record_event(RecordsDiscarded(shard_index, end_index))
+                shard.clear_records(consumer, end_index)
+
+        return self._modify_log(name, clear_records)
+
+    def _modify_log(self, name, modify):
+        """Return no node if another fault makes the request fail."""
+        config = self._cluster.config
+        with closing(open_source(config)) as source, suppress(FidsyncError):
+            modify(source.shards[int(name.removeprefix("mds"))], config.replication.consumer)
+            return [name]
+        return []
+
+    def _choose_peers(self, name):
+        """Return all nodes with which `name` communicates, or a random subset."""
+        peer_roles = {
+            "receiver": ["sender"],
+            "oss": ["sender", "mds"],
+            "mds": ROLES[:1] + ROLES[2:],
+        }
+        roles = peer_roles.get(self._cluster.nodes[name].role, ROLES)
+        peer_names = [peer for peer in self._cluster.list_names(*roles) if peer != name]
+        peer_count = self._random.choice(
+            [self._random.randint(1, len(peer_names)), len(peer_names)]
+        )
+        return self._random.sample(peer_names, peer_count)

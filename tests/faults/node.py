@@ -1,0 +1,290 @@
+"""Runs an unmodified node with probes around its requests, log records and file system calls.
+
+Usage: python -m tests.faults.node CLUSTER_DIRECTORY ROLE NAME FIDSYNC_ARGUMENT...
+
+The probes record history events, and make each of those calls a step at which the node can be made
+to stop. Steps are discovered as they run, so new request types are covered without a change here.
+"""
+
+import collections
+import errno
+import itertools
+import logging
+import os
+import signal
+import sys
+import threading
+import time
+from array import array
+from pathlib import Path
+
+import msgspec
+
+from fidsync.cli.main import main as run_fidsync
+from fidsync.rpc.client import Client, PendingCall
+from fidsync.rpc.server import Server
+from tests.faults import history as events
+from tests.faults.planted_bugs import PLANTED_BUGS
+from tests.faults.wrapping import wrap_function
+
+POLL_INTERVAL_SECONDS = 0.05
+STEP_REPORT_INTERVAL_SECONDS = 5
+SAVED_DELETION_COUNT = 100
+# Polling requests change nothing, so a fault at one of them equals a fault at a random time.
+IGNORED_STEP_SUFFIXES = ("Status", "Stats", "Ping", "ProbeSites", "RenewLease", "Sync")
+
+
+class NodeState(msgspec.Struct):
+    """Written by the trial, and polled by the node."""
+
+    repository_directory: str | None = None
+    planted_bug: str | None = None
+    idle_fids: set[int] = set()
+    clock_offset_ns: int = 0
+    disk_errno: int = 0
+    ignores_lease: bool = False
+    stop_step: str | None = None  # The node sends itself SIGSTOP at this step, once,
+    stop_deadline_ns: int = 0  # unless this monotonic time has passed.
+
+
+class Probes:
+    def __init__(self, directory, role, name):
+        self._role = role
+        self._name = name
+        self._state_path = directory / "faults" / f"{name}.json"
+        self._deleted_directory = directory / "deleted"
+        self._record_event = events.History(directory / "history", name).record_event
+        self._step_report_times = {}
+        self._used_deadline_ns = 0
+        self._registration_ids = set()
+        self._load_state()
+
+    def install(self):
+        self._probe_requests()
+        self._probe_log()
+        self._probe_clock()
+        if self._role == "sender":
+            self._probe_lease()
+        if self._role == "receiver":
+            self._probe_store()
+        if self.state.planted_bug:
+            role, plant_bug = PLANTED_BUGS[self.state.planted_bug]
+            if role == self._role:
+                plant_bug()
+        threading.Thread(target=self._poll_state, args=[os.getppid()], daemon=True).start()
+
+    def _load_state(self):
+        self.state = msgspec.json.decode(self._state_path.read_bytes(), type=NodeState)
+
+    def _poll_state(self, parent_pid):
+        while os.getppid() == parent_pid:
+            self._load_state()
+            time.sleep(POLL_INTERVAL_SECONDS)
+        signal.raise_signal(signal.SIGKILL)  # The trial was killed, and cannot stop its nodes.
+
+    def _reach_step(self, step):
+        state, now = self.state, time.monotonic()
+        if now > self._step_report_times.get(step, 0) and not step.endswith(IGNORED_STEP_SUFFIXES):
+            self._step_report_times[step] = now + STEP_REPORT_INTERVAL_SECONDS
+            self._record_event(events.StepDiscovered(self._role, step))
+        deadline_ns = state.stop_deadline_ns
+        if step == state.stop_step and self._used_deadline_ns != deadline_ns > now * 1e9:
+            self._used_deadline_ns = deadline_ns
+            signal.raise_signal(signal.SIGSTOP)
+
+    def _probe_requests(self):
+        @wrap_function(Client, "send_request")
+        def send_request(original, client, request):
+            self._reach_step(f"send {get_request_name(request)}")
+            call = original(client, request)
+            call.request_name = get_request_name(request)
+            return call
+
+        @wrap_function(PendingCall, "receive_reply")
+        def receive_reply(original, call):
+            reply = original(call)
+            self._reach_step(f"reply to {call.request_name}")
+            return reply
+
+        @wrap_function(Server, "__init__")
+        def create_server(original, server, address, tls, handlers):
+            def handle_request(request):
+                start_ns = time.monotonic_ns()
+                self._reach_step(f"execute {get_request_name(request)}")
+                self._record_request(request)
+                reply = handlers[type(request)](request)
+                self._record_reply(request, reply, start_ns)
+                self._reach_step(f"acknowledge {get_request_name(request)}")
+                return reply
+
+            original(server, address, tls, dict.fromkeys(handlers, handle_request))
+
+    def _record_request(self, request):
+        match get_request_name(request):
+            case "ClearRecords":
+                self._record_event(events.RecordsCleared(self._shard_index, request.end_index))
+            case "DeleteState flags":
+                _, end_index = parse_flag_key(request.key)
+                self._record_event(events.FlagDeleted(self._shard_index, end_index))
+            case "ReadInodes" | "ListEntries":
+                if fids := self.state.idle_fids.intersection(array("Q", bytes(request.fids))):
+                    self._record_event(events.IdleSubtreeRead(request.snapshot_name, len(fids)))
+            case "Publish":
+                position = request.position
+                self._record_event(
+                    events.WindowSubmitted(position.cut.snapshot_name, position.walk is None)
+                )
+                self._confirm_objects([run.key for run in request.runs])
+
+    def _record_reply(self, request, reply, start_ns):
+        match get_request_name(request):
+            case "CreateState flags":
+                index_range = parse_flag_key(request.key)
+                self._record_event(events.FlagStored(self._shard_index, *index_range))
+            case "GetLogState" if consumer := reply[1]:
+                if consumer.registration_id not in self._registration_ids:
+                    self._record_event(
+                        events.RecordsDiscarded(self._shard_index, consumer.position)
+                    )
+                    self._registration_ids.add(consumer.registration_id)
+            case "PutObject":
+                self._confirm_objects([request.key])
+            case "GetManifest" | "OpenPlan" | "Publish" if position := reply.position:
+                self._confirm_objects([f"manifests/{reply.sequence:012}.json"])
+                self._record_event(
+                    events.WindowConfirmed(
+                        start_ns=start_ns,
+                        snapshot_name=position.cut.snapshot_name,
+                        point_id=position.point_id,
+                        indexes=position.cut.indexes,
+                        is_recovery_point=position.walk is None,
+                    )
+                )
+
+    @property
+    def _shard_index(self):
+        return int(self._name.removeprefix("mds"))
+
+    def _confirm_objects(self, keys):
+        if self.state.repository_directory:
+            self._record_event(events.ObjectsConfirmed(keys))
+
+    def _probe_log(self):
+        @wrap_function(logging.Logger, "handle")
+        def handle_record(original, logger, record):
+            original(logger, record)
+            if record.msg == "cut taken":
+                start_ns, end_ns = record.start_monotonic_ns, record.end_monotonic_ns
+                self._record_event(events.CutTaken(record.snapshot_name, start_ns, time_ns=end_ns))
+            if record.exc_info:
+                message = f"{self._name} logged a traceback: {record.exc_info[1]!r}"
+                self._record_event(events.PromiseViolated("no_internal_error", message))
+            elif record.levelno < logging.ERROR and not record.args:
+                self._reach_step(f"log {record.msg}")
+
+    def _probe_clock(self):
+        get_time_ns = time.time_ns
+        time.time_ns = lambda: get_time_ns() + self.state.clock_offset_ns
+        time.time = lambda: time.time_ns() / 1e9
+
+        @wrap_function(logging.LogRecord, "__init__")
+        def create_record(original, record, *arguments, **options):
+            original(record, *arguments, **options)
+            record.created = get_time_ns() / 1e9  # The logs of all nodes stay comparable.
+
+    def _probe_lease(self):
+        from fidsync.sender.lease import Lease
+
+        # A paused coordinator overlaps with its successor only briefly. This prolongs the overlap.
+        @wrap_function(Lease, "renew_or_acquire")
+        def renew_lease(original, lease):
+            return lease._held.set() if self.state.ignores_lease else original(lease)
+
+    def _probe_store(self):
+        from fidsync.repository.directory_store import DirectoryStore
+        from fidsync.repository.s3_store import S3Store
+
+        def modify_object(original, store, key, *arguments):
+            step = f"{original.__name__} {key.partition('/')[0]}"
+            self._reach_step(f"before {step}")
+            result = original(store, key, *arguments)
+            if original.__name__ != "delete":
+                self._confirm_objects([key])
+            self._reach_step(f"after {step}")
+            return result
+
+        for store_class in (DirectoryStore, S3Store):
+            for name in ("put", "create", "delete"):
+                wrap_function(store_class, name)(modify_object)
+        if self.state.repository_directory:
+            self._probe_file_system(self.state.repository_directory)
+
+    def _probe_file_system(self, root):
+        saved_paths = collections.deque()
+        saved_names = (f"{os.getpid()}.{number}" for number in itertools.count())
+        saved_lock = threading.Lock()
+        link_file, unlink_file = os.link, os.unlink
+
+        def get_key(path):
+            """Return "." for the repository, and None for a path outside it."""
+            return os.path.relpath(path, root) if f"{path}/".startswith(f"{root}/") else None
+
+        @wrap_function(os, "fsync")
+        def sync_file(original, descriptor):
+            path = os.readlink(f"/proc/self/fd/{descriptor}")
+            if not (key := get_key(path)):
+                return original(descriptor)
+            is_directory = os.path.isdir(path)
+            if key != ".":
+                file_type = "directory" if is_directory else "file"
+                self._reach_step(f"fsync {key.partition('/')[0]} {file_type}")
+            error_number = self.state.disk_errno
+            if error_number == errno.EIO or (error_number and not is_directory):
+                raise OSError(error_number, os.strerror(error_number))
+            start_ns = time.monotonic_ns()
+            original(descriptor)
+            return self._record_event(events.PathSynced(key, start_ns))
+
+        # These are recorded first, because another process can sync the entry as soon as it exists.
+        def add_link(original, source_path, path):
+            if key := get_key(path):
+                self._record_event(events.PathLinked(key, get_key(source_path)))
+            original(source_path, path)
+
+        for name in ("link", "rename", "replace"):
+            wrap_function(os, name)(add_link)
+
+        @wrap_function(os, "mkdir")
+        def create_directory(original, path, *arguments, **options):
+            if (key := get_key(path)) and not os.path.exists(path):
+                self._record_event(events.PathLinked(key, None))
+            original(path, *arguments, **options)
+
+        @wrap_function(os, "unlink")
+        def remove_link(original, path):
+            if not (key := get_key(path)) or key.endswith(".tmp"):
+                return original(path)
+            with saved_lock:
+                saved_path = str(self._deleted_directory / next(saved_names))
+                link_file(path, saved_path)
+                saved_paths.append(saved_path)
+                if len(saved_paths) > SAVED_DELETION_COUNT:
+                    unlink_file(saved_paths.popleft())
+            original(path)
+            return self._record_event(events.PathUnlinked(key, saved_path))
+
+
+def get_request_name(request):
+    """The name of a state store request includes the kind of its object, such as `lease`."""
+    name = type(request).__name__
+    return f"{name} {request.key.split('/')[1]}" if name in ("CreateState", "DeleteState") else name
+
+
+def parse_flag_key(key):
+    return [int(index) for index in key.rpartition("/")[2].split("-")]
+
+
+if __name__ == "__main__":
+    Probes(Path(sys.argv[1]), role=sys.argv[2], name=sys.argv[3]).install()
+    del sys.argv[1:4]
+    run_fidsync()

@@ -1,0 +1,300 @@
+"""One trial: a new cluster, recorded clients and operators, random faults, and the check."""
+
+import contextlib
+import dataclasses
+import itertools
+import json
+import random
+import signal
+import subprocess
+import threading
+import time
+import traceback
+from collections import ChainMap
+
+from fidsync.cluster.topology import ClusterOptions
+from fidsync.config import read_settings
+from fidsync.errors import FidsyncError
+from fidsync.monitoring.reader import StatusReader
+from fidsync.sender.control import request_sync
+from fidsync.sender.state import SourceState
+from fidsync.sim.stats import read_stats
+from fidsync.source.factory import open_source
+from tests.faults import history, workload
+from tests.faults.checker import check_history, group_events, list_points
+from tests.faults.cluster import FaultCluster
+from tests.faults.injector import Injector
+from tests.faults.model import encode_path
+from tests.faults.reader import PointReader, compare_restored_tree
+from tests.support.cli import run_fidsync, start_fidsync
+
+RECOVERY_TIMEOUT_SECONDS = 120
+IDLE_ENTRY_COUNT = 40
+
+
+@dataclasses.dataclass(frozen=True)
+class TrialOptions:
+    seed: int
+    shards: int = 3
+    storage_nodes: int = 2
+    senders: int = 2
+    receivers: int = 2
+    load_rate: int = 0  # Of `fidsync sim load`, beside the recorded clients.
+    repository: str | None = None
+    uses_volumes: bool = False
+    planted_bug: str | None = None
+    replication_settings: dict = dataclasses.field(default_factory=dict)
+
+
+def choose_settings(options, generator):
+    """Scale the limits down, so that a short trial folds, walks, prunes and collects."""
+    records_per_second = (100 + options.load_rate) // options.shards
+    replication = {
+        "min_interval_seconds": 0.5,
+        "max_frozen_fraction": 0.5,
+        "backlog_cap_records": records_per_second * generator.choice([1, 4, 4, 1000]),
+        "clear_above_cap": generator.random() < 0.9,
+        "walk_inodes_per_window": generator.choice([60, 200, 2000]) + 20 * options.load_rate,
+    }
+    return {
+        "replication": replication | options.replication_settings,
+        "source": {"report_changed_ranges": generator.random() < 0.7},
+        "retention": {"keep_all_seconds": 20},
+        "monitoring": {"max_point_age_seconds": 3},
+    }
+
+
+class Trial(contextlib.ExitStack):
+    """Entering starts the source, and gives it a subtree that no client changes afterwards."""
+
+    def __init__(self, directory, options):
+        super().__init__()
+        self.options = options
+        self.random = random.Random(options.seed)
+        topology = ClusterOptions(
+            shards=options.shards,
+            storage_nodes=options.storage_nodes,
+            senders=options.senders,
+            receivers=options.receivers,
+            repository=options.repository,
+        )
+        self.cluster = FaultCluster(directory, topology, choose_settings(options, self.random))
+        self._skew_clocks()
+        self.config = self.cluster.config
+        self.history = self.cluster.history
+        self.reader = PointReader(self.cluster)
+        self.clients = {}
+        self.load_report = None
+        self._load_stack = contextlib.ExitStack()
+        self._observer_stack = contextlib.ExitStack()
+
+    def __enter__(self):
+        try:
+            self._start_source()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def create_client(self, name, directories):
+        client = workload.RandomClient(
+            name, self.config, self.history, directories, self.options.seed
+        )
+        self.clients[name] = self.enter_context(contextlib.closing(client))
+        return client
+
+    def start_replication_under_load(self):
+        """Return while initial sync is still in progress, so that the first faults hit it."""
+        try:
+            for name, (rate, weights) in workload.CLIENT_PROFILES.items():
+                self._start_client(name, rate, weights)
+            self.cluster.start_nodes()
+            if self.options.load_rate:
+                self._load_stack.enter_context(self._run_background_load())
+            self._start_observers()
+        finally:
+            self.push(self._observer_stack)
+            self.push(self._load_stack)
+            self.callback(self.cluster.signal_nodes, self.cluster.nodes, signal.SIGCONT)
+
+    def inject_random_faults(self, fault_count):
+        """Inject rounds of overlapping faults. Stop at the first recorded violation."""
+        generator, injector = self.random, self.injector
+        while injector.fault_count < fault_count and not self._has_failed():
+            self.run_round([injector.choose_fault() for _ in range(generator.choice([1, 1, 2, 3]))])
+            # Otherwise the next faults interrupt the recovery from these.
+            if generator.random() < 0.6:
+                self.wait_for_point()
+            if generator.random() < 0.1:
+                # Writes to open files, or nothing at all, leave the index vector unchanged.
+                with self.pause_clients(except_name=generator.choice(["logger", None])):
+                    time.sleep(3)
+
+    def run_round(self, fault_names):
+        generator, injector = self.random, self.injector
+        for fault_name in fault_names:
+            time.sleep(generator.uniform(0, 0.5))
+            injector.inject_fault(
+                fault_name, *injector.choose_step() if generator.random() < 0.7 else ()
+            )
+        # The longer range exceeds the timeouts of barriers, requests and the lease.
+        time.sleep(generator.uniform(*generator.choice([(0.2, 1), (0.2, 3), (4, 8)])))
+        injector.heal_faults()
+
+    def wait_for_point(self):
+        """Wait for a point that is cut after this call. Record a violation on a timeout."""
+        start_ns = time.monotonic_ns()
+        while time.monotonic_ns() < start_ns + RECOVERY_TIMEOUT_SECONDS * 1e9:
+            events = self.history.read_events(history.CutTaken, history.WindowConfirmed)
+            if any(cut.start_ns > start_ns for cut, _ in list_points(group_events(events))):
+                return True
+            if self._has_failed():
+                return False
+            time.sleep(0.2)
+        alerts = self.cluster.get_status()["alerts"]
+        message = f"no recovery point within {RECOVERY_TIMEOUT_SECONDS} s; alerts: {alerts}"
+        self.history.record_event(history.PromiseViolated("recovery", message))
+        return False
+
+    @contextlib.contextmanager
+    def pause_clients(self, except_name=None):
+        with contextlib.ExitStack() as stack:
+            for name in self.clients.keys() - {except_name}:
+                stack.enter_context(self.clients[name].action_lock)
+            yield
+
+    def find_violations(self):
+        with self.pause_clients():  # An operation in progress is not in the history yet.
+            events = self.history.read_events()
+        return check_history(events, self.config)
+
+    def finish(self):
+        """End the load, read every retained point again, and return all violations."""
+        self.injector.heal_faults()
+        has_recovered = self.wait_for_point()
+        self._load_stack.close()
+        has_recovered = has_recovered and self.wait_for_point()
+        self._observer_stack.close()
+        if has_recovered:
+            self.reader.read_points(first_point_id=1)
+            self._verify_against_source()
+            self._restore_without_nodes()
+        return self.find_violations()
+
+    def _start_source(self):
+        cluster = self.enter_context(self.cluster)
+        if self.options.uses_volumes:
+            cluster.mount_volumes()
+        self.injector = Injector(cluster, random.Random(f"{self.options.seed}/faults"))
+        cluster.update_states(cluster.nodes, planted_bug=self.options.planted_bug)
+        cluster.start_nodes(*cluster.list_names("mds", "oss"))
+        self.shared_directories = workload.create_shared_directories(self.config)
+        self._create_idle_subtree()
+
+    def _has_failed(self):
+        """An internal error is a violation too, but does not make further faults meaningless."""
+        violations = self.history.read_events(history.PromiseViolated)
+        return any(event.promise != "no_internal_error" for event in violations)
+
+    def _skew_clocks(self):
+        settings = read_settings(self.cluster.config_path)
+        for server in settings["source"]["metadata_servers"]:
+            server["clock_skew_seconds"] = self.random.uniform(-600, 600)
+        self.cluster.write_settings(settings)
+
+    def _create_idle_subtree(self):
+        client = self.create_client("idle", [workload.IDLE_DIRECTORY])
+        while len(client.model.inodes) < IDLE_ENTRY_COUNT:
+            client.perform_action({"create_file": 3, "create_directory": 1})
+        idle_fids = {inode.fid for inode in client.model.inodes.values()}
+        self.cluster.update_states(self.cluster.list_names("mds"), idle_fids=idle_fids)
+
+    def _start_client(self, name, rate, weights):
+        client = self.create_client(name, self.shared_directories)
+        repeater = self._repeat_action("source", 1 / rate, lambda: client.perform_action(weights))
+        self._load_stack.enter_context(repeater)
+
+    @contextlib.contextmanager
+    def _run_background_load(self):
+        options = ["--rate", self.options.load_rate, "--seed", self.options.seed, "--json"]
+        arguments = ["sim", "load", "-c", self.cluster.config_path, "--duration", 86400, *options]
+        with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
+            yield
+            process.terminate()
+            self.load_report = json.loads(process.communicate()[0])
+
+    def _start_observers(self):
+        config, record_event = self.config, self.history.record_event
+        status_reader = StatusReader(config, flag_timeout_seconds=1)
+        source = self._observer_stack.enter_context(contextlib.closing(open_source(config)))
+        hold_labels = (None if index % 3 else f"hold{index}" for index in itertools.count())
+        resync_paths = itertools.cycle(map(encode_path, self.shared_directories))
+
+        def record_status():
+            start_ns = time.monotonic_ns()
+            record_event(history.StatusReturned(start_ns, status_reader.read_status().state))
+
+        def record_snapshot_count():
+            with contextlib.suppress(FidsyncError):
+                record_event(history.SnapshotsCounted(read_stats(config).snapshot_count))
+
+        def record_sync():
+            start_ns, label = time.monotonic_ns(), next(hold_labels)
+            with contextlib.suppress(FidsyncError):
+                record_event(history.SyncReturned(start_ns, request_sync(config, 10, label), label))
+
+        def request_resync():
+            with contextlib.suppress(FidsyncError):
+                fid = source.resolve_path(next(resync_paths))
+                SourceState(source, config.replication.consumer).request_resync(fid)
+
+        for arguments in [
+            ("restorability", 1, self.reader.read_new_points),
+            ("no_silent_lag", 1, record_status),
+            ("primary_protection", 2, record_snapshot_count),
+            ("sync", 7, record_sync),
+            ("recovery", 61, request_resync),
+        ]:
+            self._observer_stack.enter_context(self._repeat_action(*arguments))
+
+    @contextlib.contextmanager
+    def _repeat_action(self, promise, interval_seconds, action):
+        """Repeat `action` in a thread. An exception ends it, and violates `promise`."""
+        stop = threading.Event()
+
+        def run_loop():
+            try:
+                while not stop.wait(interval_seconds):
+                    action()
+            except Exception:
+                self.history.record_event(history.PromiseViolated(promise, traceback.format_exc()))
+
+        thread = threading.Thread(target=run_loop, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
+
+    def _verify_against_source(self):
+        """Cover what the model does not: the background load, and the times that clocks set."""
+        self.cluster.update_states(self.cluster.nodes, idle_fids=set())
+        for arguments in (["verify", "--against-source"], ["verify"]):
+            result = self.cluster.run(*arguments, expected_exit_code=None)
+            if result.returncode:
+                message = (
+                    f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}"
+                )
+                self.history.record_event(history.PromiseViolated("restorability", message))
+
+    def _restore_without_nodes(self):
+        self.cluster.kill_nodes(self.cluster.nodes)
+        if self.cluster.repository_directory:
+            self.cluster.cut_backup_power(self.random)
+        destination = self.cluster.directory / "restored"
+        options = ["--repository", self.config.repository, "--path", workload.CHECKED_ROOT]
+        run_fidsync("restore", *options, destination)
+        trees = [client.model.create_tree() for client in self.clients.values()]
+        for difference in compare_restored_tree(destination, ChainMap(*trees)):
+            self.history.record_event(history.PromiseViolated("restorability", difference))
