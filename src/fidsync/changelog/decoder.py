@@ -53,7 +53,7 @@ _EXTRA_BYTES = [_sum_extension_bytes(EXTRA_EXTENSION_BYTES, i) for i in range(25
 def decode_records(buffer: Buffer) -> pl.DataFrame:
     """Return one row per record. A FID that does not apply to the type is 0, and a name empty."""
     data = bytes(buffer)
-    bounds = _find_record_bounds(data)
+    bounds = find_record_bounds(data)
     starts, ends = bounds[:-1], bounds[1:]
     headers = _gather_structures(data, starts, _HEADER)
     types, flags = headers["type"].copy(), headers["flags"].copy()
@@ -82,8 +82,8 @@ def decode_records(buffer: Buffer) -> pl.DataFrame:
     )
 
 
-def _find_record_bounds(data: bytes) -> Offsets:
-    """Walk the records. This is the only Python code that runs once per record."""
+def find_record_bounds(data: bytes) -> Offsets:
+    """Return each record's offset, and the end. No other Python code runs once per record."""
     bounds = array.array("q", [0])
     append, fixed_bytes, extra_bytes = bounds.append, _FIXED_BYTES, _EXTRA_BYTES
     extra_flags_bit = CLF_EXTRA_FLAGS >> 8

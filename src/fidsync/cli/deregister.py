@@ -9,7 +9,7 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
-from fidsync.sender.control import wait_until_idle
+from fidsync.sender.control import apply_controls
 from fidsync.sender.cut import SourceController
 from fidsync.sender.flags import FlagStore
 
@@ -28,7 +28,7 @@ def run_command(
         typer.confirm("Resuming will need a comparison of every file. Deregister?", abort=True)
     with open_source_state(config) as (source, state):
         state.update_controls(lambda _: {"is_paused": True, "abandoned_point_id": None})
-        wait_until_idle(config)
+        apply_controls(config)
         for shard in source.shards:
             shard.deregister_consumer(consumer)
             FlagStore(shard, consumer).delete_flags(sys.maxsize)

@@ -4,7 +4,7 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
-from fidsync.sender.control import wait_until_idle
+from fidsync.sender.control import apply_controls
 
 
 def run_command(config_path: ConfigOption) -> None:
@@ -15,5 +15,5 @@ def run_command(config_path: ConfigOption) -> None:
     config = load_config(config_path)
     with open_source_state(config) as (_, state):
         state.update_controls(lambda _: {"is_paused": True})
-    wait_until_idle(config)
+    apply_controls(config)
     print_line("Replication is paused.")

@@ -11,12 +11,12 @@ from fidsync.config import Config
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.rpc.client import Client
 from fidsync.sender.messages import (
+    ApplyControls,
     CancelSync,
     GetSenderStatus,
     NotCoordinatorError,
     Sync,
     SyncReply,
-    WaitUntilIdle,
 )
 
 _RETRY_INTERVAL_SECONDS = 0.1
@@ -57,11 +57,11 @@ def hold_snapshot(config: Config, timeout_seconds: float | None = None) -> Itera
             thread.join()
 
 
-def wait_until_idle(config: Config) -> None:
-    """After a pause, wait until no reachable sender is in a cycle."""
+def apply_controls(config: Config) -> None:
+    """Put changed controls into effect on the reachable senders. The others poll for them."""
     for node in config.senders:
         with contextlib.suppress(UnreachableError):
-            Client(node.address, config.primary_tls).call(WaitUntilIdle())
+            Client(node.address, config.primary_tls).call(ApplyControls())
 
 
 @contextlib.contextmanager

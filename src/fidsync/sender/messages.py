@@ -32,8 +32,8 @@ class ProbeSites(Request[None]):
     """Fail unless this sender reaches a receiver and every server of the source."""
 
 
-class WaitUntilIdle(Request[None]):
-    """Reload the controls, and return once the cycle in progress, if any, has ended."""
+class ApplyControls(Request[None]):
+    """Reload the controls. If they pause replication, return once the running cycle has ended."""
 
 
 class SyncReply(msgspec.Struct, frozen=True):

@@ -49,6 +49,7 @@ class Sender:
         self._progress = Progress()
         self._is_paused = False
         self._cycle_lock = threading.Lock()
+        self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
         self._cycle_error_time = 0.0
         self._background_errors: dict[str, str] = {}
@@ -62,7 +63,7 @@ class Sender:
             tasks.ChunkTask: functools.partial(self._execute_task, copy_chunks),
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.ProbeSites: lambda _: self._probe_sites(),
-            messages.WaitUntilIdle: lambda _: self._wait_until_idle(),
+            messages.ApplyControls: lambda _: self._apply_controls(),
             messages.Sync: self._poll_sync,
             messages.CancelSync: self._coordinator.sync_requests.cancel_request,
         }
@@ -147,10 +148,11 @@ class Sender:
         self._source.list_snapshots()
 
     def _load_controls(self) -> None:
-        controls = self._state.read_controls()
-        self._is_paused = controls.is_paused
-        limit = controls.max_bytes_per_second
-        self._uplink.max_bytes_per_second = limit and limit / len(self._config.senders)
+        with self._controls_lock:  # Otherwise an older read could overwrite a newer one.
+            controls = self._state.read_controls()
+            self._is_paused = controls.is_paused
+            limit = controls.max_bytes_per_second
+            self._uplink.max_bytes_per_second = limit and limit / len(self._config.senders)
 
     def _check_coordinator(self) -> None:
         if not self._lease.is_held:
@@ -161,10 +163,11 @@ class Sender:
         if self._is_paused:
             raise messages.PausedError("replication is paused; run `fidsync resume`")
 
-    def _wait_until_idle(self) -> None:
+    def _apply_controls(self) -> None:
         self._load_controls()
-        with self._cycle_lock:
-            pass
+        if self._is_paused:
+            with self._cycle_lock:
+                pass
 
     def _poll_sync(self, request: messages.Sync) -> messages.SyncReply | None:
         if request.hold_label is not None:

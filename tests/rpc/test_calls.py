@@ -1,0 +1,153 @@
+import random
+import socket
+import ssl
+import struct
+import time
+
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.cluster.certificates import create_certificates, get_tls_config
+from fidsync.encoding import encode_msgpack
+from fidsync.errors import CorruptDataError, FidsyncError, UnreachableError
+from fidsync.rpc.client import Client
+from fidsync.rpc.pool import ServerPool
+from fidsync.rpc.protocol import (
+    FrameKind,
+    Ping,
+    Request,
+    create_tls_context,
+    receive_frame,
+    send_frame,
+)
+from fidsync.rpc.server import Server
+from tests.support.waiting import wait_until
+
+
+class Echo(Request[bytes]):
+    data: bytes
+    delay_seconds: float = 0.0
+
+
+class CountFids(Request[int]):
+    fids: BitMap64
+
+
+class Fail(Request[None]):
+    pass
+
+
+def echo_data(request):
+    time.sleep(request.delay_seconds)
+    return request.data
+
+
+def raise_error(_request):
+    raise CorruptDataError("object 7 is corrupt")
+
+
+HANDLERS = {Echo: echo_data, Fail: raise_error, CountFids: lambda request: len(request.fids)}
+
+
+@pytest.fixture(scope="module")
+def tls(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("rpc") / "certificates"
+    create_certificates(directory)
+    return get_tls_config(directory, "primary")
+
+
+@pytest.fixture
+def server(tls):
+    server = Server("127.0.0.1:0", tls, HANDLERS)
+    yield server
+    server.close()
+
+
+def create_client(port, tls, **options):
+    return Client(f"127.0.0.1:{port}", tls, **options)
+
+
+def open_connection(server, context):
+    return context.wrap_socket(socket.create_connection(("127.0.0.1", server.port), timeout=30))
+
+
+@pytest.mark.parametrize("length", [0, 16_360, 16_384, 3_000_000])
+def test_message_round_trips(server, tls, length):
+    data = random.Random(length).randbytes(length)
+    assert create_client(server.port, tls).call(Echo(data)) == data
+
+
+def test_remote_error_keeps_its_class(server, tls):
+    with pytest.raises(CorruptDataError, match="object 7"):
+        create_client(server.port, tls).call(Fail())
+
+
+def test_heartbeats_keep_long_call_alive(server, tls):
+    client = create_client(server.port, tls, timeout_seconds=2)
+    assert client.call(Echo(b"late", delay_seconds=3)) == b"late"
+
+
+def test_silent_server_times_out(tls):
+    with socket.create_server(("127.0.0.1", 0)) as listener, pytest.raises(UnreachableError):
+        create_client(listener.getsockname()[1], tls, timeout_seconds=0.1).call(Ping())
+
+
+@pytest.mark.parametrize("has_foreign_certificate", [False, True])
+def test_client_without_valid_certificate_is_refused(server, tmp_path, has_foreign_certificate):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if has_foreign_certificate:
+        create_certificates(tmp_path / "foreign")
+        foreign = get_tls_config(tmp_path / "foreign", "primary")
+        context.load_cert_chain(foreign.certificate_file, foreign.key_file)
+    with pytest.raises(OSError), open_connection(server, context) as connection:
+        send_frame(connection, FrameKind.MESSAGE, encode_msgpack(Ping()))
+        receive_frame(connection)
+
+
+def test_server_with_foreign_certificate_is_refused(server, tmp_path):
+    create_certificates(tmp_path / "foreign")
+    with pytest.raises(UnreachableError, match="certificate verify failed"):
+        create_client(server.port, get_tls_config(tmp_path / "foreign", "primary")).call(Ping())
+
+
+def test_oversized_frame_closes_connection(server, tls):
+    with open_connection(server, create_tls_context(tls, is_server=False)) as connection:
+        connection.sendall(struct.pack("<BI", FrameKind.MESSAGE, 2**32 - 1))
+        with pytest.raises(ConnectionError):
+            receive_frame(connection)
+
+
+def test_corrupted_request_is_executed_or_rejected_as_malformed(server, tls):
+    generator = random.Random(1)
+    fids = BitMap64([*range(5000, 5100), *(generator.getrandbits(63) for _ in range(5))])
+    valid_body = encode_msgpack(CountFids(fids))
+    failure_count = 0
+    with open_connection(server, create_tls_context(tls, is_server=False)) as connection:
+        for _ in range(2000):
+            body = bytearray(valid_body)
+            for _ in range(generator.randint(1, 4)):
+                body[generator.randrange(len(body))] = generator.randrange(256)
+            send_frame(connection, FrameKind.MESSAGE, bytes(body))
+            kind, reply = receive_frame(connection)
+            failure_count += kind == FrameKind.FAILURE
+            assert kind == FrameKind.MESSAGE or b"request is malformed" in reply
+    assert failure_count > 500
+
+
+def test_pool_fails_over_and_readmits_server(server, tls):
+    stopped_server = Server("127.0.0.1:0", tls, HANDLERS)
+    stopped_server.close()
+    pool = ServerPool([create_client(s.port, tls) for s in (stopped_server, server)], Ping())
+    assert [pool.call(Echo(b"x")) for _ in range(50)] == [b"x"] * 50
+    assert pool.count_available_servers() == 1
+    restarted_server = Server(f"127.0.0.1:{stopped_server.port}", tls, HANDLERS)
+    wait_until(lambda: pool.count_available_servers() == 2)
+    restarted_server.close()
+
+
+def test_pool_does_not_retry_request_error(server, tls):
+    pool = ServerPool([create_client(server.port, tls)], Ping())
+    with pytest.raises(FidsyncError, match="object 7"):
+        pool.call(Fail())
+    assert pool.get_outage_error() is None

@@ -1,0 +1,66 @@
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from fidsync.errors import UnreachableError
+from fidsync.receiver.messages import ListKeys
+from fidsync.receiver.tasks import TaskResult
+from fidsync.repository.manifest import WindowStats
+from fidsync.rpc.protocol import Request
+from fidsync.sender import dispatcher
+
+
+class CountTask(Request[TaskResult]):
+    count: int
+
+
+TASKS = [CountTask(count) for count in range(3)]
+
+
+def run_tasks(objects, execute_task):
+    def call_sender(task):
+        execute_task(task.count)
+        return TaskResult([], WindowStats(record_count=task.count))
+
+    uplink = SimpleNamespace(
+        call=lambda r: sorted(objects) if isinstance(r, ListKeys) else objects[r.key],
+        put_object=objects.__setitem__,
+        max_bytes_per_second=None,
+    )
+    senders = SimpleNamespace(call=call_sender, count_available_servers=lambda: 2)
+    runner = dispatcher.Dispatcher(1, True, senders, uplink, dispatcher.Progress(), lambda: None)
+    return [result.stats.record_count for result in runner.run_on_senders(TASKS)]
+
+
+def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
+    monkeypatch.setattr(dispatcher, "_MIN_SAVED_WINDOW_SECONDS", 0)
+    objects, executed = {}, []
+    run_tasks(objects, lambda _: None)
+    missing_key, corrupt_key, _ = objects
+    del objects[missing_key]
+    objects[corrupt_key] = objects[corrupt_key][:-1] + b"\x07"
+    assert run_tasks(objects, executed.append) == [0, 1, 2]
+    assert len(executed) == 2
+
+
+def test_slow_task_is_duplicated(monkeypatch):
+    monkeypatch.setattr(dispatcher, "_MIN_SLOW_TASK_SECONDS", 0.01)
+    executed, released = [], threading.Event()
+
+    def block_first_attempt(count):
+        executed.append(count)
+        if count == 1 and executed.count(1) == 1:
+            released.wait()
+
+    assert run_tasks({}, block_first_attempt) == [0, 1, 2]
+    assert executed.count(1) == 2
+    released.set()
+
+
+def test_task_error_ends_step():
+    def raise_error(_count):
+        raise UnreachableError("storage server is down")
+
+    with pytest.raises(UnreachableError, match="storage server"):
+        run_tasks({}, raise_error)
