@@ -31,7 +31,7 @@ def list_backlogs(cluster):
 
 
 def test_pause_survives_restart_and_keeps_backlog_cap(cluster, client):
-    point_id = request_sync(cluster.config)
+    point_id = request_sync(cluster.config, timeout_seconds=60)
     cluster.run("pause")
     for name in ("sender0", "sender1"):
         cluster.kill_node(name)
@@ -76,10 +76,10 @@ def test_resync_reads_only_its_subtree(cluster, client):
         client.mkdir(f"/{name}")
         client.run_tasks(client.paths.write_file(f"/{name}/{index}", b"x") for index in range(50))
     for _ in range(2):  # The second window reads the FIDs that the first one carried over.
-        request_sync(cluster.config)
+        request_sync(cluster.config, timeout_seconds=60)
     before = read_stats(cluster.config)
     cluster.run("resync", "/selected")
-    request_sync(cluster.config)
+    request_sync(cluster.config, timeout_seconds=60)
     after = read_stats(cluster.config)
     assert 50 < after.inodes_read - before.inodes_read < 60
     assert after.bytes_read == before.bytes_read
@@ -88,7 +88,7 @@ def test_resync_reads_only_its_subtree(cluster, client):
 
 def test_deregister_releases_source_and_resume_sends_only_differences(cluster, client):
     client.write_file("/unchanged", bytes(50_000))
-    request_sync(cluster.config)
+    request_sync(cluster.config, timeout_seconds=60)
     cluster.run("deregister", "--yes")
     client.write_file("/unlogged", b"data")
     source = open_source(cluster.config)

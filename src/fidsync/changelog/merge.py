@@ -47,6 +47,11 @@ def compute_weights(records: pl.DataFrame) -> pl.DataFrame:
     return _sum_weights(pl.concat(terms).collect())
 
 
+def substitute_fids(weights: pl.DataFrame, substitutions: dict[int, int]) -> pl.DataFrame:
+    """Replace the child FIDs that are keys of `substitutions`."""
+    return weights.with_columns(pl.col("fid").replace(substitutions)) if substitutions else weights
+
+
 def merge_weights(weights: pl.DataFrame) -> pl.DataFrame:
     """Turn all partial sums for a set of names into one row per changed name.
 

@@ -98,6 +98,7 @@ class ReduceTask(Request[ReduceResult]):
     listing_runs: list[Run]
     listed_directories: BitMap64  # `listing_runs` has all their entries.
     large_fids: BitMap64  # Report the files that these replace.
+    original_fids: dict[int, int]  # Substituted in `record_runs`; see `MigrationEffects`.
 
 
 def encode_frame(frame: pl.DataFrame) -> bytes:

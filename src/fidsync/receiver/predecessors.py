@@ -35,9 +35,12 @@ def _find_predecessor(
         ENTRIES,
         runs,
         lambda bounds: bounds.overlaps_range(start, end),
-        lambda rows: ENTRIES.slice_range(rows, start, end).filter(pl.col("fid") != fid),
+        lambda rows: ENTRIES.slice_range(rows, start, end),
     )
     versions = next(batches, ENTRIES.schema.to_frame())
+    # Compaction removes the FID from a tombstone.
+    versions = versions.with_columns(pl.col("fid").forward_fill().over("name"))
+    versions = versions.filter(pl.col("fid") != fid)
     candidates = versions.unique("name", keep="last").top_k(_MAX_CANDIDATES, by="point_id")
     best = max(
         candidates.iter_rows(named=True),

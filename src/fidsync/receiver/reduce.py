@@ -10,7 +10,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.changelog.merge import merge_weights
+from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.receiver.messages import Predecessor, ReduceResult, ReduceTask
 from fidsync.receiver.tasks import TaskOutput
 from fidsync.repository.repository import Repository
@@ -58,6 +58,7 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
 
     weights = read_weights(task.record_runs)
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
+    weights = substitute_fids(weights, task.original_fids)
     weights = pl.concat([weights, read_weights(task.listing_runs)])
     if task.listed_directories:
         weights = weights.sort(WEIGHTS.key_columns)

@@ -78,6 +78,7 @@ class WindowSteps:
         listed_directories: BitMap64,
         scans: Sequence[ScanResult] = (),
         ignored_directories: BitMap64 | None = None,
+        original_fids: dict[int, int] | None = None,
     ) -> BitMap64:
         """Replace the entries of `listed_directories`, and apply the weights of `scans` elsewhere.
 
@@ -108,6 +109,7 @@ class WindowSteps:
                 listing_runs=[r for r in _list_runs(listings) if r.overlaps_range(start, end)],
                 listed_directories=listed_directories,
                 large_fids=large_fids,
+                original_fids=original_fids or {},
             )
             for start, end in itertools.pairwise(bounds)
         ]

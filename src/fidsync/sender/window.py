@@ -12,7 +12,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import ReplicationConfig
 from fidsync.receiver.messages import EntryKey
 from fidsync.repository.window import Plan, Position, Walk
-from fidsync.sender.migration import find_migrated_directories
+from fidsync.sender.migration import find_migration_effects
 from fidsync.sender.steps import WindowSteps
 from fidsync.sender.walk import advance_walk
 from fidsync.source.interface import Source
@@ -32,7 +32,7 @@ def replicate_window(
     if plan.starts_full_walk:
         scans = []  # Without the preceding records, these are no consistent difference.
     dirty = unite_dirty_sets([scan.dirty for scan in scans])
-    migrated_directories, directory_aliases = find_migrated_directories(
+    migrated_directories, directory_aliases, original_fids = find_migration_effects(
         source.open_snapshot(plan.cut.snapshot_name), dirty, base.directory_aliases if base else {}
     )
     flagged_directories = unite_bitmaps(scan.flagged_directories for scan in scans)
@@ -54,7 +54,8 @@ def replicate_window(
     else:
         steps.copy_inodes(fids, dirty, compared_fids, None)
     ignored_directories = walked_directories | (steps.unknown_fids & dirty.directories)
-    steps.update_entries(flagged_directories - walked_directories, scans, ignored_directories)
+    listed_directories = flagged_directories - walked_directories
+    steps.update_entries(listed_directories, scans, ignored_directories, original_fids)
 
     steps.find_predecessors(_locate_growing_files(steps, dirty.written | compared_fids, source))
     steps.copy_chunks()

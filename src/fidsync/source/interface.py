@@ -92,6 +92,12 @@ class Snapshot(Protocol):
     def list_parents(self, fids: BitMap64) -> BitMap64:
         """Return the directories that contain a link to any of `fids`."""
 
+    def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
+        """Map the old or new FID of each partly migrated directory in `fids` to its new FID.
+
+        An absent FID maps to 0 if it could be the old FID of a directory.
+        """
+
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         """Return `RANGE_SCHEMA` rows that cover all data of regular files; the rest is holes."""
 
