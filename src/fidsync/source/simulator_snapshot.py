@@ -86,6 +86,9 @@ class SimulatorSnapshot:
                     break
                 page = server.call(messages.ContinueListing(self._name, page.cursor))
 
+    def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
+        return {}  # The simulator never migrates a directory.
+
     def list_parents(self, fids: BitMap64) -> BitMap64:
         replies = execute_calls(
             (server, messages.ListParents(self._name, part))
