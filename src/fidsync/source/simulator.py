@@ -1,5 +1,6 @@
 """The source interface on the simulated file system."""
 
+import contextlib
 import itertools
 
 from pyroaring import BitMap64
@@ -71,7 +72,6 @@ class SimulatorSource:
         self._config = config
         self._source_config = get_simulator_config(config)
         self._connections = Connections(config)
-        self._servers = self._connections.servers
         self._metadata_servers = self._connections.metadata_servers
         self.shards: list[Shard] = [SimulatorShard(server) for server in self._metadata_servers]
 
@@ -84,31 +84,32 @@ class SimulatorSource:
 
     def freeze(self, timeout_seconds: float) -> Barrier:
         # Clients should not be frozen during TLS handshakes, or while a dead server times out.
-        broadcast_request(self._servers, Ping())
+        self._connections.call_all_servers(Ping())
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
         try:
-            states = broadcast_request(self._servers, messages.Freeze(generation, timeout_seconds))
+            states = self._connections.call_all_servers(messages.Freeze(generation, timeout_seconds))
         except FidsyncError:
-            try_calls((server, messages.Thaw(generation)) for server in self._servers)
+            with contextlib.suppress(FidsyncError):
+                self._connections.call_all_servers(messages.Thaw(generation))
             raise
         indexes = [state.current_index for state in states[: len(self.shards)]]
         decisions = {key: value for state in states for key, value in state.decisions.items()}
         return _Barrier(generation, indexes, decisions)
 
     def thaw(self, barrier: Barrier) -> bool:
-        return all(broadcast_request(self._servers, messages.Thaw(barrier.generation)))
+        return all(self._connections.call_all_servers(messages.Thaw(barrier.generation)))
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         assert isinstance(barrier, _Barrier)
         request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
-        broadcast_request(self._servers, request)
+        self._connections.call_all_servers(request)
 
     def list_snapshots(self) -> list[str]:
-        names = broadcast_request(self._servers, messages.ListSnapshots())
+        names = self._connections.call_all_servers(messages.ListSnapshots())
         return sorted(set(itertools.chain.from_iterable(names)))
 
     def destroy_snapshot(self, name: str) -> None:
-        broadcast_request(self._servers, messages.DestroySnapshot(name))
+        self._connections.call_all_servers(messages.DestroySnapshot(name))
 
     def open_snapshot(self, name: str) -> SimulatorSnapshot:
         return SimulatorSnapshot(self._connections, name, self._source_config.report_changed_ranges)
