@@ -38,6 +38,9 @@ def parse_arguments():
     repository.add_argument(
         "--s3-nodes", type=int, help="use a local MinIO cluster of 4 or more, and destroy one node"
     )
+    add_argument(
+        "--s3-host", default="127.0.0.1", help="in a container, MinIO needs a non-loopback address"
+    )
     return parser.parse_args()
 
 
@@ -65,7 +68,9 @@ def archive_trial(directory, output_directory):
 def run_campaign(arguments, directory, stack):
     repository_url, s3_cluster = arguments.repository, stack.enter_context(S3Cluster())
     if arguments.s3_nodes:
-        os.environ.update(s3_cluster.start_nodes(directory / "s3", arguments.s3_nodes))
+        os.environ.update(
+            s3_cluster.start_nodes(directory / "s3", arguments.s3_nodes, arguments.s3_host)
+        )
         repository_url = f"s3://{BUCKET}"
     if not can_mount_volumes():
         print("Power loss at the primary site is omitted: it needs root and loop devices.")

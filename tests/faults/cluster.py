@@ -2,7 +2,7 @@
 
 import contextlib
 import dataclasses
-import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -30,7 +30,7 @@ class FaultCluster(Cluster):
         super().__init__(directory)
         self.configure(options)
         # With a loopback address of its own, no other cluster can take the port of a killed node.
-        host = "127." + ".".join(map(str, (os.getpid() | 1 << 23).to_bytes(3)))
+        host = "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
         self.config_path.write_text(self.config_path.read_text().replace("127.0.0.1", host))
         self.update_settings(settings)
         for name in ("faults", "deleted"):
@@ -92,13 +92,13 @@ class FaultCluster(Cluster):
 
     def stop_at_step(self, role, step, timeout_seconds):
         """Return the name of the first node of `role` that stops at `step`, or None."""
-        names = [name for name in self.list_names(role) if not self._is_stopped(name)]
+        names = [name for name in self.list_names(role) if not self.is_stopped(name)]
         deadline_ns = time.monotonic_ns() + int(timeout_seconds * 1e9)
         self.update_states(names, stop_step=step, stop_deadline_ns=deadline_ns)
         stopped_name = None
         while not stopped_name and time.monotonic_ns() < deadline_ns:
             time.sleep(0.02)
-            stopped_name = next(filter(self._is_stopped, names), None)
+            stopped_name = next(filter(self.is_stopped, names), None)
         self.update_states(names, stop_step=None)
         return stopped_name
 
@@ -131,7 +131,7 @@ class FaultCluster(Cluster):
         if not self.get_link_settings().is_up:
             self.set_link(is_up=True)
 
-    def _is_stopped(self, name):
+    def is_stopped(self, name):
         pid = self.nodes[name].get_pid()
         return bool(pid) and psutil.Process(pid).status() == psutil.STATUS_STOPPED
 

@@ -1,4 +1,4 @@
-"""A distributed, erasure-coded MinIO cluster on the loopback interface."""
+"""A distributed, erasure-coded MinIO cluster whose nodes are processes of this host."""
 
 import contextlib
 import itertools
@@ -14,12 +14,13 @@ BUCKET = "backup"
 
 
 class S3Cluster(contextlib.ExitStack):
-    def start_nodes(self, directory, node_count):
+    def start_nodes(self, directory, node_count, host):
         """Return the environment variables that select the first node."""
         executable = shutil.which("minio")
         if executable is None:
             raise SystemExit("minio is not on PATH; conda-forge has it as minio-server")
-        addresses = list(itertools.islice(find_free_addresses(set()), node_count))
+        free_addresses = itertools.islice(find_free_addresses(set()), node_count)
+        addresses = [f"{host}:{address.rpartition(':')[2]}" for address in free_addresses]
         self._drives = [directory / f"drive{index}" for index in range(node_count)]
         endpoints = list(map("http://{}{}".format, addresses, self._drives))
         client_environment = get_s3_environment(addresses[0], secrets.token_hex(16))

@@ -46,6 +46,20 @@ class TrialOptions:
     replication_settings: dict = dataclasses.field(default_factory=dict)
 
 
+def create_small_options(seed, planted_bug=None, **replication_settings):
+    """Return the options of the smallest cluster that has cross-shard operations."""
+    return TrialOptions(
+        seed=seed,
+        shards=2,
+        storage_nodes=1,
+        senders=1,
+        receivers=1,
+        planted_bug=planted_bug,
+        replication_settings={"clear_above_cap": True, "walk_inodes_per_window": 100_000}
+        | replication_settings,
+    )
+
+
 def choose_settings(options, generator):
     """Scale the limits down, so that a short trial folds, walks, prunes and collects."""
     records_per_second = (100 + options.load_rate) // options.shards
@@ -164,6 +178,7 @@ class Trial(contextlib.ExitStack):
             yield
 
     def find_violations(self):
+        self.reader.read_new_points()
         with self.pause_clients():  # An operation in progress is not in the history yet.
             events = self.history.read_events()
         return check_history(events, self.config)
@@ -179,7 +194,7 @@ class Trial(contextlib.ExitStack):
             self.reader.read_points(first_point_id=1)
             self._verify_against_source()
             self._restore_without_nodes()
-        return self.find_violations()
+        return check_history(self.history.read_events(), self.config)
 
     def _start_source(self):
         cluster = self.enter_context(self.cluster)

@@ -198,12 +198,15 @@ class RandomClient(RecordingClient):
 
     def remove_tree(self, max_entry_count=MAX_ENTRY_COUNT // 4):
         root = self._choose_item(list(self.model.inodes))
-        if len(paths := self._list_subtree(root)) > max_entry_count:
+        if len(self._list_subtree(root)) > max_entry_count:
             raise NoCandidateError
-        for path in sorted(paths, reverse=True):
+        self.remove_subtree(root)
+        return root
+
+    def remove_subtree(self, root):
+        for path in sorted(self._list_subtree(root), reverse=True):
             is_directory = stat.S_ISDIR(self.model.inodes[path].mode)
             self.execute_operation("rmdir" if is_directory else "unlink", path)
-        return root
 
     def set_attribute(self):
         path = self._choose_path(stat.S_IFREG, stat.S_IFDIR)

@@ -1,0 +1,32 @@
+"""A short, seeded subset of the campaign and of the outage run."""
+
+from tests.faults.disks import can_mount_volumes
+from tests.faults.outage import run_outage
+from tests.faults.report import create_report
+from tests.faults.trial import Trial, TrialOptions
+
+SEED = 1
+FAULTS_PER_ROUND = 2
+
+
+def test_every_fault_type_keeps_the_promises(tmp_path):
+    settings = {"backlog_cap_records": 100, "clear_above_cap": True, "walk_inodes_per_window": 200}
+    options = TrialOptions(SEED, uses_volumes=can_mount_volumes(), replication_settings=settings)
+    with Trial(tmp_path, options) as trial:
+        trial.start_replication_under_load()
+        fault_names = trial.injector.fault_names
+        round_count = -(-len(fault_names) // FAULTS_PER_ROUND)
+        for index in range(round_count):
+            # The last faults are requests to a server, so they precede those that can stop it.
+            trial.run_round(fault_names[::-1][index::round_count])
+            trial.wait_for_point()
+        violations = trial.finish()
+    assert not violations, f"seed {SEED}; the history is in {tmp_path}"
+    report = create_report(trial.history.read_events())
+    assert report.fault_counts.keys() == set(fault_names)
+    assert report.totals["points checked"] > round_count
+
+
+def test_outage_of_ten_times_the_cap(create_cluster):
+    figures = run_outage(create_cluster(backlog_cap=1000), file_count=3000, seed=SEED)
+    assert figures["longest log in records"] < figures["records during the outage"] / 4
