@@ -11,8 +11,10 @@ import msgspec
 
 from fidsync.errors import ConfigurationError
 
-Seconds = Annotated[float, msgspec.Meta(gt=0)]
-SecondsOrZero = Annotated[float, msgspec.Meta(ge=0)]
+_MAX_SECONDS = 1e9  # 31 years. TOML also has `inf`, which no timer accepts.
+
+Seconds = Annotated[float, msgspec.Meta(gt=0, le=_MAX_SECONDS)]
+SecondsOrZero = Annotated[float, msgspec.Meta(ge=0, le=_MAX_SECONDS)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
 NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 

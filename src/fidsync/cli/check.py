@@ -1,0 +1,33 @@
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import ConfigOption, JsonOption
+from fidsync.cli.output import ExitCode, print_json, print_table
+from fidsync.config import load_config
+from fidsync.deployment.checks import Site, check_deployment, has_error
+
+
+def run_command(
+    config_path: ConfigOption,
+    site: Annotated[
+        Site | None, typer.Option(help="Test only what this site needs.", show_default="both")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Test the configuration, certificates, nodes, source and repository, and say what to correct.
+
+    The exit code is 3 if a test finds an error. Warnings do not change it.
+    """
+    findings = check_deployment(load_config(config_path), [site] if site else ["primary", "backup"])
+    if as_json:
+        print_json(findings)
+    else:
+        rows: list[tuple[str, str, str]] = []
+        for finding in findings:
+            rows.append((finding.result, finding.subject, finding.description))
+            if finding.remedy:
+                rows.append(("", "", f"Remedy: {finding.remedy}"))
+        print_table(["RESULT", "SUBJECT", "DESCRIPTION"], rows)
+    if has_error(findings):
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)

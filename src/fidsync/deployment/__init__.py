@@ -1,0 +1,1 @@
+"""Creating and checking the configuration of two real sites."""

@@ -1,0 +1,42 @@
+import re
+import stat
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from fidsync.config import Section, load_config
+from fidsync.deployment.template import render_config
+from tests.support.cli import run_fidsync
+
+
+def test_init_writes_private_keys_and_never_overwrites_them(tmp_path):
+    run_fidsync("init", tmp_path / "etc", "--repository", "backup", cwd=tmp_path)
+    config = load_config(tmp_path / "etc/fidsync.toml")
+    assert config.repository == str(tmp_path / "backup")
+    key_path = Path(config.primary_tls.key_file)
+    assert stat.S_IMODE(key_path.stat().st_mode) == 0o600
+
+    key = key_path.read_bytes()
+    (tmp_path / "etc/fidsync.toml").unlink()
+    assert "tls exists" in run_fidsync("init", tmp_path / "etc", expected_exit_code=2).stderr
+    assert key_path.read_bytes() == key
+
+
+@pytest.mark.parametrize("source_type", ["lustre", "simulator"])
+def test_commented_values_are_the_defaults(tmp_path, source_type):
+    text = render_config(source_type, "repository")
+    pattern = r"^# (?!listen_address|webhook_url)(?=\w+ = )"
+    uncommented_text, key_count = re.subn(pattern, "", text, flags=re.MULTILINE)
+    (tmp_path / "commented").write_text(text)
+    (tmp_path / "uncommented").write_text(uncommented_text)
+    assert key_count > 10
+    assert load_config(tmp_path / "uncommented") == load_config(tmp_path / "commented")
+
+
+def test_templates_and_documentation_have_every_key():
+    keys = {field.name for cls in Section.__subclasses__() for field in msgspec.structs.fields(cls)}
+    templates = render_config("lustre", "repository") + render_config("simulator", "repository")
+    documentation = (Path(__file__).parents[2] / "docs/configuration.md").read_text()
+    for text in (templates, documentation):
+        assert keys - set(re.findall(r"\w+", text)) == set()

@@ -1,0 +1,57 @@
+import pytest
+
+from fidsync.config import find_node, load_config
+from fidsync.deployment.template import render_config
+from fidsync.errors import ConfigurationError
+
+TEXT = render_config("simulator", "repository")
+
+
+def load_text(directory, text, encoding="utf-8"):
+    path = directory / "fidsync.toml"
+    path.write_bytes(text.encode(encoding))
+    return load_config(path)
+
+
+def test_crlf_and_a_byte_order_mark_change_nothing(tmp_path):
+    assert load_text(tmp_path, TEXT.replace("\n", "\r\n"), "utf-8-sig") == load_text(tmp_path, TEXT)
+
+
+def test_relative_paths_start_at_the_configuration_file(tmp_path):
+    config = load_text(tmp_path, TEXT)
+    assert config.repository == f"{tmp_path}/repository"
+    assert config.backup_tls.key_file == f"{tmp_path}/tls/backup.key"
+    assert config.source.storage_servers[0].data_directory == f"{tmp_path}/data/oss0"
+
+
+@pytest.mark.parametrize("location", ["s3://bucket/prefix", '/백업/$source "a\\b"\n[x]'])
+def test_absolute_locations_are_unchanged(tmp_path, location):
+    assert load_text(tmp_path, render_config("lustre", location)).repository == location
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_message"),
+    [
+        ("# backlog_cap_records", "backlog_cap_record", r"`backlog_cap_record`.*replication"),
+        ("[retention]", "[retension]", "unknown field `retension`"),
+        ("# keep_all_seconds = 3600", "keep_all_seconds = -1", ">= 0.*keep_all_seconds"),
+        ("# keep_all_seconds = 3600", "keep_all_seconds = nan", "keep_all_seconds"),
+        ("# keep_all_seconds = 3600", "keep_all_seconds = inf", "keep_all_seconds"),
+        ("# keep_all_seconds = 3600", 'keep_all_seconds = "1h"', "got `str`.*keep_all_seconds"),
+        ('"sender1"', '"sender0"', "2 nodes have the name 'sender0'"),
+        ('"sender1"', '"../sender1"', r"senders\[1\].name"),
+        (":7401", ":7400", "2 nodes have the address"),
+        ("127.0.0.1:9400", "9400", "'9400' is not of the form HOST:PORT"),
+        ('repository = "repository"', "", "missing required field `repository`"),
+        ('repository = "repository"', 'repository = ""', "a path is empty"),
+        ("[retention]", "[retention", r"at line \d+"),
+    ],
+)
+def test_errors_name_the_cause(tmp_path, old, new, expected_message):
+    with pytest.raises(ConfigurationError, match=expected_message):
+        load_text(tmp_path, TEXT.replace(old, new))
+
+
+def test_an_unknown_node_name_lists_the_configured_ones(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"'receiver0'.*sender0, sender1"):
+        find_node(load_text(tmp_path, TEXT).senders, "receiver0")
