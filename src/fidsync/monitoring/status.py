@@ -92,7 +92,9 @@ def _estimate_progress(observation: Observation) -> SyncProgress | None:
         return None
     visited_count = walk.visited_inode_count
     found_count = visited_count + walk.pending_inode_count + walk.pending_directory_count
-    source_count = observation.source.inode_count if observation.source else 0
+    # The size of a requested subtree is unknown.
+    is_whole_tree = is_initial_sync(observation) or find_comparison_reason(observation)
+    source_count = observation.source.inode_count if observation.source and is_whole_tree else 0
     total_count = max(found_count, source_count)
     seconds_left = None
     if visited_count and source_count:
