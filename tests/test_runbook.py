@@ -1,0 +1,172 @@
+"""Runs the command blocks of docs/runbook.md, as written, against local clusters."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from fidsync.recovery.restore import restore_point
+from fidsync.repository.repository import Repository
+from fidsync.sender.control import request_sync
+from fidsync.sim.client import SimulatorClient
+from tests.support.cli import start_fidsync
+from tests.support.trees import assert_trees_equal, read_source_tree, read_tree
+from tests.support.waiting import wait_until
+
+requires_mounts = pytest.mark.skipif(
+    os.geteuid() != 0 or not os.path.exists("/dev/fuse") or not shutil.which("rsync"),
+    reason="requires root, FUSE and rsync",
+)
+
+
+class Runbook:
+    def __init__(self, directory):
+        self.variables = {"WORK": directory}
+        self.used_sections = set()
+        self._directory = directory
+        sections = (Path(__file__).parents[1] / "docs/runbook.md").read_text().split("\n## ")
+        self.remaining_blocks = {
+            section.partition("\n")[0]: re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+            for section in sections
+        }
+
+    def select_cluster(self, cluster):
+        self.variables |= {"CONFIG": cluster.config_path, "REPOSITORY": cluster.config.repository}
+
+    def run_next_block(self, section, expected_exit_code=0, **variables):
+        self.used_sections.add(section)
+        blocks = self.remaining_blocks[section]
+        search_path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+        # A background mount would keep a pipe open.
+        output_path = self._directory / f"{section} {len(blocks)}.log"
+        with output_path.open("w") as output:
+            exit_code = subprocess.call(
+                ["bash", "-euc", blocks.pop(0)],
+                env=os.environ | self.variables | variables | {"PATH": search_path},
+                stdout=output,
+                stderr=output,
+            )
+        assert exit_code == expected_exit_code, output_path.read_text()
+        return output_path
+
+
+@pytest.fixture
+def runbook(tmp_path):
+    runbook = Runbook(tmp_path)
+    yield runbook
+    for mountpoint in filter(os.path.ismount, tmp_path.iterdir()):
+        subprocess.run(["umount", "--lazy", mountpoint], check=True)
+    assert not any(runbook.remaining_blocks[section] for section in runbook.used_sections)
+
+
+def create_results(cluster):
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/results")
+        client.write_file("/results/run1.nc", b"temperature" * 200_000)
+        client.write_file("/results/run2.nc", b"pressure")
+        client.write_file("/results/notes", b"notes")
+        client.link("/results/notes", "/notes")
+        client.symlink("results/run1.nc", "/latest")
+        client.setxattr("/results/run1.nc", "user.model", b"ocean")
+    request_sync(cluster.config, 120)
+
+
+def assert_backup_equals(cluster, expected, destination, point_id=None):
+    restore_point(Repository.open(cluster.config.repository), destination, point_id, worker_count=1)
+    assert_trees_equal(destination, expected)
+
+
+def destroy_primary(cluster):
+    for node in cluster.list_nodes():
+        cluster.kill_node(node.name)
+        shutil.rmtree(node.data_directory)
+    shutil.rmtree(cluster.directory / "tls")
+
+
+def modify_results(root):
+    (root / "results").rename(root / "archive")
+    (root / "archive/run2.nc").unlink()
+    (root / "archive/run3.nc").write_bytes(b"computed at the backup site")
+    with (root / "archive/run1.nc").open("ab") as file:
+        file.write(b"appended")
+
+
+def test_outage_and_accidental_deletion(create_cluster, runbook, tmp_path):
+    cluster = create_cluster(backlog_cap=100)
+    runbook.select_cluster(cluster)
+    create_results(cluster)
+
+    cluster.set_link(is_up=False)
+    assert "lagging" in runbook.run_next_block("Link outage", expected_exit_code=3).read_text()
+    cluster.set_link(is_up=True)
+    runbook.run_next_block("Link outage")
+
+    cluster.set_link(is_up=False)
+    with SimulatorClient(cluster.config) as client:
+        fid = client.mkdir("/results/busy")
+        client.run_tasks(client.fids.create_file(fid, b"%d" % index, b"x") for index in range(200))
+    wait_until(lambda: "records folded" in cluster.read_log("sender0"))
+    output = runbook.run_next_block("Backlog cap exceeded", expected_exit_code=3).read_text()
+    assert "resync_required" in output and "/results" in output
+    cluster.set_link(is_up=True)
+    runbook.run_next_block("Backlog cap exceeded")
+    assert_backup_equals(cluster, read_source_tree(cluster.config), tmp_path / "restored")
+
+    time_before_deletion = datetime.now(UTC).isoformat()
+    with SimulatorClient(cluster.config) as client:
+        client.unlink("/results/run2.nc")
+    request_sync(cluster.config, 120)
+    runbook.run_next_block(
+        "Accidental deletion", LOST="/results/run2.nc", TIME=time_before_deletion
+    )
+    assert (tmp_path / "recovered/run2.nc").read_bytes() == b"pressure"
+    runbook.run_next_block("Accidental deletion")
+
+
+@requires_mounts
+def test_drill_loss_of_the_primary_and_failback(cluster, create_cluster, runbook, tmp_path):
+    runbook.select_cluster(cluster)
+    create_results(cluster)
+
+    output_path = runbook.run_next_block("Drill")
+    assert_trees_equal(tmp_path / "drill", read_source_tree(cluster.config))
+    modify_results(tmp_path / "drill")
+    cluster.run("sim", "load", "--rate", 300, "--duration", 2, "--jobs", 10)
+    last_point_id = request_sync(cluster.config, 120)
+    runbook.run_next_block("Drill", HOLD=re.search(r"overlay-\w+", output_path.read_text())[0])
+
+    primary_tree = read_source_tree(cluster.config)
+    destroy_primary(cluster)
+    runbook.run_next_block("Loss of the primary")
+    assert_trees_equal(tmp_path / "live", primary_tree)
+    modify_results(tmp_path / "live")
+    live_tree = read_tree(tmp_path / "live")
+
+    def replace_primary():
+        replacement = create_cluster(shards=3, repository=cluster.config.repository)
+        runbook.select_cluster(replacement)
+        return replacement
+
+    second = replace_primary()
+    runbook.run_next_block("Failback")
+    assert_trees_equal(read_source_tree(second.config), live_tree)
+
+    # The replacement is lost too, and the next one is filled through a mount, as Lustre is.
+    destroy_primary(second)
+    second.run("promote", "--yes")
+    third, mountpoint = replace_primary(), tmp_path / "new-mount"
+    mountpoint.mkdir()
+    with start_fidsync("sim", "mount", "-c", third.config_path, mountpoint):
+        wait_until(mountpoint.is_mount)
+        runbook.run_next_block("Failback", NEW_MOUNT=mountpoint)
+    assert_trees_equal(read_source_tree(third.config), live_tree)
+
+    third.run("sim", "load", "--rate", 300, "--duration", 2, "--jobs", 10)
+    runbook.run_next_block("Failback")
+    assert_backup_equals(third, read_source_tree(third.config), tmp_path / "new-epoch")
+    assert_backup_equals(third, primary_tree, tmp_path / "old-epoch", last_point_id)
