@@ -65,6 +65,8 @@ class Workload:
         self._settings = settings
         self._random = random.Random(f"{settings.seed}/{index}")
         self._logs: list[_Log] = []
+        # One replacement at a time, because concurrent renames onto one name starve each other.
+        self._may_replace_checkpoint = index == 0
         # Not derived from the seed, so that a repeated run finds its names unused.
         run_id = secrets.token_hex(4).encode()
         self._name_suffixes = (b"%s-%d" % (run_id, number) for number in itertools.count())
@@ -157,7 +159,17 @@ class Workload:
     def _rewrite_checkpoint(self, _job: Job) -> Task[None]:
         """Rewrite the one file that all clients share."""
         data = self._random.randbytes(CHECKPOINT_BYTES)
-        (method,) = self._random.choices(["overwrite", "rename", "recreate"], [8, 1, 1])
+        if not self._may_replace_checkpoint:
+            yield from self._client.paths.write_file(CHECKPOINT_PATH, data, offset=0)
+            return
+        self._may_replace_checkpoint = False
+        try:
+            yield from self._replace_checkpoint(data)
+        finally:
+            self._may_replace_checkpoint = True
+
+    def _replace_checkpoint(self, data: bytes) -> Task[None]:
+        method = self._random.choice(["truncate", "rename", "recreate"])
         if method == "rename":
             name = b"checkpoint-" + next(self._name_suffixes)
             yield from self._fids.create_file(self._root_fid, name, data)
@@ -166,7 +178,7 @@ class Workload:
         if method == "recreate":
             with contextlib.suppress(FileNotFoundError):
                 yield from self._fids.unlink(self._root_fid, _CHECKPOINT_NAME)
-        yield from self._client.paths.write_file(CHECKPOINT_PATH, data, offset=0)
+        yield from self._client.paths.write_file(CHECKPOINT_PATH, data)
 
     def _open_job(self, job_index: int, file_count: float) -> Task[Job]:
         job = Job((yield from self._ensure_directory(self._root_fid, b"job-%04d" % job_index)))
