@@ -104,12 +104,15 @@ class Benchmark:
             published_count = sum(testbed.read_newest_point().indexes)
             record_count = sum(shard.current_index for shard in stats) - published_count
             folded_count = sum(shard.cleared_index for shard in stats) - published_count
+            start_link_bytes = testbed.get_link_counters().bytes_to_backup
             start_time = time.time()
             testbed.set_link(is_up=True)
             seconds = testbed.wait_for_point(start_time)
+            link_bytes = testbed.get_link_counters().bytes_to_backup - start_link_bytes
             print(
                 f"{label}: {record_count:,} records ({folded_count / record_count:.0%} folded) "
-                f"in {seconds:.1f} s, {record_count / seconds:.0f} records/s"
+                f"in {seconds:.1f} s, {record_count / seconds:.0f} records/s, "
+                f"{link_bytes * 8 / seconds / 1e9:.2f} Gb/s"
             )
 
     def measure_folded(self):
