@@ -1,11 +1,18 @@
 """RPC clients for all servers of one simulated file system."""
 
+import math
 from collections.abc import Iterable
+from typing import Any, cast
+
+import msgspec
 
 from fidsync.config import Config, SimulatorConfig
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.rpc.client import Client, PendingCall
-from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
+from fidsync.sim.messages import RelayRequest
+
+_MAX_DIRECT_STORAGE_SERVERS = 8
 
 
 def get_simulator_config(config: Config) -> SimulatorConfig:
@@ -21,6 +28,28 @@ class Connections:
         self.metadata_servers = [Client(node.address, tls) for node in source.metadata_servers]
         self.storage_servers = [Client(node.address, tls) for node in source.storage_servers]
         self.servers = self.metadata_servers + self.storage_servers
+
+    def call_all_servers(self, request: Request[ReplyT]) -> list[ReplyT]:
+        """Return the replies in the order of `servers`.
+
+        Many storage servers are reached through relays, so that the duration of a barrier grows
+        with the square root of their number.
+        """
+        storage_count = len(self.storage_servers)
+        if storage_count <= _MAX_DIRECT_STORAGE_SERVERS:
+            return broadcast_request(self.servers, request)
+        group_size = math.isqrt(storage_count)
+        calls: list[tuple[Client, Request[Any]]] = [
+            (server, request) for server in self.metadata_servers
+        ]
+        for index in range(0, storage_count, group_size):
+            relayed = RelayRequest(index, index + group_size, cast(Any, request))
+            calls.append((self.storage_servers[index], relayed))
+        replies, shard_count = execute_calls(calls), len(self.metadata_servers)
+        reply_type = get_reply_type(request.__class__)
+        return replies[:shard_count] + [
+            msgspec.convert(reply, reply_type) for group in replies[shard_count:] for reply in group
+        ]
 
     def close(self) -> None:
         for server in self.servers:

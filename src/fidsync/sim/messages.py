@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from fidsync.errors import FidsyncError
-from fidsync.rpc.protocol import Request
+from fidsync.rpc.protocol import Ping, Request
 from fidsync.sim.operations import AnyOperation, NamespaceOperation
 
 DIRECTORY_BYTES = 4096
@@ -202,6 +202,14 @@ class ListParents(Request[set[int]]):
 
 
 # Requests to a storage server. A range is a FID, an offset and a length.
+
+
+class RelayRequest(Request[list[Any]]):
+    """Sends `request` to a range of storage servers, and returns their replies."""
+
+    start_index: int
+    end_index: int
+    request: Ping | Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
 
 
 class EvictClient(Request[None]):

@@ -32,7 +32,7 @@ class SimulatorServer:
             shard_index = source.metadata_servers.index(node)
             self.service = MetadataService(database, source, shard_index, Connections(config))
         else:
-            self.service = StorageService(database)
+            self.service = StorageService(database, Connections(config))
         address = node.listen_address or node.address
         self._server = Server(address, config.primary_tls, self.service.get_handlers())
         self._closed = threading.Event()

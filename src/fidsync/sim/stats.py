@@ -5,7 +5,7 @@ from contextlib import closing
 import msgspec
 
 from fidsync.config import Config
-from fidsync.sim.connections import Connections, broadcast_request
+from fidsync.sim.connections import Connections
 from fidsync.sim.messages import GetStats
 
 
@@ -25,7 +25,7 @@ class SimulatorStats(msgspec.Struct, frozen=True):
 
 def read_stats(config: Config) -> SimulatorStats:
     with closing(Connections(config)) as connections:
-        servers = broadcast_request(connections.servers, GetStats())
+        servers = connections.call_all_servers(GetStats())
     return SimulatorStats(
         snapshot_count=len({name for server in servers for name in server.snapshot_names}),
         inodes_read=sum(server.inodes_read for server in servers),

@@ -9,14 +9,17 @@ import errno
 import struct
 from array import array
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
+from fidsync.rpc.protocol import Request
 from fidsync.rpc.server import Handlers
 from fidsync.sim import messages, operations
 from fidsync.sim.cleaner import Cleaner
+from fidsync.sim.connections import Connections, broadcast_request
 from fidsync.sim.database import Database
 from fidsync.sim.extents import (
     HOLE,
@@ -40,8 +43,9 @@ _RANGE = struct.Struct("3q")
 
 
 class StorageService(Service):
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, connections: Connections) -> None:
         super().__init__(database)
+        self._storage_servers = connections.storage_servers
         self._objects = Table[int, StoredObject](int, StoredObject)
         database.add_table("objects", self._objects, in_snapshots=True)
         self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
@@ -52,6 +56,7 @@ class StorageService(Service):
     def get_handlers(self) -> Handlers:
         return {
             **super().get_handlers(),
+            messages.RelayRequest: self._relay_request,
             messages.EvictClient: lambda request: self.evict_client(request.client_id),
             messages.DestroyObjects: self._destroy_objects,
             messages.ReadObjects: self._read_objects,
@@ -79,6 +84,11 @@ class StorageService(Service):
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
         self._data_version = max(self._data_version, request.generation)
         self.database.counters.put("data_version", self._data_version)
+
+    def _relay_request(self, relayed: messages.RelayRequest) -> list[Any]:
+        servers = self._storage_servers[relayed.start_index : relayed.end_index]
+        request: Request[Any] = relayed.request
+        return broadcast_request(servers, request)
 
     def _execute_query(self, query: Query) -> object:
         match query:

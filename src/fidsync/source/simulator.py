@@ -18,7 +18,6 @@ from fidsync.sim.connections import (
     broadcast_request,
     execute_calls,
     get_simulator_config,
-    try_calls,
 )
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, UnloggedChanges
 from fidsync.source.simulator_snapshot import SimulatorSnapshot, split_by_shard
@@ -87,7 +86,9 @@ class SimulatorSource:
         self._connections.call_all_servers(Ping())
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
         try:
-            states = self._connections.call_all_servers(messages.Freeze(generation, timeout_seconds))
+            states = self._connections.call_all_servers(
+                messages.Freeze(generation, timeout_seconds)
+            )
         except FidsyncError:
             with contextlib.suppress(FidsyncError):
                 self._connections.call_all_servers(messages.Thaw(generation))
