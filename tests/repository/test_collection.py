@@ -163,7 +163,7 @@ def test_packs_of_a_damaged_run_are_kept_and_the_damage_is_reported(repository):
     for step in (tasks.reclaim_space, tasks.check_integrity):
         with pytest.raises(CorruptDataError, match=damaged_key):
             step()
-    assert tasks.collect_garbage() == 0
+    assert tasks.collect_garbage().deleted_count == 0
 
 
 def test_damaged_chunk_survives_repacking_until_it_is_repaired(repository):

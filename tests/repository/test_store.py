@@ -87,6 +87,14 @@ def test_full_disk_is_named_and_leaves_no_partial_object(repository, full_disk):
     assert list(repository.store.scan_keys("object")) == []
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_root_creates_files_for_the_owner_of_the_repository(tmp_path):
+    os.chown(tmp_path, 1234, 5678)
+    open_store(str(tmp_path)).put("data/1/object", b"data")
+    owners = [(path.stat().st_uid, path.stat().st_gid) for path in tmp_path.rglob("*")]
+    assert owners == [(1234, 5678)] * 3
+
+
 def test_missing_root_is_not_recreated(tmp_path):
     with pytest.raises(StoreError):
         open_store(str(tmp_path / "unmounted")).put("data/1/object", b"data")

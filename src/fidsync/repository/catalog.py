@@ -16,6 +16,7 @@ from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import FidsyncError
 from fidsync.repository.manifest import Manifest, Page, Point, generate_key
 from fidsync.repository.runs import Run
+from fidsync.repository.scan import CACHE_SECONDS
 from fidsync.repository.store import Store, compute_checksum, verify_checksum
 
 POINTS_PER_PAGE = 32
@@ -33,7 +34,7 @@ class PointMissingError(FidsyncError):
 class Catalog:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._pages = cachetools.LRUCache[str, Any](_CACHED_PAGE_COUNT)
+        self._pages = cachetools.TTLCache[str, Any](_CACHED_PAGE_COUNT, CACHE_SECONDS)
         self._lock = threading.Lock()
 
     def scan_points(self, manifest: Manifest) -> Iterator[Point]:

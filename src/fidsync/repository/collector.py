@@ -11,6 +11,8 @@ import dataclasses
 import itertools
 import logging
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
 
@@ -24,8 +26,17 @@ from fidsync.repository.runs import Run
 from fidsync.repository.store import ObjectMissingError
 
 KEYS_PER_BATCH = 200_000  # Bounds memory: marking covers only the key range of one batch.
+MAX_REPACKED_PACK_COUNT = 1_000_000  # Per pass.
+
+_DELETE_THREAD_COUNT = 8
 
 logger = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass
+class Collection:
+    deleted_count: int = 0
+    deletion_seconds: float = 0.0
 
 
 @dataclasses.dataclass
@@ -56,21 +67,24 @@ class Collector:
             if is_old and sequence not in kept_sequences:
                 self._store.delete(key)
 
-    def delete_unreferenced_data(self, repacker: Repacker, stop: threading.Event) -> int:
-        """Return the number of objects deleted. Also sets the goal of `repacker`."""
-        deleted_count, goal = 0, RepackGoal()
+    def delete_unreferenced_data(self, repacker: Repacker, stop: threading.Event) -> Collection:
+        """Make one pass over all data objects, and set the goal of `repacker`."""
+        result, goal = Collection(), RepackGoal()
         all_keys = self._store.scan_keys(DATA_PREFIX)
         while not stop.is_set() and (keys := list(itertools.islice(all_keys, KEYS_PER_BATCH))):
             _, roots = self._repository.chain.apply_to_newest(self._read_roots)
             if roots is None:
                 continue
             garbage_keys, usage_by_run = self._mark_batch(roots, keys)
-            for key in itertools.takewhile(lambda _: not stop.is_set(), garbage_keys):
-                self._store.delete(key)
-                deleted_count += 1
-            goal = max(goal, repacker.choose_goal(usage_by_run), key=lambda goal: goal.dead_bytes)
+            start_time = time.monotonic()
+            with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
+                result.deleted_count += len(list(executor.map(self._store.delete, garbage_keys)))
+            result.deletion_seconds += time.monotonic() - start_time
+            if len(goal.pack_keys) < MAX_REPACKED_PACK_COUNT:
+                added = repacker.choose_goal(usage_by_run)
+                goal = RepackGoal(goal.pack_keys | added.pack_keys, goal.run_keys | added.run_keys)
         repacker.goal = goal
-        return deleted_count
+        return result
 
     def _read_roots(self, newest: Manifest) -> _Roots | None:
         chain, catalog = self._repository.chain, self._repository.catalog

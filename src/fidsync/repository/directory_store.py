@@ -77,15 +77,23 @@ class DirectoryStore(Store):
     def _get_path(self, key: str) -> Path:
         return self._root / validate_key(key)
 
+    def _get_required_owner(self) -> tuple[int, int] | None:
+        """A command that runs as root must not create files that the receivers cannot read."""
+        status = self._root.stat()
+        return (status.st_uid, status.st_gid) if os.geteuid() == 0 != status.st_uid else None
+
     def _write_file(self, key: str, data: Buffer, *, overwrite: bool) -> None:
         path = self._get_path(key)
+        owner = self._get_required_owner()
         while True:
             try:
                 for directory in reversed(path.parents[: key.count("/")]):
                     directory.mkdir(mode=0o700, exist_ok=True)
+                    if owner:
+                        os.chown(directory, *owner, follow_symlinks=False)
                     # Also if it existed: its creator may not have synced it yet.
                     sync_directory(directory.parent)
-                return write_file_atomically(path, data, overwrite=overwrite)
+                return write_file_atomically(path, data, overwrite=overwrite, owner=owner)
             except FileNotFoundError:
                 # A concurrent `delete` removed an empty directory. A missing root is never
                 # recreated, because it indicates an unmounted file system.

@@ -4,16 +4,18 @@ Every receiver runs every task. They coordinate only through the manifest chain,
 can do all the work.
 """
 
+import itertools
 import logging
 import threading
 import time
 from collections.abc import Callable, Set
+from typing import TypeVar
 
 import polars as pl
 
 from fidsync.config import RetentionConfig
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.collector import Collector
+from fidsync.repository.collector import Collection, Collector
 from fidsync.repository.compaction import CLAIM_TIMEOUT_SECONDS, CompactionJob, cancel_claims
 from fidsync.repository.levels import FIRST_SORTED_LEVEL, Merge, ReclaimGoal, choose_merge
 from fidsync.repository.liveness import AgeTracker
@@ -25,9 +27,11 @@ from fidsync.repository.runs import Run
 from fidsync.repository.store import ObjectMissingError
 
 POLL_INTERVAL_SECONDS = 1.0
-COLLECTION_TIME_FRACTION = 0.2  # Of one thread, over all receivers.
+COLLECTION_TIME_FRACTION = 0.1  # Of one thread, over all receivers.
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
 class Maintenance:
@@ -74,8 +78,7 @@ class Maintenance:
         self._repacker.discard_runs(job.input_keys)
         return True
 
-    def collect_garbage(self) -> int:
-        """Return the number of data objects deleted."""
+    def collect_garbage(self) -> Collection:
         return self._data_collector.delete_unreferenced_data(self._repacker, self._stop)
 
     def clean_chain(self) -> None:
@@ -107,10 +110,14 @@ class Maintenance:
     def reclaim_space(self) -> int:
         """Free the space of all pruned points now. Return the number of data objects deleted."""
         pruned, deleted_count = self._repository.read_manifest(), 0
-        for _ in range(2):  # The first collection finds the packs that the second round repacks.
+        for round_index in itertools.count():
+            has_progress = round_index == 0
             while self.compact_once(pruned=pruned):
+                has_progress = True
                 self.clean_chain()
-            deleted_count += self.collect_garbage()
+            deleted_count += self.collect_garbage().deleted_count
+            if not (has_progress and self._repacker.goal.pack_keys):
+                break
         return deleted_count
 
     def _precedes_restart(self, claim: Compaction) -> bool:
@@ -131,7 +138,7 @@ def run_maintenance(
     errors: dict[str, str] = {}
     errors_lock = threading.Lock()
 
-    def run_step(name: str, step: Callable[[], object]) -> object:
+    def run_step(name: str, step: Callable[[], T]) -> T | None:
         result, message = None, None
         try:
             result = step()
@@ -156,8 +163,10 @@ def run_maintenance(
         delay_seconds = POLL_INTERVAL_SECONDS * (node_index + 1)
         while not stop.wait(delay_seconds):
             start_time = time.monotonic()
-            run_step("garbage collection", maintenance.collect_garbage)
-            interval_seconds = (time.monotonic() - start_time) / COLLECTION_TIME_FRACTION
+            result = run_step("garbage collection", maintenance.collect_garbage) or Collection()
+            # Deletion is not rate-limited, or garbage could accumulate faster than it is deleted.
+            search_seconds = time.monotonic() - start_time - result.deletion_seconds
+            interval_seconds = search_seconds / COLLECTION_TIME_FRACTION
             delay_seconds = max(interval_seconds, POLL_INTERVAL_SECONDS) * node_count
 
     threads = [

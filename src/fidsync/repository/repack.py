@@ -7,14 +7,22 @@ from collections.abc import Callable, Set
 import polars as pl
 
 from fidsync.repository.manifest import generate_key
-from fidsync.repository.packs import SHARED_FRAME_BYTES, encode_pack, read_intact_chunks
+from fidsync.repository.packs import (
+    CHUNK_BYTES,
+    SHARED_FRAME_BYTES,
+    encode_pack,
+    read_intact_chunks,
+)
 from fidsync.repository.runs import sum_pack_usage
 from fidsync.repository.store import Store
 from fidsync.repository.tables import LOCATION_COLUMNS
 
 PACK_DATA_BYTES = 32 << 20
-# Repacking starts when dead bytes exceed this share of the live bytes, and stops at half of it.
-MAX_DEAD_FRACTION = 0.1
+# As fractions of the live bytes: the dead bytes at which repacking starts and stops, and the most
+# that one round moves. Moved chunks are stored twice until the next collection.
+MAX_DEAD_FRACTION = 0.12
+TARGET_DEAD_FRACTION = 0.08
+MAX_MOVED_FRACTION = 0.06
 MIN_SMALL_PACK_COUNT = 8
 
 _CHUNK_ID_COLUMNS = ["pack_key", "frame_offset", "offset_in_frame", "length"]
@@ -28,7 +36,6 @@ ChunkReader = Callable[[pl.DataFrame], list[bytes | None]]
 class RepackGoal:
     pack_keys: frozenset[str] = frozenset()
     run_keys: frozenset[str] = frozenset()  # The runs that refer to those packs.
-    dead_bytes: int = 0
 
 
 class Repacker:
@@ -47,17 +54,19 @@ class Repacker:
             .with_columns(dead_bytes=(pl.col("pack_data_bytes") - pl.col("live_bytes")).clip(0))
             .sort(pl.col("live_bytes") / pl.col("pack_data_bytes"), descending=True)
         )
-        max_dead_bytes = MAX_DEAD_FRACTION * int(packs["live_bytes"].sum())
-        if packs["dead_bytes"].sum() <= max_dead_bytes:
+        live_bytes = int(packs["live_bytes"].sum())
+        if packs["dead_bytes"].sum() <= MAX_DEAD_FRACTION * live_bytes:
             return RepackGoal()
-        packs = packs.filter(pl.col("dead_bytes").cum_sum() > max_dead_bytes / 2)
+        sparser_bytes = pl.col("live_bytes").cum_sum(reverse=True) - pl.col("live_bytes")
+        packs = packs.filter(
+            pl.col("dead_bytes").cum_sum() > TARGET_DEAD_FRACTION * live_bytes,
+            sparser_bytes <= max(MAX_MOVED_FRACTION * live_bytes, CHUNK_BYTES),
+        )
         references = pl.concat(
             usage.select("pack_key", run_key=pl.lit(key)) for key, usage in usage_by_run.items()
         )
         run_keys = references.join(packs, on="pack_key", how="semi")["run_key"].unique()
-        return RepackGoal(
-            frozenset(packs["pack_key"]), frozenset(run_keys), int(packs["dead_bytes"].sum())
-        )
+        return RepackGoal(frozenset(packs["pack_key"]), frozenset(run_keys))
 
     def repack_rows(self, rows: pl.DataFrame, compaction_id: int) -> tuple[pl.DataFrame, int]:
         """Return `rows` with updated locations, and the size of the packs written."""

@@ -95,6 +95,7 @@ class RunWriter:
             for name, dtype in table.schema.items()
             if dtype != pl.Boolean
         }
+        encodings["hash"] = "DELTA_LENGTH_BYTE_ARRAY"  # Hashes share no prefixes.
         self._writer = pq.ParquetWriter(
             self._buffer,
             table.schema.to_frame().to_arrow().schema,
@@ -272,10 +273,8 @@ def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
 
 def _measure_pack_usage(chunks: pl.DataFrame) -> pl.DataFrame:
     # Rows share a location when a file reuses the chunks of the file that it replaces.
-    locations = (
-        chunks.lazy()
-        .filter(~pl.col("deleted"))
-        .unique(["pack_key", "frame_offset", "offset_in_frame"])
-        .select("pack_key", "pack_data_bytes", live_bytes="length")
-    )
-    return sum_pack_usage([locations.collect()])
+    location = pl.col("pack_key").hash() ^ pl.col("frame_offset").hash(1)
+    location ^= pl.col("offset_in_frame").hash(2)
+    live_bytes = pl.col("length") * location.is_first_distinct()
+    usage = chunks.select("pack_key", "pack_data_bytes", live_bytes=live_bytes)
+    return sum_pack_usage([usage]).drop_nulls("pack_key")

@@ -13,6 +13,7 @@ from fidsync.repository.store import Store
 from fidsync.repository.tables import Key, Table
 
 BATCH_MEMORY_BYTES = 16 << 20
+CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
 
 _FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
 _ROW_CACHE_BYTES = 256 << 20
@@ -26,7 +27,11 @@ class Scanner:
 
     def __init__(self, store: Store) -> None:
         @cachetools.cached(
-            cachetools.LRUCache(_FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length),
+            cachetools.TTLCache(
+                _FOOTER_CACHE_BYTES,
+                CACHE_SECONDS,
+                getsizeof=lambda reader: reader.run.footer_length,
+            ),
             key=lambda run: (run.key, run.checksum),
             lock=threading.Lock(),
         )
@@ -34,7 +39,7 @@ class Scanner:
             return RunReader(store, run)
 
         @cachetools.cached(
-            cachetools.LRUCache(_ROW_CACHE_BYTES, _estimate_memory),
+            cachetools.TTLCache(_ROW_CACHE_BYTES, CACHE_SECONDS, getsizeof=_estimate_memory),
             key=lambda run, group: (run.checksum, group.index),
             lock=threading.Lock(),
         )
