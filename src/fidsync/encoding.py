@@ -32,7 +32,7 @@ def decode_json(data: Buffer, value_type: type[T], description: str) -> T:
 def _decode(decode: Callable[..., T], data: Buffer, value_type: type[T], description: str) -> T:
     try:
         return decode(data, type=value_type, dec_hook=_decode_bitmap)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, IndexError) as error:
         raise CorruptDataError(f"{description} is malformed: {error}") from error
 
 

@@ -10,6 +10,8 @@ from pyroaring import BitMap64
 from fidsync.cluster.certificates import create_certificates, get_tls_config
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError, UnreachableError
+from fidsync.receiver.messages import PutObject
+from fidsync.repository.store import compute_checksum, open_store
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import (
@@ -151,3 +153,13 @@ def test_pool_does_not_retry_request_error(server, tls):
     with pytest.raises(FidsyncError, match="object 7"):
         pool.call(Fail())
     assert pool.get_outage_error() is None
+
+
+def test_large_request_survives_slow_link(create_cluster):
+    cluster = create_cluster(start=False)
+    cluster.start_nodes("link", "receiver0")
+    cluster.set_link(bytes_per_second=2e6)
+    config, data = cluster.config, bytes(16 << 20)
+    client = Client(config.receivers[0].address, config.primary_tls, timeout_seconds=2)
+    client.call(PutObject("data/slow", compute_checksum(data), memoryview(data)))
+    assert open_store(config.repository).get("data/slow") == data

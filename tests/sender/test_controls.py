@@ -36,11 +36,12 @@ def test_pause_survives_restart_and_keeps_backlog_cap(cluster, client):
     for name in ("sender0", "sender1"):
         cluster.kill_node(name)
     cluster.start_nodes()
+    assert cluster.get_status()["state"] == "paused"
     client.run_tasks(client.paths.write_file(f"/paused{index}", b"x") for index in range(300))
     wait_until(lambda: max(list_backlogs(cluster)) <= BACKLOG_CAP)
     assert "paused" in cluster.run("sync", expected_exit_code=1).stderr
     status = cluster.get_status()
-    assert (status["state"], status["point_id"]) == ("paused", point_id)
+    assert (status["state"], status["point_id"]) == ("resync_required", point_id)
     cluster.run("resume")
     cluster.run("verify", "--against-source")
 

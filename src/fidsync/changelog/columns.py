@@ -7,6 +7,9 @@ import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
+# Polars binds NumPy on first use, which fails if two threads get there at once.
+pl.DataFrame({"fid": np.empty(0)})
+
 ENTRY_SCHEMA = pl.Schema({"parent_fid": pl.UInt64, "name": pl.Binary, "fid": pl.UInt64})
 WEIGHT_SCHEMA = pl.Schema({**ENTRY_SCHEMA, "weight": pl.Int32()})
 RANGE_SCHEMA = pl.Schema({"fid": pl.UInt64, "offset": pl.Int64, "length": pl.Int64})

@@ -1,6 +1,5 @@
 """Blocking client with a pool of connections to one server."""
 
-import select
 import socket
 import time
 from collections import deque
@@ -19,6 +18,7 @@ from fidsync.rpc.protocol import (
     Request,
     create_tls_context,
     get_reply_type,
+    is_readable,
     receive_frame,
     send_frame,
 )
@@ -60,10 +60,8 @@ class Client:
                 connection, release_time = self._idle_connections.pop()
             except IndexError:
                 return self._open_connection()
-            poller = select.poll()
-            poller.register(connection, select.POLLIN)
             # An idle connection is readable only if the server has closed it.
-            if time.monotonic() - release_time < _MAX_IDLE_SECONDS and not poller.poll(0):
+            if time.monotonic() - release_time < _MAX_IDLE_SECONDS and not is_readable(connection):
                 return connection
             connection.close()
 

@@ -1,15 +1,18 @@
 """Message types and framing.
 
 A frame is a kind byte, a 32-bit length and a MessagePack body; TLS protects its integrity. A
-connection carries one call at a time. While a call executes, the server sends heartbeat frames,
-so one short inactivity timeout detects a dead, paused or isolated peer during a call of any length.
+connection carries one call at a time. While the server receives and executes a request, it sends
+heartbeat frames, so one short inactivity timeout detects a dead, paused or isolated peer during a
+call of any length.
 """
 
 import enum
 import functools
+import select
 import socket
 import ssl
 import struct
+import time
 import typing
 from typing import Any, Generic, TypeVar
 
@@ -58,30 +61,50 @@ def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") ->
     # A small frame takes one TLS record, and a large body is not copied.
     prefix_length = _TLS_RECORD_BYTES - _HEADER.size
     connection.sendall(_HEADER.pack(kind, len(body)) + body[:prefix_length])
-    # The socket timeout applies to each write, so a slow link needs writes of bounded size.
-    write_length = 16 * _TLS_RECORD_BYTES
-    for offset in range(prefix_length, len(body), write_length):
-        connection.sendall(memoryview(body)[offset : offset + write_length])
+    remaining = memoryview(body)[prefix_length:]
+    while remaining:
+        try:
+            remaining = remaining[connection.send(remaining) :]
+        except TimeoutError:
+            # Socket buffers can take longer than the timeout to drain into a slow link.
+            if not is_readable(connection):
+                raise
+            while is_readable(connection):
+                _receive_bytes(connection, _HEADER.size)  # A heartbeat.
 
 
-def receive_frame(connection: socket.socket) -> tuple[int, bytearray]:
+def receive_frame(
+    connection: socket.socket, sends_heartbeats: bool = False
+) -> tuple[int, bytearray]:
     """Return the kind and the body of the next frame that is not a heartbeat."""
     while True:
         kind, length = _HEADER.unpack(_receive_bytes(connection, _HEADER.size))
         if length > MAX_FRAME_BYTES:
             raise CorruptDataError(f"frame length {length} exceeds the limit of {MAX_FRAME_BYTES}")
         if kind != FrameKind.HEARTBEAT:
-            return kind, _receive_bytes(connection, length)
+            return kind, _receive_bytes(connection, length, sends_heartbeats)
 
 
-def _receive_bytes(connection: socket.socket, length: int) -> bytearray:
+def is_readable(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    return bool(poller.poll(0))
+
+
+def _receive_bytes(
+    connection: socket.socket, length: int, sends_heartbeats: bool = False
+) -> bytearray:
     buffer = bytearray(length)
     remaining = memoryview(buffer)
+    heartbeat_time = time.monotonic()
     while remaining:
-        received_length = connection.recv_into(remaining)
+        received_length = connection.recv_into(remaining, len(remaining))
         if not received_length:
             raise ConnectionResetError("connection closed by peer")
         remaining = remaining[received_length:]
+        if sends_heartbeats and time.monotonic() - heartbeat_time > HEARTBEAT_INTERVAL_SECONDS:
+            send_frame(connection, FrameKind.HEARTBEAT)
+            heartbeat_time = time.monotonic()
     return buffer
 
 

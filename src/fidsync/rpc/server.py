@@ -78,7 +78,7 @@ class Server:
             with self._context.wrap_socket(plain, server_side=True) as connection:
                 connection.settimeout(_IDLE_TIMEOUT_SECONDS)
                 while True:
-                    _, body = receive_frame(connection)
+                    _, body = receive_frame(connection, sends_heartbeats=True)
                     if self._closed.is_set():
                         return
                     with self._heartbeat_lock:

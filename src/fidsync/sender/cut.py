@@ -22,8 +22,8 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# The interval follows the median barrier duration; the margin covers the longer barriers.
-_INTERVAL_MARGIN = 1.25
+_INTERVAL_MARGIN = 1.15  # Covers the delivery of the thaw, and the clipped durations.
+_MIN_CLIPPED_INTERVAL_SECONDS = 10.0
 
 
 class _CarryPoint(NamedTuple):
@@ -143,13 +143,12 @@ class SourceController:
         return barrier.indexes
 
     def _schedule_next_cut(self, start_time: float) -> None:
-        # The mean would turn one expired barrier into minutes without a recovery point.
         self._barrier_durations.append(time.monotonic() - start_time)
-        duration = statistics.median_low(self._barrier_durations)
-        self.next_cut_time = start_time + max(
-            self._settings.min_interval_seconds,
-            _INTERVAL_MARGIN * duration / self._settings.max_frozen_fraction,
-        )
+        intervals = [d / self._settings.max_frozen_fraction for d in self._barrier_durations]
+        # Unclipped, one expired barrier would mean minutes without a recovery point.
+        limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
+        interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
+        self.next_cut_time = start_time + max(interval, self._settings.min_interval_seconds)
 
     def _map_shards(self, function: Callable[[int, Shard], T]) -> list[T]:
         shards = self._source.shards
