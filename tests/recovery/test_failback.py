@@ -48,8 +48,7 @@ def tree(tmp_path):
 def fill_cluster(cluster, entries):
     config, manifest = cluster.config, Manifest(repository_id="test")
     with contextlib.closing(open_source(config)) as source, SimulatorClient(config) as client:
-        state_store = source.shards[0].state_store
-        fill_source(manifest, state_store, SimulatorWriter(client), entries, ignore_progress)
+        fill_source(manifest, source, SimulatorWriter(client), entries, ignore_progress)
 
 
 def test_only_an_interrupted_copy_is_replaced(create_cluster, tree):
@@ -100,3 +99,9 @@ def test_failback_from_a_point_fences_the_old_primary(create_cluster, tree, tmp_
         restore_point(repository, tmp_path / name, restored_id, worker_count=1)
         assert_trees_equal(tmp_path / name, tree)
     assert repository.read_manifest().holds == {"end-of-epoch-1": last_point_id}
+
+    # The first primary still has its consumer and its state from epoch 1.
+    new.run("promote", "--yes")
+    assert old.run_json("failback", "--no-copy")["epoch"] == 3
+    restore_point(repository, tmp_path / "returned", request_sync(old.config, 120), worker_count=1)
+    assert_trees_equal(tmp_path / "returned", read_source_tree(old.config))

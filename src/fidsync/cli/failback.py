@@ -83,5 +83,4 @@ def _copy_tree(
         print_warning(f"excluded files are empty and have mode 000 (count: {excluded_count:,})")
     entries = read_directory(directory) if directory else read_point(repository.store, view)
     with SimulatorClient(config) as client, show_progress() as report_progress:
-        state_store = source.shards[0].state_store
-        fill_source(view.manifest, state_store, SimulatorWriter(client), entries, report_progress)
+        fill_source(view.manifest, source, SimulatorWriter(client), entries, report_progress)

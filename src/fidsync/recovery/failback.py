@@ -12,7 +12,7 @@ from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
 from fidsync.repository.view import View
-from fidsync.source.interface import Source, StateStore
+from fidsync.source.interface import Source
 from fidsync.source.tree import TreeEntry
 
 _PROGRESS_INTERVAL_ENTRIES = 1000
@@ -54,7 +54,7 @@ def needs_failback(manifest: Manifest, source_identity: str) -> bool:
 
 def fill_source(
     manifest: Manifest,
-    state_store: StateStore,
+    source: Source,
     writer: SourceWriter,
     entries: Iterable[TreeEntry],
     report_progress: ReportProgress,
@@ -64,7 +64,8 @@ def fill_source(
     A marker in the state store identifies an interrupted copy. Only the root's owner can access
     the source while the marker exists, so removing that copy removes no user's work.
     """
-    marker_key = f".failback/{manifest.repository_id}/{manifest.epoch}"
+    state_store = source.shards[0].state_store
+    marker_key = _get_marker_key(manifest)
     if state_store.get(marker_key) is None and not writer.is_empty():
         raise FailbackError(
             "the new source is not empty; format it, or pass --no-copy to replicate it as it is"
@@ -89,9 +90,15 @@ def fill_source(
 
 def check_filled(source: Source, view: View) -> None:
     """Refuse a source that evidently does not hold the data of `view`."""
+    if source.shards[0].state_store.get(_get_marker_key(view.manifest)) is not None:
+        raise FailbackError("the new source holds an interrupted copy; repeat that command")
     names = [name for page in view.list_entries(BitMap64([ROOT_FID])) for name in page["name"]]
     if names and not any(source.resolve_path(b"/" + name) for name in names):
         raise FailbackError(
             f"the new source has none of the top-level entries of point {view.point_id}; "
             "copy the data to it before you pass --no-copy"
         )
+
+
+def _get_marker_key(manifest: Manifest) -> str:
+    return f"failback-copy/{manifest.repository_id}/{manifest.epoch}"  # Not a valid consumer name.
