@@ -1,4 +1,5 @@
 import contextlib
+import signal
 
 import hypothesis
 import pytest
@@ -8,6 +9,15 @@ from tests.support.cluster import Cluster
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
 hypothesis.settings.load_profile("seeded")
+
+
+def _interrupt_once(*_arguments):
+    """Finalize the fixtures of a terminated test run, because nodes outlive their parent."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    raise KeyboardInterrupt
+
+
+signal.signal(signal.SIGTERM, _interrupt_once)
 
 
 def _provide_cluster_factory(tmp_path_factory):
