@@ -51,8 +51,8 @@ class SimulatorNodeConfig(Section):
 
 class SimulatorConfig(Section, tag="simulator", tag_field="type"):
     identity: str
-    metadata_servers: list[SimulatorNodeConfig]
-    storage_servers: list[SimulatorNodeConfig]
+    metadata_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
+    storage_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
     report_changed_ranges: bool = True
     emergency_record_limit: Count = 100_000_000
 
@@ -60,7 +60,7 @@ class SimulatorConfig(Section, tag="simulator", tag_field="type"):
 class LustreConfig(Section, tag="lustre", tag_field="type"):
     file_system: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_-]{0,7}\Z")]
     metadata_target_count: Count
-    agents: list[NodeConfig]
+    agents: Annotated[list[NodeConfig], msgspec.Meta(min_length=1)]
     retired_targets: list[str] = []  # Permanently deactivated OSTs, such as "OST002a".
     agent_timeout_seconds: Seconds = 10.0
 
