@@ -18,7 +18,7 @@ from fidsync.receiver.reduce import reduce_weights
 from fidsync.repository.maintenance import run_maintenance
 from fidsync.repository.manifest import DATA_PREFIX, Manifest
 from fidsync.repository.repository import Repository
-from fidsync.repository.store import StoreError, verify_checksum
+from fidsync.repository.store import StoreError, open_store, verify_checksum
 from fidsync.repository.view import View
 from fidsync.rpc.server import Handlers, Server
 
@@ -30,7 +30,7 @@ _ERROR_REPORT_SECONDS = 5.0
 
 class Receiver:
     def __init__(self, config: Config, node: NodeConfig) -> None:
-        self.repository = Repository.open(config.repository, create=True)
+        self.repository = Repository(open_store(config.repository))
         self._config = config
         self._node = node
         self._maintenance_error: str | None = None
@@ -48,7 +48,12 @@ class Receiver:
             self._list_errors()
         )
         handlers.update(extra_handlers)
+        # Serve even if the repository is unusable, so that `status` can report the cause.
+        is_initialized = self._initialize_repository()
         Server(node.listen_address or node.address, config.backup_tls, handlers)
+        while not is_initialized:
+            time.sleep(1)
+            is_initialized = self._initialize_repository()
         run_maintenance(
             self.repository,
             config.retention,
@@ -57,6 +62,15 @@ class Receiver:
             threading.Event(),
             self._set_maintenance_error,
         )
+
+    def _initialize_repository(self) -> bool:
+        try:
+            self.repository.chain.initialize()
+        except (StoreError, CorruptDataError) as error:
+            logger.error("cannot open the repository", extra={"error": str(error)})
+            self._maintenance_error = str(error)
+            return False
+        return True
 
     def _handle_request(self, handler: Callable[[Repository, Any], object], request: Any) -> object:
         try:

@@ -24,6 +24,7 @@ T = TypeVar("T")
 
 _INTERVAL_MARGIN = 1.15  # Covers the delivery of the thaw, and the clipped durations.
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
+_MAX_CLOCK_SKEW_NS = 10 * 10**9
 
 
 class _CarryPoint(NamedTuple):
@@ -81,9 +82,12 @@ class SourceController:
         unlogged = self._source.list_unlogged_changes(
             previous.unlogged_cursor if previous else None, snapshot_name
         )
+        # Hide skew between senders, but do not perpetuate the time of a clock that had jumped.
+        if previous and 0 <= previous.time_ns - time_ns < _MAX_CLOCK_SKEW_NS:
+            time_ns = previous.time_ns + 1000
         cut = Cut(
             snapshot_name=snapshot_name,
-            time_ns=max(time_ns, previous.time_ns + 1 if previous else 0),
+            time_ns=time_ns,
             indexes=indexes,
             carry_indexes=[point.carry_index for point in carry_points],
             registration_ids=registration_ids,
