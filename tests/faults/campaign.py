@@ -9,6 +9,7 @@ import contextlib
 import multiprocessing
 import os
 import shutil
+import signal
 import sys
 import tarfile
 import tempfile
@@ -21,6 +22,9 @@ from tests.faults.s3_cluster import BUCKET, S3Cluster
 from tests.faults.trial import Trial, TrialOptions
 
 S3_NODE_LIFETIME_SECONDS = 45
+BASE_TIMEOUT_SECONDS = 150
+TIMEOUT_SECONDS_PER_FAULT = 7
+TIMEOUT_SECONDS_PER_CHANGE_RATE = 0.02
 
 
 def parse_arguments():
@@ -44,8 +48,18 @@ def parse_arguments():
     return parser.parse_args()
 
 
+def raise_timeout(_signal_number, _frame):
+    raise TimeoutError("the trial did not end")
+
+
 def run_trial(directory, options, fault_count):
     trial = Trial(directory, options)
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.alarm(
+        BASE_TIMEOUT_SECONDS
+        + TIMEOUT_SECONDS_PER_FAULT * fault_count
+        + int(TIMEOUT_SECONDS_PER_CHANGE_RATE * options.load_rate)
+    )
     try:
         with trial:
             trial.start_replication_under_load()
@@ -53,6 +67,7 @@ def run_trial(directory, options, fault_count):
             violations = trial.finish()
     except Exception:
         violations = {"trial_completes": [traceback.format_exc()]}
+    signal.alarm(0)
     return violations, create_report(trial.history.read_events()), trial.load_report
 
 

@@ -22,6 +22,7 @@ from tests.faults.proxy import ProxyState
 from tests.support.cluster import Cluster
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
+KILL_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 CLIENT_ROLES = ("mds", "sender")  # The other nodes open no connection to a peer.
 
 
@@ -137,7 +138,7 @@ class FaultCluster(Cluster):
 
     def _add_probes(self, node):
         if node.role == "link":
-            return node
+            return dataclasses.replace(node, command=[*KILL_WITH_PARENT, *node.command])
         config_path = self._get_proxied_config_path(node.name)
         arguments = [
             config_path if node.role in CLIENT_ROLES and word == str(self.config_path) else word
@@ -151,7 +152,7 @@ class FaultCluster(Cluster):
             f"PYTHONPATH={PROJECT_DIRECTORY}/src:{PROJECT_DIRECTORY}",
         ]
         launcher = [sys.executable, "-m", "tests.faults.node", self.directory, node.role, node.name]
-        command = ["env", "-C", directory, *environment, *launcher, *arguments]
+        command = [*KILL_WITH_PARENT, "env", "-C", directory, *environment, *launcher, *arguments]
         return dataclasses.replace(node, command=command)
 
     def _get_proxied_config_path(self, name):

@@ -1,9 +1,11 @@
 """Injects random faults, at random times and at the steps that the nodes have reported."""
 
 import errno
+import random
 import shutil
 import signal
 import time
+import zlib
 from collections import Counter
 from contextlib import closing, suppress
 
@@ -38,15 +40,18 @@ DIRECTORY_FAULTS = {"fill_backup_disk", "fail_backup_disk", "cut_backup_power"}
 VOLUME_FAULTS = {"cut_server_power", "cut_primary_power"}
 
 STEP_TIMEOUT_SECONDS = 3
+RECENT_STEP_SECONDS = 15
 
 
 class Injector:
     """A method named in `FAULTS` injects that fault, and returns the affected nodes."""
 
-    def __init__(self, cluster, random):
+    def __init__(self, cluster, seed, trial_count):
         self.fault_count = 0
         self._cluster = cluster
-        self._random = random
+        self._random = random.Random(f"{seed}/faults")
+        self._seed = seed
+        self._trial_count = trial_count
         self._step_counts = Counter()
         self._active_faults = []
         self._start_ns = 0
@@ -61,14 +66,20 @@ class Injector:
     def choose_step(self):
         """Return a role, and one of its steps that have been tried least often."""
         [role] = self._random.choices(ROLES, ROLE_WEIGHTS)
-        # A step appears once per report, so the rare steps cost few timeouts.
+        # Steps that have not run recently, such as those of initial sync, would only time out.
+        min_time_ns = time.monotonic_ns() - RECENT_STEP_SECONDS * 1e9
         steps = [
             event.step
             for event in self._cluster.history.read_events(StepDiscovered)
-            if event.role == role
+            if event.role == role and event.time_ns > min_time_ns
         ]
         self._random.shuffle(steps)
-        step = min(steps, key=lambda step: self._step_counts[role, step], default=None)
+
+        def get_priority(step):
+            trial_distance = (zlib.crc32(step.encode()) - self._seed) % self._trial_count
+            return self._step_counts[role, step], trial_distance
+
+        step = min(steps, key=get_priority, default=None)
         self._step_counts[role, step] += 1
         return role, step
 

@@ -71,16 +71,15 @@ class Probes:
             role, plant_bug = PLANTED_BUGS[self.state.planted_bug]
             if role == self._role:
                 plant_bug()
-        threading.Thread(target=self._poll_state, args=[os.getppid()], daemon=True).start()
+        threading.Thread(target=self._poll_state, daemon=True).start()
 
     def _load_state(self):
         self.state = msgspec.json.decode(self._state_path.read_bytes(), type=NodeState)
 
-    def _poll_state(self, parent_pid):
-        while os.getppid() == parent_pid:
+    def _poll_state(self):
+        while True:
             self._load_state()
             time.sleep(POLL_INTERVAL_SECONDS)
-        signal.raise_signal(signal.SIGKILL)  # The trial was killed, and cannot stop its nodes.
 
     def _reach_step(self, step):
         state, now = self.state, time.monotonic()

@@ -5,7 +5,6 @@ import dataclasses
 import itertools
 import json
 import random
-import signal
 import subprocess
 import threading
 import time
@@ -35,6 +34,7 @@ IDLE_ENTRY_COUNT = 40
 @dataclasses.dataclass(frozen=True)
 class TrialOptions:
     seed: int
+    trial_count: int = 1  # Trials with consecutive seeds divide the steps among themselves.
     shards: int = 3
     storage_nodes: int = 2
     senders: int = 2
@@ -121,7 +121,7 @@ class Trial(contextlib.ExitStack):
         """Return while initial sync is still in progress, so that the first faults hit it."""
         try:
             for name, (rate, weights) in workload.CLIENT_PROFILES.items():
-                self._start_client(name, rate, weights)
+                self._start_client(name, rate * self.random.choice([1, 1, 5]), weights)
             self.cluster.start_nodes()
             if self.options.load_rate:
                 self._load_stack.enter_context(self._run_background_load())
@@ -129,7 +129,6 @@ class Trial(contextlib.ExitStack):
         finally:
             self.push(self._observer_stack)
             self.push(self._load_stack)
-            self.callback(self.cluster.signal_nodes, self.cluster.nodes, signal.SIGCONT)
 
     def inject_random_faults(self, fault_count):
         """Inject rounds of overlapping faults. Stop at the first recorded violation."""
@@ -200,7 +199,7 @@ class Trial(contextlib.ExitStack):
         cluster = self.enter_context(self.cluster)
         if self.options.uses_volumes:
             cluster.mount_volumes()
-        self.injector = Injector(cluster, random.Random(f"{self.options.seed}/faults"))
+        self.injector = Injector(cluster, self.options.seed, self.options.trial_count)
         cluster.update_states(cluster.nodes, planted_bug=self.options.planted_bug)
         cluster.start_nodes(*cluster.list_names("mds", "oss"))
         self.shared_directories = workload.create_shared_directories(self.config)
@@ -290,7 +289,7 @@ class Trial(contextlib.ExitStack):
             yield
         finally:
             stop.set()
-            thread.join()
+        thread.join()  # Not after an exception, when a fault may still block the thread.
 
     def _verify_against_source(self):
         """Cover what the model does not: the background load, and the times that clocks set."""
