@@ -199,7 +199,8 @@ class Model:
                     key: fid for key, fid in self.entries.items() if key[0] not in removed
                 }
             case "write" if stat.S_ISREG(node.mode):
-                node.write_chunk(choose([0, 1, 70]), self.random.randbytes(choose([1, 5000])))
+                data = self.random.randbytes(choose([1, 5000])).ljust(choose([0, 8192]), b"\0")
+                node.write_chunk(choose([0, 1, 70]), data)
                 node.truncate(choose([node.size] * 4 + [0, CHUNK_BYTES + 100, 80 * CHUNK_BYTES]))
             case "setattr" if not stat.S_ISLNK(node.mode):
                 node.mode = stat.S_IFMT(node.mode) | choose([0o500, 0o755, 0o1777])

@@ -1,3 +1,4 @@
+import itertools
 import os
 import stat
 
@@ -168,3 +169,16 @@ def test_damaged_pack_stops_the_restore(model, tmp_path):
     pack.write_bytes(pack.read_bytes()[:-4] + b"flip")
     with pytest.raises(CorruptDataError, match=pack.name):
         restore_point(model.repository, tmp_path / "output")
+
+
+def test_every_arrangement_of_zero_blocks_restores_exactly(model, tmp_path):
+    blocks = [b"", bytes(4096), bytes(4095) + b"x"]
+    tails = [b"", b"\0", b"x"]
+    expected = {}
+    for index, (*parts, hole) in enumerate(itertools.product(*[blocks] * 3, tails, [0, 4096])):
+        data = b"".join(parts)
+        model.add_file(str(index), data, size=len(data) + hole)
+        expected[str(index)] = data + bytes(hole)
+    model.publish()
+    restore_point(model.repository, tmp_path / "output")
+    assert {path.name: path.read_bytes() for path in (tmp_path / "output").iterdir()} == expected

@@ -63,7 +63,7 @@ def _find_nonzero_ranges(data: bytes) -> Iterator[tuple[int, int]]:
     blocks = np.frombuffer(data, np.uint64, block_count * _BLOCK_BYTES // 8).reshape(
         block_count, -1
     )
-    # The partial last block, which may be empty, is always written.
-    is_data = np.concatenate(([False], blocks.max(axis=1) != 0, [True, False]))
+    has_partial_block = len(data) % _BLOCK_BYTES > 0
+    is_data = np.concatenate(([False], blocks.max(axis=1) != 0, [has_partial_block, False]))
     for start, end in np.flatnonzero(np.diff(is_data)).reshape(-1, 2).tolist():
         yield start * _BLOCK_BYTES, min(end * _BLOCK_BYTES, len(data))
