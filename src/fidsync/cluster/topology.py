@@ -19,8 +19,8 @@ DEFAULT_STORAGE_NODE_COUNT = 4
 DEFAULT_SENDER_COUNT = 2
 DEFAULT_RECEIVER_COUNT = 2
 
-# Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
-_PORTS = range(10_000, 32_768)
+_PORTS = range(10_000, 65_536)
+_EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _HOST = "127.0.0.1"
 
 Settings = dict[str, Any]
@@ -42,9 +42,12 @@ def get_node_directory(directory: Path, name: str) -> Path:
 
 
 def find_free_addresses(reserved_addresses: set[str]) -> Iterator[str]:
+    # An outgoing connection could take an ephemeral port while its node is down.
+    first_port, last_port = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
+    ports = [port for port in _PORTS if not first_port <= port <= last_port] or _PORTS
     # Consecutive ports from a random start rarely collide with a cluster that starts concurrently.
-    start_index = secrets.randbelow(len(_PORTS))
-    for port in [*_PORTS[start_index:], *_PORTS[:start_index]]:
+    start_index = secrets.randbelow(len(ports))
+    for port in [*ports[start_index:], *ports[:start_index]]:
         address = f"{_HOST}:{port}"
         if address in reserved_addresses:
             continue
