@@ -1,6 +1,7 @@
 """Entry point. Command `a b` is the function `run_command` of module `fidsync.cli.a_b`."""
 
 import importlib
+import os
 import sys
 from typing import Annotated
 
@@ -105,6 +106,9 @@ def _declare_global_options(
 
 
 def main() -> None:
+    # Tasks already run in parallel, and the libraries' own thread pools would compete with them.
+    for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
+        os.environ.setdefault(variable, "1")
     try:
         create_app(sys.argv[1:])(prog_name="fidsync")
     except (FidsyncError, OSError) as error:
