@@ -1,20 +1,40 @@
 """A simulated file system inside the test process, and readers of its snapshots."""
 
+import asyncio
 import contextlib
 import secrets
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import polars as pl
+import uvloop
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.server import SimulatorServer
+from fidsync.sim.server import run_server
 from fidsync.source.factory import open_source
 
 CONSUMER = "test"
+
+
+class ServerThread:
+    def __init__(self, config, name):
+        started, self._stopped = Future(), Future()
+
+        async def serve_requests():
+            async with run_server(config, name) as service:
+                started.set_result(service)
+                await asyncio.wrap_future(self._stopped)
+
+        self._finished = ThreadPoolExecutor(1).submit(uvloop.run, serve_requests())
+        self.service = wait([started, self._finished], None, FIRST_COMPLETED).done.pop().result()
+
+    def close(self):
+        self._stopped.set_result(None)
+        self._finished.result()
 
 
 class FileSystem:
@@ -29,17 +49,17 @@ class FileSystem:
 
     def close(self):
         self.client.close()
+        self.source.close()
         self.stop_servers()
 
     def start_servers(self):
         for node in self.config.list_source_nodes():
             if node.name not in self.servers:
-                self.servers[node.name] = SimulatorServer(self.config, node.name)
+                self.servers[node.name] = ServerThread(self.config, node.name)
 
     def stop_servers(self, *names):
         for name in names or list(self.servers):
             self.servers.pop(name).close()
-        self.source.close()  # A server inside this process leaves its idle connections open.
 
     def restart_servers(self):
         self.stop_servers()

@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import shutil
 
@@ -14,22 +15,20 @@ def directory(tmp_path):
     return tmp_path
 
 
-@contextlib.contextmanager
-def open_database(directory):
-    with contextlib.closing(Database(directory, "label")) as database:
-        database.recover_tables()
-        yield database
-
-
-def increment_counters(directory, transaction_count):
+def increment_counters(directory, commit_count):
     """Return the counters that were recovered."""
-    with open_database(directory) as database:
-        counters = dict(database.counters.rows)
-        for _ in range(transaction_count):
-            with database.open_transaction():
+
+    async def use_database():
+        async with contextlib.aclosing(Database(directory, "label")) as database:
+            database.recover_tables()
+            counters = dict(database.counters.rows)
+            for _ in range(commit_count):
                 database.increment_counter("a")
                 database.increment_counter("b")
-    return counters
+                await database.commit()
+        return counters
+
+    return asyncio.run(use_database())
 
 
 @pytest.mark.parametrize("padding", [b"", bytes(200)])
@@ -58,8 +57,10 @@ def test_damaged_or_missing_segment_is_refused(directory):
 
 
 def test_second_server_cannot_open_the_same_directory(directory):
-    with open_database(directory), pytest.raises(ConfigurationError, match="another server"):
+    database = Database(directory, "label")
+    with pytest.raises(ConfigurationError, match="another server"):
         increment_counters(directory, 0)
+    asyncio.run(database.aclose())
 
 
 def test_server_refuses_an_empty_disk_and_another_servers_disk(create_cluster):

@@ -9,7 +9,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import UnreachableError
-from fidsync.sim import cleaner, database, segments, shard_reader
+from fidsync.sim import database, segments, shard_reader
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.sim.stats import read_stats
@@ -28,7 +28,6 @@ def test_snapshots_keep_content_and_report_changed_ranges(
     create_file_system, monkeypatch, storage_nodes
 ):
     monkeypatch.setattr(segments, "SEGMENT_BYTES", 4096)
-    monkeypatch.setattr(cleaner, "MIN_GARBAGE_BYTES", 1)
     monkeypatch.setattr(database, "MIN_CHECKPOINT_INTERVAL_ROWS", 10)
     file_system = create_file_system(shards=1, storage_nodes=storage_nodes)
     client, generator = file_system.client, random.Random(storage_nodes)
@@ -85,7 +84,6 @@ def test_small_appends_are_merged_into_few_extents(file_system):
 
 def test_deleted_data_is_freed_after_its_snapshot(create_file_system, monkeypatch):
     monkeypatch.setattr(segments, "SEGMENT_BYTES", 1)
-    monkeypatch.setattr(cleaner, "MIN_GARBAGE_BYTES", 1)
     monkeypatch.setattr(database, "MIN_CHECKPOINT_INTERVAL_ROWS", 10)
     file_system = create_file_system(shards=1, storage_nodes=2)
     client, source, content = file_system.client, file_system.source, b"x" * 2 * STRIPE_BYTES

@@ -16,7 +16,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import compute_weights
 from fidsync.errors import UnreachableError
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.transactions import Coordinator
+from fidsync.sim.coordinator import Coordinator
 from fidsync.source.factory import open_source
 from tests.sim.file_system import CONSUMER, read_entries, read_records, take_cut, take_snapshot
 from tests.support.waiting import wait_until
@@ -82,7 +82,7 @@ def test_snapshot_includes_commits_that_participants_have_not_received(file_syst
     # follows, so any difference between the two results would never be replicated.
     for coordinator in coordinators:
         del coordinator._send_decisions
-        coordinator.resend_decisions()
+        wait_until(lambda coordinator=coordinator: not coordinator.list_decisions())
     file_system.restart_servers()
     assert_cut_is_consistent(source, name, indexes)
     expected = source.open_snapshot(name).read_inodes(fids)
@@ -93,7 +93,7 @@ def test_snapshot_includes_commits_that_participants_have_not_received(file_syst
     ("failing_step", "expected_path"),
     [
         ("fidsync.sim.service.Service.apply_operations", "/1"),
-        ("fidsync.sim.transactions.Coordinator._send_decisions", "/2"),
+        ("fidsync.sim.coordinator.Coordinator._send_decisions", "/2"),
     ],
 )
 def test_restart_resolves_prepared_rename(file_system, client, failing_step, expected_path):

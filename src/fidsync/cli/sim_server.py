@@ -1,16 +1,17 @@
+import asyncio
 import gc
 import resource
-import signal
 from typing import Annotated
 
 import typer
+import uvloop
 
 from fidsync.cli.options import ConfigOption, NameOption
-from fidsync.config import find_node, load_config
+from fidsync.config import Config, find_node, load_config
 from fidsync.monitoring.logs import configure_logging
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.disk import format_disk
-from fidsync.sim.server import SimulatorServer
+from fidsync.sim.server import run_server
 
 FormatOption = Annotated[
     bool, typer.Option("--format", help="Format the data directory first, for a new file system.")
@@ -31,5 +32,9 @@ def run_command(
     # Each mapped log segment holds a file descriptor.
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
-    SimulatorServer(config, name)
-    signal.pause()  # Every reply is durable, so there is no shutdown procedure.
+    uvloop.run(_serve_forever(config, name))
+
+
+async def _serve_forever(config: Config, name: str) -> None:
+    async with run_server(config, name):
+        await asyncio.Future()

@@ -8,15 +8,15 @@ from contextlib import contextmanager
 from typing import Generic
 
 from fidsync.config import TlsConfig, parse_address
-from fidsync.encoding import decode_msgpack, encode_msgpack
-from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.encoding import encode_msgpack
+from fidsync.errors import UnreachableError
 from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
-    Failure,
     FrameKind,
     ReplyT,
     Request,
     create_tls_context,
+    decode_reply,
     get_reply_type,
     is_readable,
     receive_frame,
@@ -101,15 +101,4 @@ class PendingCall(Generic[ReplyT]):
         with self._client._close_on_error(self._connection):
             kind, body = receive_frame(self._connection)
         self._client._idle_connections.append((self._connection, time.monotonic()))
-        description = f"reply from {self._client.address}"
-        if kind == FrameKind.FAILURE:
-            failure = decode_msgpack(body, Failure, description)
-            error_classes = {cls.__name__: cls for cls in _list_subclasses(FidsyncError)}
-            raise error_classes.get(failure.error_class, FidsyncError)(failure.message)
-        return decode_msgpack(body, self._reply_type, description)
-
-
-def _list_subclasses(base: type[FidsyncError]) -> Iterator[type[FidsyncError]]:
-    for subclass in base.__subclasses__():
-        yield subclass
-        yield from _list_subclasses(subclass)
+        return decode_reply(kind, body, self._reply_type, self._client.address)

@@ -8,24 +8,29 @@ call of any length.
 
 import enum
 import functools
+import logging
 import select
 import socket
 import ssl
 import struct
 import time
 import typing
+from collections.abc import Iterator
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from fidsync.config import TlsConfig
+from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+
+logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0
 MAX_FRAME_BYTES = 256 << 20
 
-_HEADER = struct.Struct("<BI")
+FRAME_HEADER = struct.Struct("<BI")
 _TLS_RECORD_BYTES = 16 << 10
 
 ReplyT = TypeVar("ReplyT")
@@ -55,12 +60,35 @@ def get_reply_type(request_type: Any) -> Any:
     return typing.get_args(request_type.__orig_bases__[0])[0]
 
 
+def encode_failure(error: Exception) -> bytes:
+    if isinstance(error, FidsyncError):
+        return encode_msgpack(Failure(type(error).__name__, str(error)))
+    logger.error("request failed", exc_info=error)
+    return encode_msgpack(Failure(FidsyncError.__name__, f"{type(error).__name__}: {error}"))
+
+
+def decode_reply(kind: int, body: bytearray, reply_type: type[ReplyT], address: str) -> ReplyT:
+    """Return the reply in a frame, or raise the server's error."""
+    description = f"reply from {address}"
+    if kind == FrameKind.FAILURE:
+        failure = decode_msgpack(body, Failure, description)
+        error_classes = {cls.__name__: cls for cls in _list_subclasses(FidsyncError)}
+        raise error_classes.get(failure.error_class, FidsyncError)(failure.message)
+    return decode_msgpack(body, reply_type, description)
+
+
+def _list_subclasses(base: type[FidsyncError]) -> Iterator[type[FidsyncError]]:
+    for subclass in base.__subclasses__():
+        yield subclass
+        yield from _list_subclasses(subclass)
+
+
 def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") -> None:
     if len(body) > MAX_FRAME_BYTES:
         raise FidsyncError(f"message of {len(body)} bytes exceeds the limit of {MAX_FRAME_BYTES}")
     # A small frame takes one TLS record, and a large body is not copied.
-    prefix_length = _TLS_RECORD_BYTES - _HEADER.size
-    connection.sendall(_HEADER.pack(kind, len(body)) + body[:prefix_length])
+    prefix_length = _TLS_RECORD_BYTES - FRAME_HEADER.size
+    connection.sendall(FRAME_HEADER.pack(kind, len(body)) + body[:prefix_length])
     remaining = memoryview(body)[prefix_length:]
     while remaining:
         try:
@@ -70,7 +98,7 @@ def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") ->
             if not is_readable(connection):
                 raise
             while is_readable(connection):
-                _receive_bytes(connection, _HEADER.size)  # A heartbeat.
+                _receive_bytes(connection, FRAME_HEADER.size)  # A heartbeat.
 
 
 def receive_frame(
@@ -78,7 +106,7 @@ def receive_frame(
 ) -> tuple[int, bytearray]:
     """Return the kind and the body of the next frame that is not a heartbeat."""
     while True:
-        kind, length = _HEADER.unpack(_receive_bytes(connection, _HEADER.size))
+        kind, length = FRAME_HEADER.unpack(_receive_bytes(connection, FRAME_HEADER.size))
         if length > MAX_FRAME_BYTES:
             raise CorruptDataError(f"frame length {length} exceeds the limit of {MAX_FRAME_BYTES}")
         if kind != FrameKind.HEARTBEAT:

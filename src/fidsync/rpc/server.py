@@ -16,10 +16,10 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.rpc.protocol import (
     HEARTBEAT_INTERVAL_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
-    Failure,
     FrameKind,
     Ping,
     create_tls_context,
+    encode_failure,
     receive_frame,
     send_frame,
 )
@@ -99,12 +99,8 @@ class Server:
         try:
             request = decode_msgpack(body, self._request_type, "request")
             return FrameKind.MESSAGE, encode_msgpack(self._handlers[type(request)](request))
-        except FidsyncError as error:
-            failure = Failure(type(error).__name__, str(error))
         except Exception as error:
-            logger.exception("request failed")
-            failure = Failure(FidsyncError.__name__, f"{type(error).__name__}: {error}")
-        return FrameKind.FAILURE, encode_msgpack(failure)
+            return FrameKind.FAILURE, encode_failure(error)
 
     def _send_heartbeats(self) -> None:
         while not self._closed.wait(HEARTBEAT_INTERVAL_SECONDS):

@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 # Lustre suppresses time records only for objects in its cache, which is bounded too.
 _MAX_SUPPRESSED_FID_COUNT = 1_000_000
+_BLOCKS_PER_SLICE = 50
 
 
 class _Block(Row, frozen=True):
@@ -36,8 +37,6 @@ class _Consumer(Row, frozen=True):
 
 
 class Changelog:
-    """Callers hold the database lock, except for `read_records`."""
-
     def __init__(self, database: Database, clock_skew_seconds: float) -> None:
         self.current_index = 0
         self._database = database
@@ -120,22 +119,18 @@ class Changelog:
                 )
                 self.deregister_consumer(name)
 
-    def read_records(self, start_index: int, end_index: int) -> bytes:
-        while True:
-            with self._database.lock:
-                self._flush_records()
-                start_index = max(start_index, self.get_cleared_index())
-                first = max(0, bisect.bisect_right(self._block_keys, start_index) - 1)
-                last = bisect.bisect_left(self._block_keys, end_index)
-                blocks = [(key, self._blocks.rows[key]) for key in self._block_keys[first:last]]
-            try:
-                return b"".join(
-                    self._read_block(block, start_index - key, end_index - key)
-                    for key, block in blocks
-                )
-            except FileNotFoundError:
-                if blocks[0][0] in self._blocks.rows:  # Otherwise it was purged during the read.
-                    raise
+    async def read_records(self, start_index: int, end_index: int) -> bytearray:
+        """Return the committed records in the range that are not purged."""
+        start_index = max(start_index, self.get_cleared_index())
+        first = max(0, bisect.bisect_right(self._block_keys, start_index) - 1)
+        keys = self._block_keys[first : bisect.bisect_left(self._block_keys, end_index)]
+        records = bytearray()
+        durable_address = self._database.log.durable_address
+        async for page in self._database.slicer.iterate_slices(keys, _BLOCKS_PER_SLICE):
+            for key in page:
+                if (block := self._blocks.get(key)) and block.address < durable_address:
+                    records += self._read_block(block, start_index - key, end_index - key)
+        return records
 
     def get_first_segment(self) -> int:
         """Return the lowest segment that may contain a record that is not purged."""
@@ -144,7 +139,7 @@ class Changelog:
         return self._database.log.end_address >> OFFSET_BITS
 
     def _read_block(self, block: _Block, start: int, end: int) -> memoryview:
-        data = self._database.read_payload(block.address, block.length + 2 * block.record_count)
+        data = self._database.log.read_payload(block.address, block.length + 2 * block.record_count)
         if start <= 0 and end >= block.record_count:
             return data[: block.length]
         lengths = data[block.length :].cast("H")

@@ -230,14 +230,14 @@ class FidApi:
         if not data:
             return
         if offset + len(data) <= layout.STRIPE_BYTES:
-            yield self._address_home(operations.Write(fid, offset, data))
+            yield self._address_home(operations.Write(fid, offset, memoryview(data)))
             return
         if not handle.is_striped:
             yield self._address_home(operations.MarkStriped(fid))
             handle.is_striped = True
         calls: list[Call] = []
         for index, start, length in layout.split_range(fid, offset, len(data), self._storage_count):
-            part = data[start - offset : start - offset + length]
+            part = memoryview(data)[start - offset : start - offset + length]
             calls.append((self.shard_count + index, operations.Write(fid, start, part)))
         yield calls
 

@@ -1,12 +1,11 @@
 """A server's state: tables in memory, made durable by a write-ahead log and checkpoints.
 
-All changes made during one hold of `lock` go into one log frame, and are therefore atomic.
+All changes made between two `await` expressions go into one log frame, and are therefore atomic.
 """
 
-import itertools
+import asyncio
 import os
-import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -18,15 +17,17 @@ from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
 from fidsync.sim.disk import Checkpoint, lock_disk, read_checkpoint, write_checkpoint
 from fidsync.sim.segments import SegmentLog
+from fidsync.sim.slicing import TimeSlicer
 from fidsync.sim.tables import GroupTable, Snapshots, Table
 
 AnyTable = Table[Any, Any] | GroupTable[Any, Any]
+T = TypeVar("T")
 TableT = TypeVar("TableT", bound=AnyTable)
 
 MIN_CHECKPOINT_INTERVAL_ROWS = 200_000
 
 _PAYLOAD_BYTES_PER_ROW = 1024  # Recovery reads this much in the time that it replays one row.
-_ROWS_PER_FRAME = 2000  # Bounds the time for which encoding a checkpoint holds the GIL.
+_ROWS_PER_SLICE = 1000
 
 
 class _Frame(msgspec.Struct, array_like=True):
@@ -37,22 +38,24 @@ class _Frame(msgspec.Struct, array_like=True):
 
 class Database:
     def __init__(self, directory: Path, label: str) -> None:
-        self.lock = threading.Lock()
+        self._lock_descriptor = lock_disk(directory)
+        self.slicer = TimeSlicer()
         self.log = SegmentLog(directory)
         self.snapshots: Snapshots[object] = Snapshots()
-        self.checkpoint_segment = 0  # Earlier segments are needed only for their payloads.
+        self.snapshot_address = 0  # Every payload of every snapshot is before this.
         self.flush_callbacks: list[Callable[[], None]] = []  # Run before each frame is built.
         self._directory = directory
-        self._lock_descriptor = lock_disk(directory)
         self._label = label
+        self._compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
         self._tables: dict[str, AnyTable] = {}
         self._snapshot_tables: dict[str, AnyTable] = {}
+        self._checkpoint_segment = 0
         self._checkpoint_row_count = 0
         self._replay_row_count = 0.0
         self.counters = self.add_table("counters", Table[str, int](str, int))
 
-    def close(self) -> None:
-        self.log.close()
+    async def aclose(self) -> None:
+        await self.log.aclose()
         os.close(self._lock_descriptor)
 
     def add_table(self, name: str, table: TableT, in_snapshots: bool = False) -> TableT:
@@ -63,7 +66,7 @@ class Database:
 
     def recover_tables(self) -> None:
         checkpoint = read_checkpoint(self._directory, self._label)
-        self.checkpoint_segment = checkpoint.first_segment
+        self._checkpoint_segment = checkpoint.first_segment
         try:
             self._checkpoint_row_count = sum(map(self._replay_frame, checkpoint.frames))
         except zstandard.ZstdError as error:
@@ -76,80 +79,80 @@ class Database:
         self.counters.put(name, value)
         return value
 
-    def commit(self) -> None:
-        """Make all changes so far durable. The caller must not hold `lock`."""
-        with self.lock:
-            self._log_changes()
-        self.log.sync_frames()
-
-    @contextmanager
-    def open_transaction(self) -> Iterator[None]:
-        """Hold `lock`, then wait until everything written or read under it is durable."""
-        with self.lock:
-            yield
-            self._log_changes()
-        self.log.sync_frames()
-
-    def read_payload(self, address: int, length: int) -> memoryview:
-        """The caller must not hold `lock`."""
-        if address >= self.log.durable_address:
-            self.commit()
-        return self.log.read_payload(address, length)
+    async def commit(self) -> None:
+        """Wait until all changes so far are durable."""
+        self._log_changes()
+        await self.log.sync_frames()
 
     @contextmanager
     def create_snapshot(self, name: str) -> Iterator[None]:
-        """Create a snapshot, which the `with` block may modify. The caller holds `lock`."""
+        """Create a snapshot, which the `with` block may modify."""
         self._log_changes()
         self._set_snapshots([*self.snapshots, name])
         yield
         for table_name, table in self._snapshot_tables.items():
             changes = {table_name: list(table.snapshots[name].copy_rows())}
-            self.log.append_frame(_encode_frame(self.snapshots, name, changes))
+            self.log.append_frame(self._encode_frame(self.snapshots, name, changes))
+        self.snapshot_address = self.log.end_address
 
-    def destroy_snapshot(self, name: str) -> None:
-        with self.open_transaction():
-            if name in self.snapshots:
-                self._set_snapshots([other for other in self.snapshots if other != name])
-                self.log.append_frame(_encode_frame(self.snapshots, None, {}))
+    async def destroy_snapshot(self, name: str) -> None:
+        self._log_changes()  # Pending payloads belong to the frame of their changes.
+        if name in self.snapshots:
+            self._set_snapshots([other for other in self.snapshots if other != name])
+            self.log.append_frame(self._encode_frame(self.snapshots, None, {}))
+        await self.commit()
 
-    @contextmanager
-    def require_snapshot(self, name: str) -> Iterator[None]:
-        """Fail unless the snapshot exists throughout the block, whose reads are then valid."""
+    def require_snapshot(self, name: str) -> None:
         self.snapshots[name]
-        try:
-            yield
-        finally:
-            self.snapshots[name]
 
-    def is_checkpoint_due(self) -> bool:
-        """Return whether replaying the log would take twice as long as loading the checkpoint."""
+    async def read_snapshot(self, name: str, items: Iterable[T]) -> AsyncIterator[list[T]]:
+        """Yield `items` in slices, and fail if the snapshot is destroyed between two of them."""
+        async for page in self.slicer.iterate_slices(items, _ROWS_PER_SLICE):
+            self.require_snapshot(name)
+            yield page
+        self.require_snapshot(name)
+
+    async def list_checkpointed_segments(self) -> dict[int, int]:
+        """Return the size of each segment that is needed only for its payloads.
+
+        A checkpoint is written first if replaying the log would take twice as long as loading one.
+        """
         interval = max(MIN_CHECKPOINT_INTERVAL_ROWS, 2 * self._checkpoint_row_count)
-        return self._replay_row_count >= interval
+        if self._replay_row_count >= interval:
+            await self._write_checkpoint()
+        sizes = self.log.segment_sizes
+        return {segment: sizes[segment] for segment in sizes if segment < self._checkpoint_segment}
 
-    def write_checkpoint(self) -> None:
-        """Copy the tables under `lock`, then encode them while the server continues."""
-        with self.open_transaction():
-            self._log_changes()
-            first_segment = self.log.start_segment()
-            self._replay_row_count = 0
-            snapshot_names = list(self.snapshots)
-            copies: list[tuple[str | None, str, Iterable[object]]] = [
-                (None, name, table.copy_rows()) for name, table in self._tables.items()
-            ]
-            for name, table in self._snapshot_tables.items():
-                copies += [(key, name, view.copy_rows()) for key, view in table.snapshots.items()]
+    async def delete_segment(self, segment: int) -> None:
+        await self.commit()  # A crash must not bring back a reference to the segment.
+        await self.log.delete_segment(segment)
+
+    async def _write_checkpoint(self) -> None:
+        """Copy the tables at once, then encode them while the server continues."""
+        self._log_changes()
+        first_segment = self.log.start_segment()
+        self._replay_row_count = 0
+        snapshot_names = list(self.snapshots)
+        copies: list[tuple[str | None, str, Iterable[object]]] = [
+            (None, name, table.copy_rows()) for name, table in self._tables.items()
+        ]
+        for name, table in self._snapshot_tables.items():
+            copies += [(key, name, view.copy_rows()) for key, view in table.snapshots.items()]
+        await self.commit()
 
         frames = []
         self._checkpoint_row_count = 0
         for target_snapshot, table_name, rows in copies:
-            remaining_rows = iter(rows)
-            while page := list(itertools.islice(remaining_rows, _ROWS_PER_FRAME)):
+            async for page in self.slicer.iterate_slices(rows, _ROWS_PER_SLICE):
                 existing_names = snapshot_names if target_snapshot else []
-                frames.append(_encode_frame(existing_names, target_snapshot, {table_name: page}))
+                frames.append(
+                    self._encode_frame(existing_names, target_snapshot, {table_name: page})
+                )
                 self._checkpoint_row_count += len(page)
-        frames.append(_encode_frame(snapshot_names, None, {}))
-        write_checkpoint(self._directory, Checkpoint(self._label, first_segment, frames))
-        self.checkpoint_segment = first_segment
+        frames.append(self._encode_frame(snapshot_names, None, {}))
+        checkpoint = Checkpoint(self._label, first_segment, frames)
+        await asyncio.to_thread(write_checkpoint, self._directory, checkpoint)
+        self._checkpoint_segment = first_segment
 
     def _log_changes(self) -> None:
         for flush_changes in self.flush_callbacks:
@@ -160,11 +163,21 @@ class Database:
                 changes[name] = list(table.changes.items())
                 table.changes.clear()
         if changes:
-            payload_length = self.log.append_frame(_encode_frame(self.snapshots, None, changes))
+            payload_length = self.log.append_frame(
+                self._encode_frame(self.snapshots, None, changes)
+            )
             self._count_replay_cost(sum(map(len, changes.values())), payload_length)
 
     def _count_replay_cost(self, row_count: int, payload_length: int) -> None:
         self._replay_row_count += row_count + payload_length / _PAYLOAD_BYTES_PER_ROW
+
+    def _encode_frame(
+        self, snapshot_names: Iterable[str], target: str | None, changes: dict[str, list[Any]]
+    ) -> bytes:
+        encode = msgspec.msgpack.encode
+        encoded_changes = {name: msgspec.Raw(encode(rows)) for name, rows in changes.items()}
+        frame = _Frame(list(snapshot_names), target, encoded_changes)
+        return self._compressor.compress(encode(frame))
 
     def _replay_frame(self, body: Buffer) -> int:
         """Apply a frame, and return its number of rows."""
@@ -190,11 +203,3 @@ class Database:
             for table in self._snapshot_tables.values():
                 table.create_snapshot(name)
             self.snapshots[name] = None
-
-
-def _encode_frame(
-    snapshot_names: Iterable[str], target_snapshot: str | None, changes: dict[str, list[Any]]
-) -> bytes:
-    encoded = {name: msgspec.Raw(msgspec.msgpack.encode(rows)) for name, rows in changes.items()}
-    frame = msgspec.msgpack.encode(_Frame(list(snapshot_names), target_snapshot, encoded))
-    return zstandard.ZstdCompressor(level=1, write_checksum=True).compress(frame)

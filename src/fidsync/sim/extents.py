@@ -42,17 +42,11 @@ def clip_extent(extent: Extent, start: int, end: int) -> Extent:
     return Extent(start, min(end, extent.end), address, extent.data_version)
 
 
-def insert_extent(extents: Extents, extent: Extent) -> Extents:
-    """Return `extents` with `extent` in place of whatever it overlaps."""
-    if not extents or extents[-1].end <= extent.start:
-        return (*extents, extent)
-    if extent.start <= extents[0].start and extents[-1].end <= extent.end:
-        return (extent,)
-    overlap = find_overlap(extents, extent.start, extent.end)
-    middle: Extents = (extent,)
-    if replaced := extents[overlap]:
-        if replaced[0].start < extent.start:
-            middle = (clip_extent(replaced[0], 0, extent.start), extent)
-        if replaced[-1].end > extent.end:
-            middle += (clip_extent(replaced[-1], extent.end, replaced[-1].end),)
-    return extents[: overlap.start] + middle + extents[overlap.stop :]
+def replace_extents(overlapped: Extents, extent: Extent) -> Extents:
+    """Return `extent` with the parts of `overlapped` that it does not cover."""
+    extents: Extents = (extent,)
+    if overlapped and overlapped[0].start < extent.start:
+        extents = (clip_extent(overlapped[0], 0, extent.start), extent)
+    if overlapped and overlapped[-1].end > extent.end:
+        extents += (clip_extent(overlapped[-1], extent.end, overlapped[-1].end),)
+    return extents

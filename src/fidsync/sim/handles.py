@@ -12,8 +12,6 @@ _Handle = tuple[int, bool]  # FID, and whether the handle is writable.
 
 
 class Handles:
-    """Callers hold the database lock."""
-
     def __init__(self, database: Database, inodes: Table[int, Inode]) -> None:
         self.handle_counts: Counter[int] = Counter()
         # Files whose data the storage servers still have.

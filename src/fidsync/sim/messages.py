@@ -100,18 +100,22 @@ class AllocateGeneration(Request[int]):
     """Returns a barrier generation above all that this server has returned."""
 
 
-class PrepareTransaction(Request[dict[int, int]]):
-    """Returns the errno of each refused operation, by batch index."""
-
+class Prepare(msgspec.Struct, array_like=True, tag=True):
     transaction_id: int
     coordinator_index: int
     time_ns: int
-    operations: dict[int, NamespaceOperation]
+    operations: dict[int, NamespaceOperation]  # By batch index.
 
 
-class FinishTransaction(Request[None]):
+class Finish(msgspec.Struct, array_like=True, tag=True):
     transaction_id: int
     committed_indexes: list[int]
+
+
+class ExecuteSteps(Request[list[dict[int, int]]]):
+    """Returns, for each step, the errno of each refused operation."""
+
+    steps: list[Prepare | Finish]
 
 
 class ListTransactions(Request[set[int]]):

@@ -147,7 +147,7 @@ class Read(Query):
 class Write(Operation):
     fid: int
     offset: int
-    data: bytes
+    data: memoryview
 
 
 class Truncate(Operation):

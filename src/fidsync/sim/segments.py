@@ -5,11 +5,11 @@ change log records) stay where they were written, and are read by address: the s
 the high bits and the file offset in the low bits.
 """
 
+import asyncio
 import logging
 import mmap
 import os
 import struct
-import threading
 import zlib
 from collections import deque
 from collections.abc import Iterator
@@ -30,23 +30,24 @@ _HEADER = struct.Struct("<III")  # Payload length, body length, CRC-32 of both p
 
 
 class SegmentLog:
-    """Calls that append must be serialized. `sync_frames` and `read_payload` are thread-safe."""
-
     def __init__(self, directory: Path) -> None:
         self.end_address = 0  # Of the next frame.
         self.durable_address = 0
+        self.segment_sizes = {
+            int(path.stem): path.stat().st_size for path in sorted(directory.glob("*.segment"))
+        }
         self._directory = directory
         self._payloads: list[Buffer] = []
         self._payload_length = 0
         self._queued_frames: deque[tuple[int, list[Buffer], bytes]] = deque()
         self._queued_address = 0
-        self._sync_lock = threading.Lock()
+        self._write: asyncio.Future[None] | None = None
         self._file: BinaryIO | None = None
         self._mappings: dict[int, memoryview] = {}
 
     def recover_frames(self, first_segment: int) -> Iterator[tuple[int, memoryview]]:
         """Yield each frame's payload length and body, and discard a torn tail."""
-        segments = [segment for segment in self.list_segments() if segment >= first_segment]
+        segments = [segment for segment in self.segment_sizes if segment >= first_segment]
         next_segment = first_segment + len(segments)
         if segments != list(range(first_segment, next_segment)):
             raise CorruptDataError(f"a log segment is missing from {self._directory}")
@@ -79,6 +80,7 @@ class SegmentLog:
         self._payloads, self._payload_length = [], 0
         self.end_address += _HEADER.size + payload_length + len(body)
         self._queued_address = self.end_address
+        self.segment_sizes[self.end_address >> OFFSET_BITS] = self.end_address & _OFFSET_MASK
         if self.end_address & _OFFSET_MASK >= SEGMENT_BYTES:
             self.start_segment()
         return payload_length
@@ -88,23 +90,16 @@ class SegmentLog:
         self.end_address = (self.end_address + _OFFSET_MASK) & ~_OFFSET_MASK
         return self.end_address >> OFFSET_BITS
 
-    def sync_frames(self) -> None:
-        """Make the queued frames durable. One `fdatasync` serves all waiting threads."""
-        required_address = self._queued_address
-        if self.durable_address >= required_address:
-            return
-        with self._sync_lock:
-            if self.durable_address >= required_address:
-                return
-            try:
-                self._write_frames()
-            except OSError as error:
-                # Memory is now ahead of the disk, and a repeated fsync can falsely succeed.
-                logger.critical("cannot write the log", extra={"error": str(error)})
-                os._exit(1)
+    async def sync_frames(self, address: int | None = None) -> None:
+        """Make the queued frames durable, or those before `address`. Callers share each sync."""
+        address = self._queued_address if address is None else min(address, self._queued_address)
+        while self.durable_address < address:
+            if self._write is None or self._write.done():
+                self._write = asyncio.get_running_loop().run_in_executor(None, self._write_or_exit)
+            await asyncio.shield(self._write)
 
     def read_payload(self, address: int, length: int) -> memoryview:
-        """Return durable bytes. Unlike `pread`, reading a mapping does not release the GIL."""
+        """Return durable bytes. A mapping saves one system call per file."""
         segment, offset = address >> OFFSET_BITS, address & _OFFSET_MASK
         mapping = self._mappings.get(segment)
         if mapping is None or len(mapping) < offset + length:
@@ -115,19 +110,26 @@ class SegmentLog:
             self._mappings[segment] = mapping
         return mapping[offset : offset + length]
 
-    def list_segments(self) -> list[int]:
-        return sorted(int(path.stem) for path in self._directory.glob("*.segment"))
-
-    def get_segment_size(self, segment: int) -> int:
-        return self._get_path(segment).stat().st_size
-
-    def delete_segment(self, segment: int) -> None:
-        self._get_path(segment).unlink()
+    async def delete_segment(self, segment: int) -> None:
         self._mappings.pop(segment, None)
+        await asyncio.to_thread(self._get_path(segment).unlink)
+        del self.segment_sizes[segment]
 
-    def close(self) -> None:
+    async def aclose(self) -> None:
+        await self.sync_frames()
+        self._close_file()
+
+    def _close_file(self) -> None:
         if self._file:
             self._file.close()
+
+    def _write_or_exit(self) -> None:
+        try:
+            self._write_frames()
+        except OSError as error:
+            # Memory is now ahead of the disk, and a repeated fsync can falsely succeed.
+            logger.critical("cannot write the log", extra={"error": str(error)})
+            os._exit(1)
 
     def _get_path(self, segment: int) -> Path:
         return self._directory / f"{segment:010}.segment"
@@ -138,12 +140,14 @@ class SegmentLog:
             address, payloads, body = self._queued_frames.popleft()
             if self._file is None or not address & _OFFSET_MASK:
                 self._sync_file()  # Only the last segment may have a torn tail.
-                self.close()
+                self._close_file()
                 self._file = self._get_path(address >> OFFSET_BITS).open("xb", buffering=1 << 18)
                 sync_directory(self._directory)
-            data = b"".join([*payloads, body])
-            self._file.write(_HEADER.pack(len(data) - len(body), len(body), zlib.crc32(data)))
-            self._file.write(data)
+            parts, checksum = [*payloads, body], 0
+            for part in parts:
+                checksum = zlib.crc32(part, checksum)
+            self._file.write(_HEADER.pack(sum(map(len, payloads)), len(body), checksum))
+            self._file.writelines(parts)
         self._sync_file()
         self.durable_address = queued_address
 

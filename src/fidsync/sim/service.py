@@ -1,8 +1,9 @@
 """What metadata and storage servers share: client batches, the barrier and snapshots."""
 
 import abc
-import threading
-from collections.abc import Callable, Sequence
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from fidsync.errors import FidsyncError
@@ -16,6 +17,9 @@ from fidsync.sim.tables import Table
 
 # One per operation of a batch. None for a query, or for a modification that has not run.
 Outcomes = list[int | None]
+PeriodicTask = Callable[[], Awaitable[None]]
+
+_MODIFICATIONS_PER_SLICE = 50
 
 
 class _LastBatch(Row, frozen=True):
@@ -29,10 +33,10 @@ class _LastBatch(Row, frozen=True):
 class Service(abc.ABC):
     def __init__(self, database: Database) -> None:
         self.database = database
-        self.barrier = ServerBarrier(database.lock)
+        self.barrier = ServerBarrier()
         self.stats = ServerStats()
         self._last_batches = database.add_table("batches", Table[int, _LastBatch](int, _LastBatch))
-        self._client_locks: dict[int, threading.Lock] = {}
+        self._client_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def get_handlers(self) -> Handlers:
         return {
@@ -46,14 +50,14 @@ class Service(abc.ABC):
         }
 
     @abc.abstractmethod
-    def list_periodic_tasks(self) -> list[Callable[[], None]]: ...
+    def list_periodic_tasks(self) -> list[PeriodicTask]: ...
 
     @abc.abstractmethod
-    def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
+    async def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
         """Run the modifications of `batch` that have no outcome, durably."""
 
     @abc.abstractmethod
-    def execute_queries(self, queries: Sequence[Query]) -> list[object]:
+    async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
         """Return results that reflect only durable state."""
 
     @abc.abstractmethod
@@ -61,50 +65,45 @@ class Service(abc.ABC):
 
     @abc.abstractmethod
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
-        """Called under the database lock, as part of the creation of a snapshot."""
+        """Called as part of the creation of a snapshot."""
 
     def get_stats(self) -> ServerStats:
-        self.barrier.is_frozen()  # Accounts for a barrier that has expired.
         self.stats.snapshot_names = list(self.database.snapshots)
         self.stats.frozen_seconds = self.barrier.frozen_seconds
         self.stats.barrier_count = self.barrier.barrier_count
         return self.stats
 
-    def apply_operations(
+    async def apply_operations(
         self, batch: ExecuteBatch, outcomes: Outcomes, apply: Callable[[int, Any], int | None]
     ) -> None:
-        """Call `apply` with the index of each remaining modification, and the modification.
-
-        The caller holds the database lock. A barrier interrupts the batch between operations.
-        """
-        barrier = self.barrier
-        previous_outcomes = outcomes.copy()
-        for index, operation in enumerate(batch.operations):
-            if outcomes[index] is not None or isinstance(operation, Query):
-                continue
-            if barrier.generation:
-                self.save_outcomes(batch, outcomes)
-                barrier.wait_for_thaw()
-            try:
-                outcomes[index] = apply(index, operation) or 0
-            except OSError as error:
-                outcomes[index] = -error.args[0]
-        if outcomes != previous_outcomes:
+        """Call `apply` with each remaining modification and its index, and commit."""
+        modifications = (
+            (index, operation)
+            for index, operation in enumerate(batch.operations)
+            if outcomes[index] is None and not isinstance(operation, Query)
+        )
+        slicer = self.database.slicer
+        async for page in slicer.iterate_slices(modifications, _MODIFICATIONS_PER_SLICE):
+            await self.barrier.wait_for_thaw()
+            for index, operation in page:
+                try:
+                    outcomes[index] = apply(index, operation) or 0
+                except OSError as error:
+                    outcomes[index] = -error.args[0]
             self.save_outcomes(batch, outcomes)
+        await self.database.commit()
 
     def save_outcomes(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
         self._last_batches.put(batch.client_id, _LastBatch(batch.sequence, outcomes.copy()))
 
-    def evict_client(self, client_id: int) -> None:
+    async def evict_client(self, client_id: int) -> None:
         """Refuse all later batches of the client."""
-        with self._get_client_lock(client_id), self.database.open_transaction():
+        async with self._client_locks[client_id]:
             self._last_batches.put(client_id, _LastBatch(is_evicted=True))
+        await self.database.commit()
 
-    def _get_client_lock(self, client_id: int) -> threading.Lock:
-        return self._client_locks.setdefault(client_id, threading.Lock())
-
-    def _execute_batch(self, batch: ExecuteBatch) -> list[object]:
-        with self._get_client_lock(batch.client_id):
+    async def _execute_batch(self, batch: ExecuteBatch) -> list[object]:
+        async with self._client_locks[batch.client_id]:
             last_batch = self._last_batches.get(batch.client_id) or _LastBatch()
             if last_batch.is_evicted:
                 raise ClientEvictedError(f"client {batch.client_id} was evicted: lease expired")
@@ -115,26 +114,24 @@ class Service(abc.ABC):
                 outcomes = last_batch.outcomes.copy()
             queries = [operation for operation in batch.operations if isinstance(operation, Query)]
             if len(queries) < len(outcomes):
-                self.execute_modifications(batch, outcomes)
-        results = iter(self.execute_queries(queries) if queries else [])
+                await self.execute_modifications(batch, outcomes)
+        results = iter(await self.execute_queries(queries) if queries else [])
         return [next(results) if outcome is None else outcome for outcome in outcomes]
 
     def _freeze(self, request: messages.Freeze) -> FrozenState:
         self.barrier.freeze(request.generation, request.timeout_seconds)
-        with self.database.lock:
-            return self.get_frozen_state()
+        return self.get_frozen_state()
 
     def _create_snapshot(self, request: messages.CreateSnapshot) -> None:
-        with self.database.lock:
-            if not request.name or request.name in self.database.snapshots:
-                raise FidsyncError(f"snapshot name {request.name!r} is empty or in use")
-            with self.database.create_snapshot(request.name):
-                self.complete_snapshot(request)
+        if not request.name or request.name in self.database.snapshots:
+            raise FidsyncError(f"snapshot name {request.name!r} is empty or in use")
+        with self.database.create_snapshot(request.name):
+            self.complete_snapshot(request)
 
-    def _thaw(self, request: messages.Thaw) -> bool:
+    async def _thaw(self, request: messages.Thaw) -> bool:
         """Make the cut durable only after the thaw, so that clients do not wait for the disk."""
         has_held = self.barrier.thaw(request.generation)
-        self.database.commit()
+        await self.database.commit()
         return has_held
 
 

@@ -8,17 +8,18 @@ from typing import Any
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType
-from fidsync.rpc.client import Client
 from fidsync.sim import attributes, operations
 from fidsync.sim.changelog import Changelog
+from fidsync.sim.coordinator import Coordinator, Transaction
 from fidsync.sim.database import Database
 from fidsync.sim.handles import Handles
 from fidsync.sim.layout import is_directory, is_regular_file
 from fidsync.sim.messages import ExecuteBatch
 from fidsync.sim.namespace import Entry, Namespace
 from fidsync.sim.operations import Inode, NamespaceOperation, Query, create_os_error
+from fidsync.sim.participant import Participant
 from fidsync.sim.tables import GroupTable, Table
-from fidsync.sim.transactions import Coordinator, Participant, Transaction
+from fidsync.sim.transport import Peer
 
 # The flags of TRUNC, SETATTR and time records name the attributes that were set.
 _ATTRIBUTE_FLAGS = {"atime_ns": 0x1, "mtime_ns": 0x2, "mode": 0x10, "uid": 0x20, "gid": 0x40}
@@ -32,10 +33,8 @@ _CREATION_RECORD_TYPES = {
 
 
 class Shard:
-    """Callers hold the database lock, except for `open_snapshot`."""
-
     def __init__(
-        self, database: Database, shard_index: int, shards: list[Client], clock_skew_seconds: float
+        self, database: Database, shard_index: int, shards: list[Peer], clock_skew_seconds: float
     ) -> None:
         self._database = database
         self._shard_index = shard_index

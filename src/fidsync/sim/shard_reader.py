@@ -34,13 +34,13 @@ class ShardReader:
         self._stats = stats
         self._listings: dict[int, _Listing] = {}
 
-    def read_inodes(self, request: messages.ReadInodes) -> InodeRows:
+    async def read_inodes(self, request: messages.ReadInodes) -> InodeRows:
         rows = bytearray()
         variable_fields = []
         fids = array("q", request.fids)
-        with self._database.require_snapshot(request.snapshot_name):
-            get_inode = self._shard.open_snapshot(request.snapshot_name).inodes.get
-            for fid in fids:
+        get_inode = self._shard.open_snapshot(request.snapshot_name).inodes.get
+        async for page in self._database.read_snapshot(request.snapshot_name, fids):
+            for fid in page:
                 inode = get_inode(fid)
                 if inode is None or not inode.link_count:
                     continue
@@ -59,31 +59,32 @@ class ShardReader:
                 if inode.symlink_target or inode.xattrs:
                     xattrs = msgspec.msgpack.encode(inode.xattrs) if inode.xattrs else None
                     variable_fields.append((fid, inode.symlink_target, xattrs))
-        fid_count = len(fids)
-        self._stats.inodes_read += fid_count
+        self._stats.inodes_read += len(fids)
         return InodeRows(bytes(rows), variable_fields)
 
-    def list_parents(self, request: messages.ListParents) -> set[int]:
-        with self._database.require_snapshot(request.snapshot_name):
-            namespace = self._shard.open_snapshot(request.snapshot_name)
-            parent_lists = map(namespace.list_parents, array("q", request.fids))
-            return set(itertools.chain.from_iterable(parent_lists))
+    async def list_parents(self, request: messages.ListParents) -> set[int]:
+        parent_fids: set[int] = set()
+        namespace = self._shard.open_snapshot(request.snapshot_name)
+        fids = array("q", request.fids)
+        async for page in self._database.read_snapshot(request.snapshot_name, fids):
+            parent_fids.update(*map(namespace.list_parents, page))
+        return parent_fids
 
-    def start_listing(self, request: messages.ListEntries) -> EntryPage:
+    async def start_listing(self, request: messages.ListEntries) -> EntryPage:
         table = self._shard.open_snapshot(request.snapshot_name).entries
         entries = (
             (parent_fid, name, fid)
             for parent_fid in array("q", request.fids)
             for name, fid in table.get_group(parent_fid).items()
         )
-        return self._read_page(_Listing(request.snapshot_name, entries))
+        return await self._read_page(_Listing(request.snapshot_name, entries))
 
-    def continue_listing(self, request: messages.ContinueListing) -> EntryPage:
-        with self._database.require_snapshot(request.snapshot_name):
-            listing = self._listings.pop(request.cursor, None)
+    async def continue_listing(self, request: messages.ContinueListing) -> EntryPage:
+        self._database.require_snapshot(request.snapshot_name)
+        listing = self._listings.pop(request.cursor, None)
         if listing is None:
             raise UnreachableError("the server restarted or timed out during a directory listing")
-        return self._read_page(listing)
+        return await self._read_page(listing)
 
     def discard_abandoned_listings(self) -> None:
         for cursor, listing in self._listings.copy().items():
@@ -91,10 +92,11 @@ class ShardReader:
             if has_expired or listing.snapshot_name not in self._database.snapshots:
                 self._listings.pop(cursor, None)
 
-    def _read_page(self, listing: _Listing) -> EntryPage:
+    async def _read_page(self, listing: _Listing) -> EntryPage:
         parent_fids, names, fids = array("q"), [], array("q")
-        with self._database.require_snapshot(listing.snapshot_name):
-            for parent_fid, name, fid in itertools.islice(listing.entries, ENTRIES_PER_PAGE):
+        entries = itertools.islice(listing.entries, ENTRIES_PER_PAGE)
+        async for page in self._database.read_snapshot(listing.snapshot_name, entries):
+            for parent_fid, name, fid in page:
                 parent_fids.append(parent_fid)
                 names.append(name)
                 fids.append(fid)

@@ -6,9 +6,10 @@ changes before a snapshot from those after it.
 """
 
 import errno
+import functools
 import struct
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,7 +20,6 @@ from fidsync.rpc.protocol import Request
 from fidsync.rpc.server import Handlers
 from fidsync.sim import messages, operations
 from fidsync.sim.cleaner import Cleaner
-from fidsync.sim.connections import Connections, broadcast_request
 from fidsync.sim.database import Database
 from fidsync.sim.extents import (
     HOLE,
@@ -28,14 +28,17 @@ from fidsync.sim.extents import (
     StoredObject,
     clip_extent,
     find_overlap,
-    insert_extent,
+    replace_extents,
 )
 from fidsync.sim.messages import ExecuteBatch, FrozenState, Ranges
 from fidsync.sim.operations import Query, StorageOperation, create_os_error
-from fidsync.sim.service import Outcomes, Service, try_query
+from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
 from fidsync.sim.tables import Table
+from fidsync.sim.transport import Peer, call_peers
 from fidsync.source.errors import UnreadableFileError
 
+_BYTES_PER_SLICE = 1 << 20
+_DESTRUCTIONS_PER_SLICE = 300
 _MERGE_BLOCK_BYTES = 128 << 10
 _EMPTY_OBJECT = StoredObject()
 _OBJECT_ROW = struct.Struct(f"{len(messages.OBJECT_COLUMNS)}q")
@@ -43,14 +46,14 @@ _RANGE = struct.Struct("3q")
 
 
 class StorageService(Service):
-    def __init__(self, database: Database, connections: Connections) -> None:
+    def __init__(self, database: Database, storage_servers: list[Peer]) -> None:
         super().__init__(database)
-        self._storage_servers = connections.storage_servers
+        self._storage_servers = storage_servers
         self._objects = Table[int, StoredObject](int, StoredObject)
         database.add_table("objects", self._objects, in_snapshots=True)
         self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
-        self._cleaner = Cleaner(database, self._objects)
         database.recover_tables()
+        self._cleaner = Cleaner(database, self._objects)
         self._data_version = database.counters.get("data_version", 1)
 
     def get_handlers(self) -> Handlers:
@@ -64,19 +67,24 @@ class StorageService(Service):
             messages.ReadData: self._read_data,
         }
 
-    def list_periodic_tasks(self) -> list[Callable[[], None]]:
+    def list_periodic_tasks(self) -> list[PeriodicTask]:
         return [self._cleaner.reclaim_space]
 
-    def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
-        with self.database.open_transaction():
-            self.apply_operations(
-                batch, outcomes, lambda _, operation: self._modify_object(operation, batch.time_ns)
-            )
+    async def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
+        await self.apply_operations(
+            batch, outcomes, lambda _, operation: self._modify_object(operation, batch.time_ns)
+        )
 
-    def execute_queries(self, queries: Sequence[Query]) -> list[object]:
-        results = [try_query(self._execute_query, query) for query in queries]
-        self.database.commit()
-        return results
+    async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
+        objects = {
+            query.fid: self._objects.get(query.fid, _EMPTY_OBJECT)
+            for query in queries
+            if isinstance(query, StorageOperation)
+        }
+        await self.database.commit()  # Data is readable only once it is durable.
+        return [
+            try_query(functools.partial(self._execute_query, objects), query) for query in queries
+        ]
 
     def get_frozen_state(self) -> FrozenState:
         return FrozenState()
@@ -85,20 +93,20 @@ class StorageService(Service):
         self._data_version = max(self._data_version, request.generation)
         self.database.counters.put("data_version", self._data_version)
 
-    def _relay_request(self, relayed: messages.RelayRequest) -> list[Any]:
+    async def _relay_request(self, relayed: messages.RelayRequest) -> list[Any]:
         servers = self._storage_servers[relayed.start_index : relayed.end_index]
         request: Request[Any] = relayed.request
-        return broadcast_request(servers, request)
+        return await call_peers(servers, request)
 
-    def _execute_query(self, query: Query) -> object:
+    def _execute_query(self, objects: dict[int, StoredObject], query: Query) -> object:
         match query:
             case operations.GetObject(fid):
-                stored = self._objects.get(fid, _EMPTY_OBJECT)
+                stored = objects[fid]
                 return stored.size, stored.write_time_ns, stored.is_striped
             case operations.Read(fid, offset, length):
                 if fid in self._unreadable_fids.rows:
                     raise create_os_error(errno.EIO)
-                return self._read_range(self._objects.get(fid), offset, length)
+                return self._read_range(objects[fid], offset, length)
         raise create_os_error(errno.EOPNOTSUPP)
 
     def _modify_object(self, operation: StorageOperation, time_ns: int) -> int:
@@ -106,28 +114,29 @@ class StorageService(Service):
         stored = self._objects.get(fid, _EMPTY_OBJECT)
         extents = stored.extents
         if isinstance(operation, operations.Write):
-            extents = insert_extent(extents, self._store_data(extents, operation))
-            end = operation.offset + len(operation.data)
-            size = max(stored.size, end)
-            garbage_bytes = min(stored.size, end) - operation.offset
+            extents = self._insert_extent(fid, extents, self._store_data(extents, operation))
+            size = max(stored.size, operation.offset + len(operation.data))
         elif isinstance(operation, operations.Truncate):
             size = operation.size
             if extents and size < min(stored.size, extents[-1].end):
                 hole = Extent(size, extents[-1].end, HOLE, self._data_version)
-                extents = insert_extent(extents, hole)
-            garbage_bytes = stored.size - size
+                extents = self._insert_extent(fid, extents, hole)
         elif isinstance(operation, operations.SetUnreadable):
             self._unreadable_fids.put(fid, operation.is_unreadable or None)
             return 0
         else:
             self._objects.put(fid, replace(stored, is_striped=True))
             return 0
-        if garbage_bytes > 0:
-            self._cleaner.garbage_bytes += garbage_bytes
         time_ns = max(time_ns, stored.write_time_ns)
         stored = StoredObject(size, self._data_version, time_ns, stored.is_striped, extents)
         self._objects.put(fid, stored)
         return int(stored.is_striped)
+
+    def _insert_extent(self, fid: int, extents: Extents, extent: Extent) -> Extents:
+        overlap = find_overlap(extents, extent.start, extent.end)
+        replacement = replace_extents(extents[overlap], extent)
+        self._cleaner.account_extents(fid, extents[overlap], replacement)
+        return extents[: overlap.start] + replacement + extents[overlap.stop :]
 
     def _store_data(self, extents: Extents, write: operations.Write) -> Extent:
         """Log the data, merged with preceding extents of similar length in the same block.
@@ -135,7 +144,8 @@ class StorageService(Service):
         Small appends thereby leave a logarithmic number of extents per block.
         """
         log = self.database.log
-        start, data = write.offset, write.data
+        start = write.offset
+        data: Buffer = write.data
         while start % _MERGE_BLOCK_BYTES:
             overlap = extents[find_overlap(extents, start - 1, start)]
             if not overlap or not HOLE < overlap[0].address < log.durable_address:
@@ -155,45 +165,49 @@ class StorageService(Service):
         if extents:
             first = extents[0]
             if first.start <= start and end <= first.end and first.address != HOLE:
-                return self.database.read_payload(first.address + start - first.start, length)
+                return self.database.log.read_payload(first.address + start - first.start, length)
         data = bytearray(length)
         for extent in extents[find_overlap(extents, start, end)]:
             if extent.address != HOLE:
                 part = clip_extent(extent, start, end)
-                payload = self.database.read_payload(part.address, part.end - part.start)
+                payload = self.database.log.read_payload(part.address, part.end - part.start)
                 data[part.start - start : part.end - start] = payload
         return data
 
-    def _destroy_objects(self, request: messages.DestroyObjects) -> list[int]:
+    async def _destroy_objects(self, request: messages.DestroyObjects) -> list[int]:
         striped_fids = []
-        with self.database.open_transaction():
-            for fid in request.fids:
-                self.barrier.wait_for_thaw()
+        slicer = self.database.slicer
+        async for page in slicer.iterate_slices(request.fids, _DESTRUCTIONS_PER_SLICE):
+            await self.barrier.wait_for_thaw()
+            for fid in page:
                 stored = self._objects.get(fid)
                 if stored and stored.is_striped:
                     striped_fids.append(fid)
                 if stored and (request.includes_striped or not stored.is_striped):
                     self._objects.put(fid, None)
-                    self._cleaner.garbage_bytes += stored.size
+                    self._cleaner.account_extents(fid, stored.extents, ())
+        await self.database.commit()
         return striped_fids
 
-    def _read_objects(self, request: messages.ReadObjects) -> Buffer:
+    async def _read_objects(self, request: messages.ReadObjects) -> Buffer:
         rows = bytearray()
-        with self.database.require_snapshot(request.snapshot_name):
-            get_object = self._objects.snapshots[request.snapshot_name].get
-            for fid in array("q", request.fids):
+        get_object = self._objects.snapshots[request.snapshot_name].get
+        fids = array("q", request.fids)
+        async for page in self.database.read_snapshot(request.snapshot_name, fids):
+            for fid in page:
                 if row := get_object(fid):
                     rows += _OBJECT_ROW.pack(
                         fid, row.size, row.data_version, row.write_time_ns, row.is_striped
                     )
         return rows
 
-    def _list_ranges(self, request: messages.ListRanges) -> Ranges:
+    async def _list_ranges(self, request: messages.ListRanges) -> Ranges:
         ranges = bytearray()
         striped_fids = []
-        with self.database.require_snapshot(request.snapshot_name):
-            get_object = self._objects.snapshots[request.snapshot_name].get
-            for fid, version in struct.iter_unpack("2q", request.versions):
+        get_object = self._objects.snapshots[request.snapshot_name].get
+        versions = struct.iter_unpack("2q", request.versions)
+        async for page in self.database.read_snapshot(request.snapshot_name, versions):
+            for fid, version in page:
                 stored = get_object(fid) or _EMPTY_OBJECT
                 if stored.is_striped:
                     striped_fids.append(fid)
@@ -202,14 +216,20 @@ class StorageService(Service):
                         ranges += _RANGE.pack(fid, extent.start, extent.end - extent.start)
         return Ranges(bytes(ranges), striped_fids)
 
-    def _read_data(self, request: messages.ReadData) -> Buffer:
+    async def _read_data(self, request: messages.ReadData) -> Buffer:
+        await self.database.log.sync_frames(self.database.snapshot_address)
         data = bytearray()
-        with self.database.require_snapshot(request.snapshot_name):
-            get_object = self._objects.snapshots[request.snapshot_name].get
-            for fid, offset, length in _RANGE.iter_unpack(request.ranges):
+        slice_end = _BYTES_PER_SLICE
+        get_object = self._objects.snapshots[request.snapshot_name].get
+        ranges = _RANGE.iter_unpack(request.ranges)
+        async for page in self.database.read_snapshot(request.snapshot_name, ranges):
+            for fid, offset, length in page:
                 if fid in self._unreadable_fids.rows:
                     raise UnreadableFileError(f"cannot read file {format_fid(fid)}: I/O error")
                 data += self._read_range(get_object(fid), offset, length)
-        byte_count = len(data)
-        self.stats.bytes_read += byte_count
+                if len(data) >= slice_end:
+                    slice_end = len(data) + _BYTES_PER_SLICE
+                    await self.database.slicer.end_slice()
+                    self.database.require_snapshot(request.snapshot_name)
+        self.stats.bytes_read += len(data)
         return data

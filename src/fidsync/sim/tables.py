@@ -1,8 +1,7 @@
 """In-memory tables with copy-on-write snapshots.
 
 A snapshot starts empty, and receives the old value of each key at its first change. Values are
-immutable and None means absent. Writers hold the database lock. Snapshot readers need no lock:
-a writer saves the old value before it changes the live one, and a reader looks in the other order.
+immutable, and None means absent.
 """
 
 from collections.abc import Iterable, Mapping

@@ -1,0 +1,201 @@
+"""The protocol of `fidsync.rpc` on an event loop.
+
+A simulator server runs Python code for thousands of small messages per second. With a thread per
+connection, most of its CPU time would go into passing the GIL (journal/simulator-event-loop.md).
+"""
+
+import abc
+import asyncio
+import functools
+import inspect
+import operator
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager
+from typing import Any, cast
+
+from fidsync.config import TlsConfig, parse_address
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import ConfigurationError, UnreachableError
+from fidsync.rpc.protocol import (
+    FRAME_HEADER,
+    HEARTBEAT_INTERVAL_SECONDS,
+    INACTIVITY_TIMEOUT_SECONDS,
+    MAX_FRAME_BYTES,
+    FrameKind,
+    Ping,
+    ReplyT,
+    Request,
+    create_tls_context,
+    decode_reply,
+    encode_failure,
+    get_reply_type,
+)
+from fidsync.rpc.server import Handlers
+from fidsync.sim.slicing import TimeSlicer
+
+_BYTES_PER_SLICE = 512 << 10
+
+
+class _FrameProtocol(asyncio.Protocol, abc.ABC):
+    def __init__(self) -> None:
+        self.transport: asyncio.Transport | None = None
+        self._loop = asyncio.get_running_loop()
+        self._buffer = bytearray()
+
+    @abc.abstractmethod
+    def receive_frame(self, kind: int, body: bytearray) -> None: ...
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.transport = None
+
+    def data_received(self, data: bytes) -> None:
+        self._buffer += data
+        while len(self._buffer) >= FRAME_HEADER.size:
+            kind, length = FRAME_HEADER.unpack_from(self._buffer)
+            end = FRAME_HEADER.size + length
+            if length > MAX_FRAME_BYTES:
+                self.close()
+            if len(self._buffer) < end:
+                return
+            body, self._buffer = self._buffer, self._buffer[end:]
+            del body[end:], body[: FRAME_HEADER.size]
+            self.receive_frame(kind, body)
+
+    def close(self) -> None:
+        if self.transport:
+            self.transport.abort()
+
+    def _write_bytes(self, data: bytes) -> None:
+        if self.transport and not self.transport.is_closing():
+            self.transport.write(data)
+
+
+class _ServerConnection(_FrameProtocol):
+    def __init__(
+        self,
+        execute_request: Callable[[bytearray], Awaitable[tuple[FrameKind, bytes]]],
+        slicer: TimeSlicer,
+    ) -> None:
+        super().__init__()
+        self._execute_request = execute_request
+        self._slicer = slicer
+
+    def receive_frame(self, kind: int, body: bytearray) -> None:
+        self._task = self._loop.create_task(self._answer_request(body))
+
+    async def _answer_request(self, request_body: bytearray) -> None:
+        self._schedule_heartbeat()
+        kind, body = await self._execute_request(request_body)
+        self._heartbeat_timer.cancel()
+        self._write_bytes(FRAME_HEADER.pack(kind, len(body)) + body[:_BYTES_PER_SLICE])
+        for offset in range(_BYTES_PER_SLICE, len(body), _BYTES_PER_SLICE):
+            await self._slicer.end_slice()
+            self._write_bytes(body[offset : offset + _BYTES_PER_SLICE])
+
+    def _schedule_heartbeat(self) -> None:
+        def send_heartbeat() -> None:
+            self._write_bytes(FRAME_HEADER.pack(FrameKind.HEARTBEAT, 0))
+            self._schedule_heartbeat()
+
+        self._heartbeat_timer = self._loop.call_later(HEARTBEAT_INTERVAL_SECONDS, send_heartbeat)
+
+
+@asynccontextmanager
+async def serve_requests(
+    address: str, tls: TlsConfig, handlers: Handlers, slicer: TimeSlicer
+) -> AsyncIterator[None]:
+    """Serve `handlers`, which may be coroutine functions. They outlive a lost connection."""
+    handlers = {Ping: lambda _request: None, **handlers}
+    request_type: Any = functools.reduce(operator.or_, handlers)
+    connections = weakref.WeakSet[_ServerConnection]()
+
+    async def execute_request(body: bytearray) -> tuple[FrameKind, bytes]:
+        try:
+            request = decode_msgpack(body, request_type, "request")
+            reply = handlers[type(request)](request)
+            if inspect.iscoroutine(reply):
+                reply = await reply
+            return FrameKind.MESSAGE, encode_msgpack(reply)
+        except Exception as error:
+            return FrameKind.FAILURE, encode_failure(error)
+
+    def create_connection() -> _ServerConnection:
+        connections.add(connection := _ServerConnection(execute_request, slicer))
+        return connection
+
+    context = create_tls_context(tls, is_server=True)
+    try:
+        server = await asyncio.get_running_loop().create_server(
+            create_connection, *parse_address(address), ssl=context, backlog=1024
+        )
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {address}: {error}") from error
+    try:
+        yield
+    finally:
+        server.close()
+        for connection in connections:
+            connection.close()
+
+
+class _ClientConnection(_FrameProtocol):
+    def __init__(self) -> None:
+        super().__init__()
+        self._frames = asyncio.Queue[tuple[int, bytearray] | None]()
+
+    def receive_frame(self, kind: int, body: bytearray) -> None:
+        self._frames.put_nowait((kind, body))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        super().connection_lost(error)
+        self._frames.put_nowait(None)
+
+    async def exchange_frames(self, body: bytes) -> tuple[int, bytearray]:
+        self._write_bytes(FRAME_HEADER.pack(FrameKind.MESSAGE, len(body)) + body)
+        while True:
+            async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
+                frame = await self._frames.get()
+            if frame is None:
+                raise ConnectionResetError("connection closed by peer")
+            if frame[0] != FrameKind.HEARTBEAT:
+                return frame
+
+
+class Peer:
+    """Calls another server. Connects on demand, and never sends a request twice."""
+
+    def __init__(self, address: str, tls: TlsConfig) -> None:
+        self._address = address
+        self._context = create_tls_context(tls, is_server=False)
+        self._idle_connections: list[_ClientConnection] = []
+
+    async def call(self, request: Request[ReplyT]) -> ReplyT:
+        connection = None
+        try:
+            connection = await self._acquire_connection()
+            kind, body = await connection.exchange_frames(encode_msgpack(request))
+        except OSError as error:
+            if connection:
+                connection.close()
+            raise UnreachableError(f"no reply from {self._address}: {error!r}") from error
+        self._idle_connections.append(connection)
+        reply_type: type[ReplyT] = get_reply_type(request.__class__)
+        return decode_reply(kind, body, reply_type, self._address)
+
+    async def _acquire_connection(self) -> _ClientConnection:
+        while self._idle_connections:
+            if (connection := self._idle_connections.pop()).transport:
+                return connection
+        async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
+            _, connection = await asyncio.get_running_loop().create_connection(
+                _ClientConnection, *parse_address(self._address), ssl=self._context
+            )
+        return connection
+
+
+async def call_peers(peers: Iterable[Peer], request: Request[ReplyT]) -> list[ReplyT]:
+    return await asyncio.gather(*(peer.call(request) for peer in peers))
