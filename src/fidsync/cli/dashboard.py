@@ -21,12 +21,11 @@ def run_command(
 ) -> None:
     """Serve the read-only dashboard until interrupted."""
     config = load_config(config_path)
-    reader = StatusReader(config, DEFAULT_FLAG_TIMEOUT_SECONDS)
-    history = History(reader.read_status())
+    history = History(StatusReader(config, DEFAULT_FLAG_TIMEOUT_SECONDS))
     server = DashboardServer(listen, history)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     print(f"Dashboard: http://{listen.rpartition(':')[0]}:{server.server_port}/", flush=True)
     with contextlib.suppress(KeyboardInterrupt):
         while True:
             time.sleep(config.monitoring.poll_interval_seconds)
-            history.add_status(reader.read_status())
+            history.take_sample()

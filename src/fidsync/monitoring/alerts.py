@@ -75,12 +75,13 @@ def _check_backlog(shards: list[ShardStatus], cap: int) -> Iterator[Alert]:
             f"the backlog passed the cap of {cap:,} records on shard {', '.join(flagged_indexes)}; "
             "the next window resyncs the flagged subtrees",
         )
-    for index, shard in enumerate(shards):
+    for index, shard in sorted(enumerate(shards), key=lambda item: -(item[1].log_records or 0)):
         if not shard.flag_count and (shard.log_records or 0) >= cap * _CAP_WARNING_FRACTION:
             message = f"shard {index} holds {shard.log_records:,} of at most {cap:,} records"
             if shard.seconds_until_cap is not None:
                 message += f"; {format_duration(shard.seconds_until_cap)} left at the average rate"
             yield Alert(AlertName.BACKLOG_NEAR_CAP, message)
+            return  # The other shards reach the cap later.
 
 
 def _check_source(observation: Observation) -> Iterator[Alert]:

@@ -16,7 +16,7 @@ import msgspec
 
 from fidsync.config import parse_address
 from fidsync.errors import ConfigurationError
-from fidsync.monitoring.model import Status
+from fidsync.monitoring.reader import StatusReader
 from fidsync.text import escape_text
 
 _MAX_SAMPLE_COUNT = 1800
@@ -42,26 +42,30 @@ class Sample(msgspec.Struct, frozen=True):
 class History:
     """The newest status, and one sample per status for the charts. Thread-safe."""
 
-    def __init__(self, status: Status) -> None:
-        self._status = status
-        self._update_time = time.monotonic()
+    def __init__(self, reader: StatusReader) -> None:
+        self._reader = reader
+        self._read_time = time.monotonic()
+        self._status = status = reader.read_status()
         self._samples = deque([Sample(time.time(), status.point_age_seconds)], _MAX_SAMPLE_COUNT)
         self._lock = threading.Lock()
 
-    def add_status(self, status: Status) -> None:
-        pair, elapsed_seconds = (self._status, status), time.monotonic() - self._update_time
+    def take_sample(self) -> None:
+        # The counters date from the start of the read, which may then wait for a silent server.
+        read_time, wall_time = time.monotonic(), time.time()
+        status = self._reader.read_status()
+        pair, elapsed_seconds = (self._status, status), read_time - self._read_time
         indexes = [[shard.current_index for shard in item.shards] for item in pair]
         sent_bytes = [[node.sent_bytes for node in item.nodes] for item in pair]
         rates = (_compute_rate(old, new, elapsed_seconds) for old, new in (indexes, sent_bytes))
         with self._lock:
-            self._samples.append(Sample(time.time(), status.point_age_seconds, *rates))
-            self._status, self._update_time = status, time.monotonic()
+            self._samples.append(Sample(wall_time, status.point_age_seconds, *rates))
+            self._status, self._read_time = status, read_time
 
     def encode_document(self) -> bytes:
         with self._lock:
             document = {
                 "status": self._status,
-                "status_age_seconds": time.monotonic() - self._update_time,
+                "status_age_seconds": time.monotonic() - self._read_time,
                 "samples": list(self._samples),
             }
         builtins = msgspec.to_builtins(document, builtin_types=[bytes])
