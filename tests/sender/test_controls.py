@@ -1,6 +1,7 @@
 """The commands that control running replication."""
 
 import random
+import re
 
 import pytest
 
@@ -63,7 +64,7 @@ def test_unreadable_file_blocks_publication_until_excluded(cluster, client, tmp_
     cluster.run("exclude", "/damaged")
     request_sync(cluster.config, timeout_seconds=60)
     result = cluster.run("restore", tmp_path / "excluded", expected_exit_code=None)
-    assert "/damaged" in result.stdout + result.stderr
+    assert re.search("excluded .*damaged", result.stderr)
 
     client.set_unreadable("/damaged", False)
     assert "Excluded files: 0" in cluster.run("exclude", "--remove", "/damaged").stdout

@@ -34,7 +34,9 @@ INODE_SCHEMA = pl.Schema(
 
 def to_bitmap(fids: pl.Series) -> BitMap64:
     # pyroaring copies an array.array in bulk, but iterates over any other sequence.
-    return BitMap64(array.array("Q", np.sort(fids.to_numpy()).tobytes()))
+    bitmap = BitMap64(array.array("Q", np.sort(fids.to_numpy()).tobytes()))
+    bitmap.run_optimize()  # Clients allocate consecutive FIDs.
+    return bitmap
 
 
 def to_series(fids: BitMap64) -> pl.Series:

@@ -25,7 +25,7 @@ class Predecessor(msgspec.Struct, frozen=True):
 
 
 class ReduceResult(TaskResult, frozen=True):
-    predecessors: dict[int, Predecessor]
+    replacements: bytes  # Frame with the `new_fid` and `old_fid` of each name that has both.
     unlinked_fids: BitMap64  # Of the removed entries. Empty unless the task lists directories.
 
 
@@ -97,7 +97,6 @@ class ReduceTask(Request[ReduceResult]):
     ignored_directories: BitMap64  # The weights in `record_runs` do not apply under these.
     listing_runs: list[Run]
     listed_directories: BitMap64  # `listing_runs` has all their entries.
-    large_fids: BitMap64  # Report the files that these replace.
     original_fids: dict[int, int]  # Substituted in `record_runs`; see `MigrationEffects`.
 
 

@@ -11,7 +11,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.merge import merge_weights, substitute_fids
-from fidsync.receiver.messages import Predecessor, ReduceResult, ReduceTask
+from fidsync.receiver.messages import ReduceResult, ReduceTask, encode_frame
 from fidsync.receiver.tasks import TaskOutput
 from fidsync.repository.repository import Repository
 from fidsync.repository.runs import Run, read_run
@@ -22,7 +22,7 @@ _MAX_BUFFERED_ROWS = 500_000
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
     output = TaskOutput(task.window, repository.store.put)
-    predecessors = {}
+    replacements = []
     unlinked_fids = BitMap64()
     frames: list[pl.DataFrame] = []
     has_old_fid, has_new_fid = pl.col("old_fid") != 0, pl.col("new_fid") != 0
@@ -32,9 +32,7 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
                 deleted_entry_count=has_old_fid.sum(), inserted_entry_count=has_new_fid.sum()
             ).row(0, named=True)
         )
-        replacements = changes.filter(has_old_fid, is_in_bitmap(task.large_fids, "new_fid"))
-        for old_fid, new_fid in replacements.select("old_fid", "new_fid").iter_rows():
-            predecessors[new_fid] = Predecessor(old_fid)
+        replacements.append(changes.select("new_fid", "old_fid").filter(has_new_fid, has_old_fid))
         if task.listed_directories:
             unlinked_fids |= to_bitmap(changes.filter(has_old_fid)["old_fid"])
         fid = pl.when(has_new_fid).then("new_fid").otherwise("old_fid")
@@ -43,7 +41,9 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
             output.write_rows(ENTRIES, *frames)
             frames.clear()
     output.write_rows(ENTRIES, *frames)
-    return ReduceResult(output.runs, output.stats, predecessors, unlinked_fids)
+    return ReduceResult(
+        output.runs, output.stats, encode_frame(pl.concat(replacements)), unlinked_fids
+    )
 
 
 def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[pl.DataFrame]:

@@ -86,10 +86,14 @@ def _list_subclasses(base: type[FidsyncError]) -> Iterator[type[FidsyncError]]:
 def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") -> None:
     if len(body) > MAX_FRAME_BYTES:
         raise FidsyncError(f"message of {len(body)} bytes exceeds the limit of {MAX_FRAME_BYTES}")
-    # A small frame takes one TLS record, and a large body is not copied.
-    prefix_length = _TLS_RECORD_BYTES - FRAME_HEADER.size
-    connection.sendall(FRAME_HEADER.pack(kind, len(body)) + body[:prefix_length])
-    remaining = memoryview(body)[prefix_length:]
+    header = FRAME_HEADER.pack(kind, len(body))
+    if len(body) < _TLS_RECORD_BYTES:
+        connection.sendall(header + body)
+        return
+    # Without the cork, each TLS record is a segment of its own and wakes the peer.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    connection.sendall(header)
+    remaining = memoryview(body)
     while remaining:
         try:
             remaining = remaining[connection.send(remaining) :]
@@ -99,6 +103,7 @@ def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") ->
                 raise
             while is_readable(connection):
                 _receive_bytes(connection, FRAME_HEADER.size)  # A heartbeat.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def receive_frame(

@@ -4,10 +4,11 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.columns import to_bitmap, unite_bitmaps
 from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, unite_dirty_sets
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.receiver.messages import EntryKey
+from fidsync.repository.manifest import WindowStats
 from fidsync.repository.tables import WEIGHTS
 from fidsync.sender.attempt import Attempt
 from fidsync.sender.flags import FlagStore, IndexRange, find_covered_end
@@ -41,6 +42,18 @@ def scan_segment(attempt: Attempt, task: ScanTask) -> ScanResult:
     sample_keys = _write_weights(attempt, compute_weights(records))
     return ScanResult(
         attempt.runs, attempt.stats, sample_keys, dirty, flagged_directories, carried_fids
+    )
+
+
+def unite_scan_results(results: list[ScanResult]) -> ScanResult:
+    """Combine everything but the `stats` of `results`."""
+    return ScanResult(
+        runs=[run for result in results for run in result.runs],
+        stats=WindowStats(),
+        sample_keys=[key for result in results for key in result.sample_keys],
+        dirty=unite_dirty_sets([result.dirty for result in results]),
+        flagged_directories=unite_bitmaps(result.flagged_directories for result in results),
+        carried_fids=unite_bitmaps(result.carried_fids for result in results),
     )
 
 

@@ -5,6 +5,7 @@ tasks and finds the saved ones.
 """
 
 import itertools
+import threading
 from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -12,16 +13,22 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap, to_series, unite_bitmaps
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap, to_series, unite_bitmaps
 from fidsync.changelog.dirty import DirtySet
-from fidsync.receiver.messages import EntryKey, FindPredecessors, Predecessor, ReduceTask
+from fidsync.receiver.messages import (
+    EntryKey,
+    FindPredecessors,
+    Predecessor,
+    ReduceTask,
+    decode_frame,
+)
 from fidsync.receiver.tasks import TaskResult, WindowId
 from fidsync.repository.runs import Run
 from fidsync.repository.tables import WEIGHTS
 from fidsync.repository.window import Plan
 from fidsync.sender.dispatcher import TASKS_PER_SERVER, Dispatcher, ResultT
 from fidsync.sender.flags import IndexRange
-from fidsync.sender.scan import ROWS_PER_SAMPLE
+from fidsync.sender.scan import ROWS_PER_SAMPLE, unite_scan_results
 from fidsync.sender.segments import split_range
 from fidsync.sender.spans import count_data_bytes, partition_spans
 from fidsync.sender.tasks import (
@@ -41,6 +48,8 @@ _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (4096, 50_000)
 _BYTES_PER_TASK = (8 << 20, 128 << 20)
 
+_MAX_BUFFERED_SCAN_RESULTS = 256
+
 
 class SkippedInodes(NamedTuple):
     """The FIDs for which inode tasks wrote no rows. See `InodeResult`."""
@@ -56,11 +65,12 @@ class WindowSteps:
         self.counters: Counter[str] = Counter()
         self.spans: list[Span] = []
         self.unknown_fids = BitMap64()
-        self.predecessors: dict[int, Predecessor] = {}
+        self._replacements: list[bytes] = []
+        self._output_lock = threading.Lock()
         self._window = WindowId(plan_id, plan.point_id, plan.cut.snapshot_name)
         self._dispatcher = dispatcher
 
-    def scan_logs(self) -> list[ScanResult]:
+    def scan_logs(self) -> ScanResult:
         cut = self.plan.cut
         tasks = [
             ScanTask(self._window, shard_index, segment, indexes, cut.carry_indexes[shard_index])
@@ -71,7 +81,11 @@ class WindowSteps:
         ]
         # Read the shards in turn, and the oldest records first, before the cap folds them.
         tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
-        return self._collect_outputs(self._dispatcher.run_on_senders(tasks))
+        scan = unite_scan_results([])
+        for start in range(0, len(tasks), _MAX_BUFFERED_SCAN_RESULTS):
+            results = self._dispatcher.run_on_senders(tasks[start:][:_MAX_BUFFERED_SCAN_RESULTS])
+            scan = unite_scan_results([scan, *self._collect_outputs(results)])
+        return scan
 
     def update_entries(
         self,
@@ -98,7 +112,6 @@ class WindowSteps:
         step = -(-task_rows // ROWS_PER_SAMPLE)
         bounds = [None, *dict.fromkeys(samples[step::step]), None]
         ignored_directories = listed_directories | (ignored_directories or BitMap64())
-        large_fids = BitMap64(span.fid for span in self.spans)
         tasks = [
             ReduceTask(
                 window=self._window,
@@ -108,14 +121,12 @@ class WindowSteps:
                 ignored_directories=ignored_directories,
                 listing_runs=[r for r in _list_runs(listings) if r.overlaps_range(start, end)],
                 listed_directories=listed_directories,
-                large_fids=large_fids,
                 original_fids=original_fids or {},
             )
             for start, end in itertools.pairwise(bounds)
         ]
         results = self._collect_outputs(self._dispatcher.run_on_receivers(tasks))
-        for result in results:
-            self.predecessors |= result.predecessors
+        self._replacements += (result.replacements for result in results)
         children = unite_bitmaps(listing.child_fids for listing in listings)
         return children | unite_bitmaps(result.unlinked_fids for result in results)
 
@@ -124,7 +135,7 @@ class WindowSteps:
         fids: BitMap64,
         dirty: DirtySet,
         compared_fids: BitMap64,
-        min_listed_point_id: int | None,
+        min_listed_point_id: int | None = None,
         max_data_bytes: int | None = None,
     ) -> SkippedInodes:
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
@@ -149,25 +160,33 @@ class WindowSteps:
             unite_bitmaps(result.deferred_fids for result in results),
         )
 
-    def find_predecessors(self, entries: dict[int, EntryKey]) -> None:
-        if entries:
-            request = FindPredecessors(self._window.plan_id, entries)
-            self.predecessors |= self._dispatcher.uplink.call(request)
+    def list_replaced_files(self) -> dict[int, Predecessor]:
+        """Return the files whose names the files in `spans` took over in this window."""
+        fids = BitMap64(span.fid for span in self.spans)
+        return {
+            new_fid: Predecessor(old_fid)
+            for frame in map(decode_frame, self._replacements if fids else [])
+            for new_fid, old_fid in frame.filter(is_in_bitmap(fids, "new_fid")).iter_rows()
+        }
 
-    def copy_chunks(self) -> None:
+    def find_predecessors(self, entries: dict[int, EntryKey]) -> dict[int, Predecessor]:
+        request = FindPredecessors(self._window.plan_id, entries)
+        return self._dispatcher.uplink.call(request) if entries else {}
+
+    def copy_chunks(self, predecessors: dict[int, Predecessor]) -> None:
         total_bytes = count_data_bytes(self.spans)
         task_bytes = self._choose_task_size(total_bytes // TASKS_PER_SERVER, _BYTES_PER_TASK)
         tasks = []
         for spans in partition_spans(self.spans, task_bytes):
-            fids = (span.fid for span in spans if span.fid in self.predecessors)
-            predecessors = {fid: self.predecessors[fid] for fid in fids}
-            tasks.append(ChunkTask(self._window, spans, predecessors))
+            fids = (span.fid for span in spans if span.fid in predecessors)
+            tasks.append(ChunkTask(self._window, spans, {fid: predecessors[fid] for fid in fids}))
         self._collect_outputs(self._dispatcher.run_on_senders(tasks))
 
     def _collect_outputs(self, results: list[ResultT]) -> list[ResultT]:
-        self.runs += (run for run in _list_runs(results) if run.table != WEIGHTS.name)
-        for result in results:
-            self.counters.update(asdict(result.stats))
+        with self._output_lock:
+            self.runs += (run for run in _list_runs(results) if run.table != WEIGHTS.name)
+            for result in results:
+                self.counters.update(asdict(result.stats))
         return results
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:

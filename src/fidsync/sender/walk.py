@@ -4,29 +4,54 @@ A full walk writes a directory's inode row only once the directory is listed. Th
 therefore tells whether the walk has been there, and no set of visited FIDs is stored.
 """
 
-from typing import NamedTuple
-
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import ReplicationConfig
-from fidsync.repository.window import Walk
+from fidsync.repository.window import Plan, Position, Walk
 from fidsync.sender.spans import count_data_bytes
 from fidsync.sender.steps import WindowSteps
 
 _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
 
 
-class WalkStep(NamedTuple):
-    walk: Walk
-    copied_fids: BitMap64
-    listed_directories: BitMap64
+def get_walk(plan: Plan, base: Position | None) -> Walk | None:
+    walk = base.walk if base else None
+    if not plan.starts_full_walk and not plan.resync_requests:
+        return walk
+    # What an interrupted walk left pending may be deleted, and then unreachable from the root.
+    root_fids = BitMap64([ROOT_FID] if plan.starts_full_walk else plan.resync_requests.values())
+    return Walk(
+        start_point_id=plan.point_id if plan.starts_full_walk else None,
+        pending_fids=root_fids | walk.pending_fids if walk else root_fids,
+        pending_directories=walk.pending_directories if walk else BitMap64(),
+        start_time_ns=plan.cut.time_ns,
+        reason=plan.walk_reason,
+    )
 
 
 def advance_walk(
+    steps: WindowSteps, walk: Walk, fids: BitMap64, dirty: DirtySet, settings: ReplicationConfig
+) -> tuple[Walk, BitMap64]:
+    """Copy a share of the pending set, and the window's dirty `fids`.
+
+    Also return the directories to which the window's records do not apply, because a listing by
+    the walk, now or later, determines their entries.
+    """
+    walk, copied_fids, listed_directories = _copy_pending_inodes(steps, walk, dirty, settings)
+    # A record can name any part of the tree, so the backup may lack each of these FIDs.
+    unlisted = steps.copy_inodes(
+        fids - copied_fids, dirty, fids, walk.start_point_id
+    ).unlisted_directories
+    walk = replace(walk, pending_directories=walk.pending_directories | unlisted)
+    return walk, listed_directories | unlisted | (steps.unknown_fids & dirty.directories)
+
+
+def _copy_pending_inodes(
     steps: WindowSteps, walk: Walk, dirty: DirtySet, settings: ReplicationConfig
-) -> WalkStep:
+) -> tuple[Walk, BitMap64, BitMap64]:
     """List and compare, one tree level per round, until the window's budget is spent."""
     pending_fids, pending_directories = walk.pending_fids.copy(), walk.pending_directories.copy()
     copied_fids, listed_directories = BitMap64(), BitMap64()
@@ -64,7 +89,7 @@ def advance_walk(
         visited_inode_count=walk.visited_inode_count + len(copied_fids),
         listed_directory_count=walk.listed_directory_count + len(listed_directories),
     )
-    return WalkStep(walk, copied_fids, listed_directories)
+    return walk, copied_fids, listed_directories
 
 
 def _remove_first_fids(fids: BitMap64, count: int) -> BitMap64:
