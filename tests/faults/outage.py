@@ -4,6 +4,7 @@ Usage: python -m tests.faults.outage --files 1000000 --cap 25000
 """
 
 import argparse
+import logging
 import posixpath
 import random
 import tempfile
@@ -17,6 +18,9 @@ from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT, ClientPool
 from fidsync.sim.stats import read_stats
 from tests.support.cluster import Cluster
 
+logger = logging.getLogger(__name__)
+
+SYNC_TIMEOUT_SECONDS = 300
 CAP_MULTIPLE = 10
 FILES_PER_DIRECTORY = 50
 ACTIVE_PROJECT_FRACTION = 0.1
@@ -65,10 +69,10 @@ def change_projects(projects, seed, worker):
             yield from client.paths.write_file(temporary_path, generator.randbytes(100))
             yield from client.paths.rename(temporary_path, path)
 
+    directories = [d for p in projects for d in list_directories(p, client.fids.shard_count)]
+    # The other half of each directory stays unchanged, and resync must not read those inodes.
+    paths = [f"{d}/file{i}" for d in directories for i in range(FILES_PER_DIRECTORY // 2)]
     while not worker.is_stopping:
-        directories = list_directories(generator.choice(projects), client.fids.shard_count)
-        # The other half of each directory stays unchanged, and resync must not read those inodes.
-        paths = [f"{d}/file{i}" for d in directories for i in range(FILES_PER_DIRECTORY // 2)]
         run_tasks(client, (change_file(path, generator.choice(directories)) for path in paths))
     return changed_paths, created_count
 
@@ -110,13 +114,16 @@ def run_outage(cluster, file_count, seed):
 
         for future in submit_parts(populate_projects, projects):
             future.result()
+        logger.info("source populated")
         for _ in range(3):  # Until no FID of the population is carried over.
-            point_id = cluster.run_json("sync")["point_id"]
+            point_id = cluster.run_json("sync", "--timeout", SYNC_TIMEOUT_SECONDS)["point_id"]
         cluster.set_link(is_up=False)
+        logger.info("link down")
         start_time = time.monotonic()
         futures = submit_parts(change_projects, active_projects, seed)
         max_log_records, record_counts = sample_logs(config, futures)
         outage_seconds = time.monotonic() - start_time
+    logger.info("load ended")
     changed_paths = set().union(*(future.result()[0] for future in futures))
     created_count = sum(future.result()[1] for future in futures)
 
@@ -134,7 +141,8 @@ def run_outage(cluster, file_count, seed):
 
     initial_read_count, start_time = read_stats(config).inodes_read, time.monotonic()
     cluster.set_link(is_up=True)
-    cluster.run("sync")
+    logger.info("link up")
+    cluster.run("sync", "--timeout", SYNC_TIMEOUT_SECONDS)
     resync_seconds = time.monotonic() - start_time
     read_count = read_stats(config).inodes_read - initial_read_count
     # Each changed inode, once in the resync and once more if it is carried over.
@@ -161,6 +169,7 @@ def main():
     parser.add_argument("--cap", type=int, default=25_000, help="records per shard")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     with tempfile.TemporaryDirectory(prefix="fidsync-outage-") as directory:
         cluster = Cluster(Path(directory))
         cluster.configure(ClusterOptions(backlog_cap=arguments.cap))

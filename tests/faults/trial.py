@@ -218,8 +218,15 @@ class Trial(contextlib.ExitStack):
 
     def _create_idle_subtree(self):
         client = self.create_client("idle", [workload.IDLE_DIRECTORY])
-        while len(client.model.inodes) < IDLE_ENTRY_COUNT:
-            client.perform_action({"create_file": 3, "create_directory": 1})
+        directories = [f"{workload.IDLE_DIRECTORY}/idle-root"]
+        client.create_directory(directories[0])
+        for index in range(IDLE_ENTRY_COUNT):
+            path = f"{client.random.choice(directories)}/{index}"
+            if index % 4:
+                client.create_file(path)
+            else:
+                client.create_directory(path)
+                directories.append(path)
         idle_fids = {inode.fid for inode in client.model.inodes.values()}
         self.cluster.update_states(self.cluster.list_names("mds"), idle_fids=idle_fids)
 
