@@ -140,7 +140,12 @@ def parse_address(address: str) -> tuple[str, int]:
 
 
 def load_config(path: Path) -> Config:
-    return parse_config(read_settings(path), path)
+    """A host that has only the backup site's key uses it for calls to the primary site too."""
+    config = parse_config(read_settings(path), path)
+    has_primary_key = os.path.exists(config.primary_tls.key_file)
+    if not has_primary_key and os.path.exists(config.backup_tls.key_file):
+        return msgspec.structs.replace(config, primary_tls=config.backup_tls)
+    return config
 
 
 def read_settings(path: Path) -> dict[str, Any]:

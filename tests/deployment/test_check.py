@@ -53,6 +53,6 @@ def test_a_site_needs_only_its_own_key_and_keeps_it_private(create_cluster):
     cluster = create_cluster(start=False, receivers=0)
     (cluster.directory / "tls/primary.key").unlink()
     assert "_tls" not in list_problems(cluster, "backup")
-    assert "error primary_tls: cannot load" in list_problems(cluster, "primary", "backup")
+    assert "primary_tls  cannot load" in cluster.run("check", expected_exit_code=3).stdout
     (cluster.directory / "tls/backup.key").chmod(0o644)
     assert "error backup_tls: every user can read the key" in list_problems(cluster, "backup")

@@ -2,7 +2,6 @@ from contextlib import closing
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from fidsync.cli.options import ConfigOption, JsonOption
@@ -52,7 +51,6 @@ def run_command(
     if directory and not any(directory.iterdir()):
         raise ConfigurationError(f"--from {directory} is empty; check that it is still mounted")
     config = load_config(config_path)
-    config = msgspec.structs.replace(config, primary_tls=config.backup_tls)
     repository = Repository.open(config.repository)
     with closing(open_source(config)) as source:
         identity = source.get_identity()
