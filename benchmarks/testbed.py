@@ -149,11 +149,6 @@ def create_testbed(parent_directory, options):
         try:
             testbed.start_source()
             yield testbed
-        except BaseException:
-            for node in testbed.select_nodes(*REPLICATOR_ROLES):
-                if node.log_path.exists():
-                    print(f"{node.name}: {testbed.read_log(node.name)[-500:]}")
-            raise
         finally:
             testbed.stop()
 
