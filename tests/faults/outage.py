@@ -1,6 +1,6 @@
 """Cuts the link until each shard has logged ten times the backlog cap, and checks the resync.
 
-Usage: python -m tests.faults.outage --files 1000000 --cap 25000
+Usage: python -m tests.faults.outage --files 1000000 --cap 10000
 """
 
 import argparse
@@ -166,7 +166,7 @@ def run_outage(cluster, file_count, seed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--files", type=int, default=1_000_000)
-    parser.add_argument("--cap", type=int, default=25_000, help="records per shard")
+    parser.add_argument("--cap", type=int, default=10_000, help="records per shard")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
