@@ -1,6 +1,5 @@
 """Reads the complete status, with its subtrees, for the commands."""
 
-import os
 import time
 
 from msgspec.structs import replace
@@ -28,8 +27,6 @@ _FLAG_CACHE_TIME_FACTOR = 9
 
 class StatusReader:
     def __init__(self, config: Config, flag_timeout_seconds: float) -> None:
-        if not os.path.exists(config.primary_tls.key_file):  # A host at the backup site.
-            config = replace(config, primary_tls=config.backup_tls)
         self._config = config
         self._observer = Observer(config, _RECENT_POINT_COUNT, local_node=None)
         self._flag_timeout_seconds = flag_timeout_seconds
