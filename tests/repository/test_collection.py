@@ -154,6 +154,11 @@ def test_abandoned_outputs_are_deleted_and_foreign_objects_are_not(repository):
     assert [path.name for path in Path(repository.store.url, "data").iterdir()] == ["README"]
 
 
+def test_outputs_of_a_plan_that_the_collector_has_not_seen_are_kept(repository):
+    repository.store.put(get_plan_prefix(repository.read_manifest().sequence + 1) + "output", b"")
+    assert reclaim_space(repository) == 0
+
+
 def test_packs_of_a_damaged_run_are_kept_and_the_damage_is_reported(repository):
     delete_files(repository, publish_files(repository, [1, 2]), [1])
     damaged_key = list_runs(repository)[0].key

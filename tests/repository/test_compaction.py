@@ -9,7 +9,7 @@ from fidsync.repository.levels import Merge
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention import prune_points
 from fidsync.repository.runs import read_run
-from fidsync.repository.tables import ENTRIES
+from fidsync.repository.tables import CHUNKS, ENTRIES
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
 
 
@@ -68,6 +68,24 @@ def test_superseded_reset_still_hides_chunks_in_other_runs(repository):
     prune_points(repository, KEEP_NOTHING)
     execute_job(claim_runs(repository, list_runs(repository)[1:]))
     history.check_points()
+
+
+def test_reset_hides_the_chunks_in_later_batches(repository, small_limits):
+    window = Window(repository)
+    for offset in range(50):
+        window.set_chunk(1, offset, b"data")
+    window.publish()
+    window = Window(repository)
+    for offset in range(40):  # The first batches then have no live row.
+        window.set_chunk(1, offset, None)
+    window.publish(hold_labels=["before"])
+    window = Window(repository)
+    window.set_chunk(1, 0, None, resets_file=True)
+    window.publish()
+    prune_points(repository, KEEP_NOTHING)
+    execute_job(claim_runs(repository, list_runs(repository)))
+    with repository.open_point() as view:
+        assert list(view.scan_table(CHUNKS)) == []
 
 
 def test_deleted_keys_leave_no_rows(repository):

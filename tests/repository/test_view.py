@@ -99,6 +99,16 @@ def test_changes_turn_one_point_into_a_later_one(history):
         assert {key: data for key, data in chunks.items() if data} == expected.chunks
 
 
+def test_reset_does_not_hide_other_runs_of_its_own_window(repository):
+    window = Window(repository)
+    for offset in range(2):
+        window.set_chunk(1, offset, b"data", resets_file=offset == 0)
+        window.write_outputs()
+    window.publish()
+    with repository.open_point() as view:
+        assert len(view.read_chunks(pl.DataFrame([(1, 0, 2)], RANGE_SCHEMA, orient="row"))) == 2
+
+
 def test_versions_include_tombstones(repository):
     for size in (5, None, 7):
         window = Window(repository)

@@ -14,7 +14,7 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import FidsyncError
-from fidsync.repository.manifest import Manifest, Page, Point, generate_key
+from fidsync.repository.manifest import Manifest, Page, Point, PointPage, RunPage, generate_key
 from fidsync.repository.runs import Run
 from fidsync.repository.scan import CACHE_SECONDS
 from fidsync.repository.store import Store, compute_checksum, verify_checksum
@@ -44,7 +44,7 @@ class Catalog:
         yield from reversed(manifest.inline_points)
         for page in reversed(manifest.point_pages):
             points = self._read_page(page, list[Point])
-            yield from (point for point in reversed(points) if point.point_id in page.live_ids)
+            yield from (point for point in reversed(points) if point.point_id in page.point_ids)
 
     def list_points(self, manifest: Manifest) -> list[Point]:
         """Return the retained points, oldest first."""
@@ -57,7 +57,7 @@ class Catalog:
         if point_id is None:
             return manifest.newest_point
         if 0 <= point_id <= manifest.last_point_id:
-            pages = [page for page in manifest.point_pages if point_id in page.live_ids]
+            pages = [page for page in manifest.point_pages if point_id in page.point_ids]
             for point in self.scan_points(replace(manifest, point_pages=pages)):
                 if point.point_id == point_id:
                     return point
@@ -72,26 +72,30 @@ class Catalog:
             points = [*points, manifest.newest_point]
         if len(points) >= POINTS_PER_PAGE:
             point_ids = BitMap64(point.point_id for point in points)
-            points, pages = [], [*pages, self._write_page(points, point_ids, plan_id, "points")]
+            key, checksum = self._write_page(points, plan_id, "points")
+            page = PointPage(key=key, checksum=checksum, point_ids=point_ids)
+            points, pages = [], [*pages, page]
         return replace(manifest, newest_point=point, inline_points=points, point_pages=pages)
 
     def remove_points(self, manifest: Manifest, point_ids: BitMap64) -> Manifest:
-        pages = [replace(page, live_ids=page.live_ids - point_ids) for page in manifest.point_pages]
+        pages = [
+            replace(page, point_ids=page.point_ids - point_ids) for page in manifest.point_pages
+        ]
         points = [point for point in manifest.inline_points if point.point_id not in point_ids]
         return replace(
-            manifest, inline_points=points, point_pages=[page for page in pages if page.live_ids]
+            manifest, inline_points=points, point_pages=[page for page in pages if page.point_ids]
         )
 
     def list_runs(self, manifest: Manifest) -> list[Run]:
         """Return the live runs of all tables and epochs."""
-        pages = [self._read_live_runs(page) for page in manifest.run_pages]
-        return [run for page in pages for run in page.values()] + manifest.inline_runs
+        pages = map(self._read_live_runs, manifest.run_pages)
+        return [run for page in pages for run in page if run] + manifest.inline_runs
 
     def add_runs(self, manifest: Manifest, added_runs: Sequence[Run], plan_id: int) -> Manifest:
         runs, pages = [*manifest.inline_runs, *added_runs], list(manifest.run_pages)
         while len(runs) >= RUNS_PER_PAGE:
-            indexes = BitMap64(range(RUNS_PER_PAGE))
-            pages.append(self._write_page(runs[:RUNS_PER_PAGE], indexes, plan_id, "runs"))
+            key, checksum = self._write_page(runs[:RUNS_PER_PAGE], plan_id, "runs")
+            pages.append(RunPage(key=key, checksum=checksum, live_flags="1" * RUNS_PER_PAGE))
             del runs[:RUNS_PER_PAGE]
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
@@ -99,17 +103,20 @@ class Catalog:
         runs = [run for run in manifest.inline_runs if run.key not in keys]
         pages = []
         for page in manifest.run_pages:
-            live_runs = self._read_live_runs(page)
-            indexes = [index for index, run in live_runs.items() if run.key not in keys]
-            if len(indexes) < RUNS_PER_PAGE // 4:  # Keeps the page count proportional to the runs.
-                runs += [live_runs[index] for index in indexes]
+            kept = [
+                run if run and run.key not in keys else None for run in self._read_live_runs(page)
+            ]
+            flags = "".join("1" if run else "0" for run in kept)
+            if flags.count("1") < RUNS_PER_PAGE // 4:  # Bounds the page count.
+                runs += filter(None, kept)
             else:
-                pages.append(replace(page, live_ids=BitMap64(indexes)))
+                pages.append(replace(page, live_flags=flags))
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
-    def _read_live_runs(self, page: Page) -> dict[int, Run]:
-        runs = self._read_page(page, list[Run])
-        return {index: run for index, run in enumerate(runs) if index in page.live_ids}
+    def _read_live_runs(self, page: RunPage) -> list[Run | None]:
+        """Return None in place of each removed run."""
+        items = zip(self._read_page(page, list[Run]), page.live_flags, strict=False)
+        return [run if flag == "1" else None for run, flag in items]
 
     def _read_page(self, page: Page, page_type: type[T]) -> T:
         with self._lock:
@@ -122,10 +129,11 @@ class Catalog:
                 self._pages[page.checksum] = items
         return items
 
-    def _write_page(self, items: Sequence[object], ids: BitMap64, plan_id: int, kind: str) -> Page:
+    def _write_page(self, items: Sequence[object], plan_id: int, kind: str) -> tuple[str, str]:
+        """Return the key and the checksum of the new page."""
         key, data = generate_key(plan_id, f"{kind}.json"), encode_json(items)
         self._store.put(key, data)
-        return Page(key=key, checksum=compute_checksum(data), live_ids=ids)
+        return key, compute_checksum(data)
 
 
 def get_point_ids(manifest: Manifest) -> BitMap64:
@@ -133,5 +141,5 @@ def get_point_ids(manifest: Manifest) -> BitMap64:
     points = filter(None, [*manifest.inline_points, manifest.newest_point])
     point_ids = BitMap64(point.point_id for point in points)
     for page in manifest.point_pages:
-        point_ids |= page.live_ids
+        point_ids |= page.point_ids
     return point_ids

@@ -95,7 +95,9 @@ class Collector:
         roots = _Roots(newest)
 
         def add_root(manifest: Manifest) -> None:
-            roots.page_keys.update(page.key for page in manifest.point_pages + manifest.run_pages)
+            roots.page_keys.update(
+                page.key for page in (*manifest.point_pages, *manifest.run_pages)
+            )
             roots.runs.update((run.key, run) for run in catalog.list_runs(manifest))
 
         add_root(newest)

@@ -52,7 +52,14 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     key: str
     checksum: str
-    live_ids: BitMap64  # The point IDs, or the array indexes of the runs, that are not removed.
+
+
+class PointPage(Page, frozen=True, kw_only=True):
+    point_ids: BitMap64  # Those that are still retained.
+
+
+class RunPage(Page, frozen=True, kw_only=True):
+    live_flags: str  # "1" or "0" for each run. Unlike a bitmap, SQL can read it.
 
 
 class Compaction(msgspec.Struct, frozen=True, kw_only=True):
@@ -105,14 +112,14 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     last_point_id: UInt63 = 0
     newest_point: Point | None = None
     inline_points: list[Point] = []  # Between the points of `point_pages` and `newest_point`.
-    point_pages: list[Page] = []
+    point_pages: list[PointPage] = []
     holds: dict[str, int] = {}  # Label to point ID.
     mass_deletion: MassDeletion | None = None
     prune_clock_ns: int = 0  # When points were last pruned,
     prune_point_id: int = 0  # and `last_point_id` at that time.
 
     inline_runs: list[Run] = []
-    run_pages: list[Page] = []
+    run_pages: list[RunPage] = []
     compactions: list[Compaction] = []
     unmatched_delete_count: int = 0  # Found by compaction since the last full comparison.
     totals: Totals = Totals()

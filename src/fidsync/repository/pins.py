@@ -78,7 +78,8 @@ class PinMonitor:
     def _read_pins(self) -> Iterator[tuple[str, Pin]]:
         for key in self._store.scan_keys(PIN_PREFIX):
             try:
-                yield key, decode_json(self._store.get(key), Pin, f"object {key}")
+                data = b"{}" if key.endswith(TEMPORARY_SUFFIX) else self._store.get(key)
+                yield key, decode_json(data, Pin, f"object {key}")
             except ObjectMissingError:
                 continue
             except CorruptDataError:

@@ -49,19 +49,17 @@ class S3Store(Store):
 
     def create(self, key: str, data: Buffer) -> bool:
         write_id = secrets.token_hex(16)
-        with self._translate_errors("write", key):
-            with contextlib.suppress(AlreadyExistsError):
-                attributes = {_WRITE_ID_ATTRIBUTE: write_id}
-                self._client.put(
-                    validate_key(key), bytes(data), mode="create", attributes=attributes
-                )
-                return True
-            # After a lost reply, the client's retry conflicts with its own first attempt.
-            try:
-                existing = self._client.get(key, options={"head": True})
-            except FileNotFoundError:
-                return False
-            return existing.attributes.get(_WRITE_ID_ATTRIBUTE) == write_id
+        attributes = {_WRITE_ID_ATTRIBUTE: write_id}
+        with self._translate_errors("write", validate_key(key)):
+            while True:
+                with contextlib.suppress(AlreadyExistsError):
+                    self._client.put(key, bytes(data), mode="create", attributes=attributes)
+                    return True
+                # The client raises this error too when its retry after a lost reply meets its own
+                # object, and for status 409, where a concurrent request left no object.
+                with contextlib.suppress(FileNotFoundError):
+                    existing = self._client.get(key, options={"head": True})
+                    return existing.attributes.get(_WRITE_ID_ATTRIBUTE) == write_id
 
     def sync(self, key: str) -> None:
         """An S3 object is durable before it is visible."""
