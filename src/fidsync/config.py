@@ -24,24 +24,24 @@ ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 _PATH_KEYS = {"repository", "ca_file", "certificate_file", "key_file", "data_directory"}
 
 
-class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class TlsConfig(Section):
+class TlsConfig(Section, frozen=True):
     ca_file: str
     certificate_file: str
     key_file: str
 
 
-class NodeConfig(Section):
+class NodeConfig(Section, frozen=True):
     name: NodeName
     address: str  # HOST:PORT that peers connect to.
     listen_address: str | None = None  # If it differs from `address`, as behind a proxy.
     metrics_address: str | None = None
 
 
-class SimulatorNodeConfig(Section):
+class SimulatorNodeConfig(Section, frozen=True):
     name: NodeName
     address: str
     data_directory: str
@@ -49,7 +49,7 @@ class SimulatorNodeConfig(Section):
     clock_skew_seconds: float = 0.0
 
 
-class SimulatorConfig(Section, tag="simulator", tag_field="type"):
+class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     identity: str
     metadata_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
     storage_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
@@ -57,7 +57,7 @@ class SimulatorConfig(Section, tag="simulator", tag_field="type"):
     emergency_record_limit: Count = 100_000_000
 
 
-class LustreConfig(Section, tag="lustre", tag_field="type"):
+class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):
     file_system: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_-]{0,7}\Z")]
     metadata_target_count: Count
     agents: Annotated[list[NodeConfig], msgspec.Meta(min_length=1)]
@@ -65,7 +65,7 @@ class LustreConfig(Section, tag="lustre", tag_field="type"):
     agent_timeout_seconds: Seconds = 10.0
 
 
-class ReplicationConfig(Section):
+class ReplicationConfig(Section, frozen=True):
     consumer: Annotated[str, msgspec.Meta(pattern=r"^[a-z][a-z0-9]{0,14}\Z")] = "fidsync"
     min_interval_seconds: Seconds = 1.0
     barrier_timeout_seconds: Seconds = 2.0
@@ -78,19 +78,19 @@ class ReplicationConfig(Section):
     walk_bytes_per_window: Count = 64 << 30
 
 
-class RetentionConfig(Section):
+class RetentionConfig(Section, frozen=True):
     keep_all_seconds: SecondsOrZero = 3600.0
     keep_hourly_seconds: SecondsOrZero = 2 * 86400.0
     keep_daily_seconds: SecondsOrZero = 30 * 86400.0
 
 
-class MonitoringConfig(Section):
+class MonitoringConfig(Section, frozen=True):
     max_point_age_seconds: Seconds = 300.0
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
     webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
 
 
-class Config(Section):
+class Config(Section, frozen=True):
     repository: str
     source: SimulatorConfig | LustreConfig
     primary_tls: TlsConfig
