@@ -18,7 +18,7 @@ def test_default_policy_thins_forty_days_of_points(repository):
         for point in select_expired_points(points, {7}, RetentionConfig()):
             points.remove(point)
     ages = [points[-1].point_id - point.point_id for point in points[1:]]
-    assert ages[::-1] == [*range(4), *range(4, 2 * 96, 4), *range(2 * 96, 30 * 96, 96)]
+    assert ages[::-1] == [*range(4), *range(4, 2 * 96, 4), *range(2 * 96, 30 * 96 + 1, 96)]
     assert points[0].point_id == 7
 
 
@@ -39,6 +39,14 @@ def test_clock_jumps_expire_nothing(repository, monkeypatch):
         receiver = Repository.open(repository.store.url)
         Window(receiver, time_ns=time.time_ns()).publish()
         assert prune_points(receiver, RetentionConfig(keep_all_seconds=1)) == []
+
+
+def test_receiver_that_outlived_an_outage_does_not_age_later_points(repository, monkeypatch):
+    monkeypatch.setattr(time, "monotonic_ns", (time.monotonic_ns() + 99 * DAY_NS).__int__)
+    restarted = Repository.open(repository.store.url)
+    Window(restarted).publish()
+    Window(repository).publish()
+    assert prune_points(repository, RetentionConfig()) == []
 
 
 def test_points_do_not_expire_while_nothing_is_published(repository, monkeypatch):

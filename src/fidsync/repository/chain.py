@@ -22,6 +22,8 @@ from fidsync.repository.store import ObjectMissingError, Store, StoreError
 
 # A manifest is deleted only when the chain is at least this far past it.
 KEPT_MANIFEST_COUNT = 8
+# A running receiver reads each new manifest within this time.
+MAX_CLOCK_LEAD_NS = 2 * 10**9
 
 T = TypeVar("T")
 
@@ -32,14 +34,11 @@ class RepositoryMissingError(FidsyncError):
 
 class ManifestChain:
     def __init__(self, store: Store) -> None:
+        self.last_read_sequence = -1
         self._store = store
         self._last_decoded: tuple[bytes, Manifest] | None = None
         self._last_synced: Manifest | None = None
         self._clock_offset_ns = -time.monotonic_ns()
-
-    @property
-    def last_read_sequence(self) -> int:
-        return self._last_decoded[1].sequence if self._last_decoded else 0
 
     def initialize(self) -> None:
         """Create the first manifest, unless the repository exists."""
@@ -58,8 +57,8 @@ class ManifestChain:
     def read_clock(self) -> int:
         """Return the repository clock, in nanoseconds.
 
-        It continues from the highest value read in a manifest, at the rate of the local monotonic
-        clock. It never runs faster than real time, and stops while no process is running.
+        It continues from the newest manifest at the rate of the local monotonic clock, and stops
+        while no process is running. It overstates no interval by more than `MAX_CLOCK_LEAD_NS`.
         """
         return time.monotonic_ns() + self._clock_offset_ns
 
@@ -71,7 +70,6 @@ class ManifestChain:
         if manifest.sequence != sequence:
             raise CorruptDataError(f"object {key} has sequence number {manifest.sequence}")
         self._last_decoded = data, manifest
-        self._clock_offset_ns = max(self._clock_offset_ns, manifest.clock_ns - time.monotonic_ns())
         return manifest
 
     def read_newest(self) -> Manifest:
@@ -86,6 +84,7 @@ class ManifestChain:
         while (sequence := self._find_newest_sequence()) is not None:
             try:
                 manifest = self.read_manifest(sequence)
+                self._adjust_clock(manifest)
                 with contextlib.suppress(StoreError):  # Failing storage must stay readable.
                     self.sync_manifest(manifest)
                 return manifest, function(manifest)
@@ -115,6 +114,14 @@ class ManifestChain:
             manifest = replace(manifest, sequence=base.sequence + 1, clock_ns=self.read_clock())
             if self._append_manifest(manifest):
                 return manifest
+
+    def _adjust_clock(self, newest: Manifest) -> None:
+        """Follow the writer of a new manifest, also backward: its clock stopped if it restarted."""
+        if newest.sequence != self.last_read_sequence:
+            offset_ns = newest.clock_ns - time.monotonic_ns()
+            lead_ns = min(max(self._clock_offset_ns - offset_ns, 0), MAX_CLOCK_LEAD_NS)
+            self._clock_offset_ns = offset_ns + lead_ns
+            self.last_read_sequence = newest.sequence
 
     def _append_manifest(self, manifest: Manifest) -> bool:
         data = encode_manifest(manifest)

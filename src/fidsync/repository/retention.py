@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
+from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
 
@@ -32,7 +33,7 @@ def select_expired_points(
             or point.epoch != successor.epoch
         ):
             keep_seconds = max(keep_seconds, retention.keep_daily_seconds)
-        age_seconds = (points[-1].clock_ns - point.clock_ns) / 1e9
+        age_seconds = max(points[-1].clock_ns - point.clock_ns - MAX_CLOCK_LEAD_NS, 0) / 1e9
         if age_seconds >= keep_seconds and point.point_id not in held_ids:
             expired.append(point)
     return expired
