@@ -2,6 +2,7 @@
 
 import os
 import random
+import stat
 import time
 from functools import partial
 from pathlib import Path
@@ -65,7 +66,11 @@ def create_large_file(client, chunk_count):
 
 
 def create_wide_directory(client, entry_count):
-    run_in_batches(client, partial(client.fids.mknod, client.mkdir("wide")), entry_count)
+    run_in_batches(
+        client,
+        partial(client.fids.mknod, client.mkdir("wide"), mode=stat.S_IFREG | 0o644),
+        entry_count,
+    )
 
 
 def check_restored_tree(root, entry_count, chunk_count):

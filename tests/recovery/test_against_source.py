@@ -6,9 +6,11 @@ from contextlib import closing
 
 import pytest
 
+from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.verification.compare import compare_with_snapshot
+from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.packs import CHUNK_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.sender.control import hold_snapshot, request_sync
@@ -21,6 +23,12 @@ def cluster(create_module_cluster):
     return create_module_cluster(
         {"replication": {"max_frozen_fraction": 1}}, shards=1, storage_nodes=1
     )
+
+
+def compare_point(repository, point_id, snapshot):
+    with repository.pin_manifest() as manifest:
+        handle = ViewHandle(repository.store.url, manifest.sequence, point_id)
+        return compare_with_snapshot(handle, lambda: snapshot, WorkerPool(1), ignore_progress)
 
 
 def test_comparison_finds_each_kind_of_difference(cluster, client):
@@ -47,10 +55,8 @@ def test_comparison_finds_each_kind_of_difference(cluster, client):
         closing(open_source(cluster.config)) as source,
     ):
         snapshot = source.open_snapshot(reply.snapshot_name)
-        with repository.open_point(reply.point_id) as view:
-            assert compare_with_snapshot(view, snapshot, ignore_progress) == {}
-        with repository.open_point(old_id) as view:
-            problems = compare_with_snapshot(view, snapshot, ignore_progress)
+        assert compare_point(repository, reply.point_id, snapshot) == {}
+        problems = compare_point(repository, old_id, snapshot)
     assert {
         description.split()[0]: [name for name, fid in fids.items() if fid in different_fids]
         for description, different_fids in problems.items()

@@ -1,6 +1,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -9,7 +10,9 @@ from tests.recovery.model import corrupt_packs
 from tests.support.cli import run_fidsync, start_fidsync
 from tests.support.trees import assert_trees_equal, read_tree
 
-pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="requires FUSE")
+pytestmark = pytest.mark.skipif(
+    not (os.access("/dev/fuse", os.W_OK) and shutil.which("fusermount3")), reason="requires FUSE"
+)
 
 
 @contextlib.contextmanager

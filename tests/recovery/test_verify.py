@@ -3,13 +3,14 @@ import pytest
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.verification import scrub
 from fidsync.recovery.verification.verify import Verifier
+from fidsync.recovery.workers import WorkerPool
 from tests.recovery.model import corrupt_packs
 from tests.support.cli import run_fidsync
 
 
 def verify_backup(model, point_id=None, checkpoint=None, rate=None, progress=ignore_progress):
     scrubber = scrub.Scrubber(model.repository, point_id, checkpoint, rate, progress)
-    return Verifier(model.repository, scrubber, 1, progress).check_backup()
+    return Verifier(model.repository, scrubber, WorkerPool(1), progress).check_backup()
 
 
 def test_damaged_chunk_names_only_its_paths_and_points(model, tmp_path):

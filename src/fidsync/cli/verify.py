@@ -1,6 +1,7 @@
 """`fidsync verify`."""
 
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
+from functools import cache, partial
 from pathlib import Path
 from typing import Annotated
 
@@ -21,8 +22,10 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.verification.compare import OpenSnapshot
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.verify import Verification, Verifier
+from fidsync.recovery.workers import WorkerPool
 from fidsync.sender.control import hold_snapshot
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot
@@ -72,24 +75,24 @@ def run_command(
     with ExitStack() as stack:
         report_progress = stack.enter_context(show_progress())
 
-        def open_new_snapshot() -> tuple[int, Snapshot]:
+        def hold_new_snapshot() -> tuple[int, OpenSnapshot]:
             assert config_path is not None
             report_progress("Waiting for a new point", 0, None)
-            config = load_config(config_path)
-            reply = stack.enter_context(hold_snapshot(config, timeout_seconds))
-            source = stack.enter_context(closing(open_source(config)))
-            return reply.point_id, source.open_snapshot(reply.snapshot_name)
+            reply = stack.enter_context(hold_snapshot(load_config(config_path), timeout_seconds))
+            return reply.point_id, partial(_open_snapshot, config_path, reply.snapshot_name)
 
-        snapshot = None
+        open_snapshot = None
         if is_against_source:
-            point_id, snapshot = open_new_snapshot()
+            point_id, open_snapshot = hold_new_snapshot()
         scrubber = Scrubber(
             repository, point_id, checkpoint_path, bytes_per_second, report_progress
         )
-        verifier = Verifier(repository, scrubber, worker_count, report_progress)
-        verification = verifier.check_backup(snapshot)
+        pool = stack.enter_context(WorkerPool(worker_count))
+        verifier = Verifier(repository, scrubber, pool, report_progress)
+        verification = verifier.check_backup(open_snapshot)
         if is_repair and verification.damaged_objects:
-            verifier.repair_chunks(verification, snapshot or open_new_snapshot()[1])
+            open_snapshot = open_snapshot or hold_new_snapshot()[1]
+            verifier.repair_chunks(verification, open_snapshot())
     (print_json if as_json else _print_verification)(verification)
     if checkpoint_path:
         checkpoint_path.unlink(missing_ok=True)
@@ -98,6 +101,11 @@ def run_command(
     if not as_json:
         result = "equals the source" if is_against_source else "is a valid tree"
         print_line(f"No damage found. Point {verification.point_id} {result}.")
+
+
+@cache
+def _open_snapshot(config_path: Path, name: str) -> Snapshot:
+    return open_source(load_config(config_path)).open_snapshot(name)
 
 
 def _print_verification(verification: Verification) -> None:

@@ -42,7 +42,7 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
     old_paths, new_paths = (
         find_paths(view, fids, path) if _has_directory(view, path) else {} for view in (old, new)
     )
-    changes = []
+    changes: list[Change] = []
     old_inodes, new_inodes = (
         {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
         for view, paths in ((old, old_paths), (new, new_paths))

@@ -1,10 +1,11 @@
 """A process pool for work that the GIL would serialize."""
 
+import gc
 import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
 from typing import Self, TypeVar
 
 from fidsync.errors import FidsyncError
@@ -43,26 +44,19 @@ class WorkerPool:
             yield from ((task, function(task)) for task in tasks)
             return
         if self._executor is None:
-            self._executor = create_process_pool(self._worker_count, _limit_threads)
+            self._executor = create_process_pool(self._worker_count, _initialize_worker)
+        futures: deque[tuple[TaskT, Future[ResultT]]] = deque()
         try:
-            yield from map_in_order(self._executor, function, tasks, 2 * self._worker_count)
+            for task in tasks:
+                futures.append((task, self._executor.submit(function, task)))
+                if len(futures) > 2 * self._worker_count:
+                    task, future = futures.popleft()
+                    yield task, future.result()
+            for task, future in futures:
+                yield task, future.result()
         except BrokenExecutor as error:
             raise FidsyncError("a worker process was killed; run the command again") from error
 
 
-def map_in_order(
-    executor: Executor, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT], depth: int
-) -> Iterator[tuple[TaskT, ResultT]]:
-    """Unlike `Executor.map`, submit only `depth` tasks ahead of the consumer."""
-    futures: deque[tuple[TaskT, Future[ResultT]]] = deque()
-    for task in tasks:
-        futures.append((task, executor.submit(function, task)))
-        if len(futures) > depth:
-            task, future = futures.popleft()
-            yield task, future.result()
-    for task, future in futures:
-        yield task, future.result()
-
-
-def _limit_threads() -> None:
-    os.environ["POLARS_MAX_THREADS"] = "1"
+def _initialize_worker() -> None:
+    gc.set_threshold(100_000)  # A task allocates many tuples, and no cycles.

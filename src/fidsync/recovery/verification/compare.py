@@ -7,8 +7,7 @@ the source has nothing else. The comparison trusts neither records nor data vers
 import functools
 import stat
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 import polars as pl
@@ -21,17 +20,20 @@ from fidsync.changelog.columns import (
     is_in_bitmap,
     to_bitmap,
 )
+from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import get_directory_fids
 from fidsync.recovery.verification.scrub import split_by_length
 from fidsync.recovery.verification.structure import Problems
-from fidsync.recovery.workers import map_in_order
+from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.packs import CHUNK_BYTES, hash_chunks
 from fidsync.repository.tables import CHUNKS, INODES
 from fidsync.repository.view import View
 from fidsync.source.interface import Snapshot
 
-_THREAD_COUNT = 8
+# Called for each batch in worker processes, so it must be picklable and should cache its result.
+OpenSnapshot = Callable[[], Snapshot]
+
 _RANGE_END = pl.col("offset") + pl.col("length")
 _BATCH_INODE_COUNT = 20_000
 _EXTENT_BATCH_BYTES = 64 << 30
@@ -42,30 +44,39 @@ _COMPARED_COLUMNS = [
 
 
 def compare_with_snapshot(
-    view: View, snapshot: Snapshot, report_progress: ReportProgress
+    handle: ViewHandle,
+    open_snapshot: OpenSnapshot,
+    pool: WorkerPool,
+    report_progress: ReportProgress,
 ) -> Problems:
     """Data is compared by hash; a scrub shows that the packs match the hashes."""
+    view = open_cached_view(handle)
     problems: Problems = defaultdict(BitMap64)
     inodes = (
         rows for page in view.scan_table(INODES) for rows in page.iter_slices(_BATCH_INODE_COUNT)
     )
-    chunks = (rows for page in view.scan_table(CHUNKS) for rows in split_by_length(page))
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        for table, compare, batches in [
-            (INODES, _compare_inodes, inodes),
-            (CHUNKS, _compare_chunks, chunks),
-        ]:
-            row_count, total_count = 0, sum(run.row_count for run in view.list_runs(table))
-            function = functools.partial(compare, view, snapshot)
-            for batch, differences in map_in_order(executor, function, batches, _THREAD_COUNT):
-                for subject, fids in differences.items():
-                    problems[f"{subject} differs from the source"] |= fids
-                row_count += batch.height
-                report_progress(f"Comparing {table.name}", row_count, total_count)
+    chunks = (
+        rows
+        for page in view.scan_table(CHUNKS)
+        for rows in split_by_length(page.select(*RANGE_SCHEMA, "hash"))
+    )
+    for table, compare, batches in [
+        (INODES, functools.partial(_compare_inodes, handle, open_snapshot), inodes),
+        (CHUNKS, functools.partial(_compare_chunks, open_snapshot), chunks),
+    ]:
+        row_count, total_count = 0, sum(run.row_count for run in view.list_runs(table))
+        for batch, differences in pool.run_tasks(compare, batches):
+            for subject, fids in differences.items():
+                problems[f"{subject} differs from the source"] |= fids
+            row_count += batch.height
+            report_progress(f"Comparing {table.name}", row_count, total_count)
     return {description: fids for description, fids in problems.items() if fids}
 
 
-def _compare_inodes(view: View, snapshot: Snapshot, inodes: pl.DataFrame) -> Problems:
+def _compare_inodes(
+    handle: ViewHandle, open_snapshot: OpenSnapshot, inodes: pl.DataFrame
+) -> Problems:
+    view, snapshot = open_cached_view(handle), open_snapshot()
     fids = to_bitmap(inodes["fid"])
     pairs = inodes.join(snapshot.read_inodes(fids), on="fid", suffix="_source")
     differences = {"existence": fids - to_bitmap(pairs["fid"])}
@@ -90,7 +101,8 @@ def _compare_inodes(view: View, snapshot: Snapshot, inodes: pl.DataFrame) -> Pro
     return differences
 
 
-def _compare_chunks(_view: View, snapshot: Snapshot, chunks: pl.DataFrame) -> Problems:
+def _compare_chunks(open_snapshot: OpenSnapshot, chunks: pl.DataFrame) -> Problems:
+    snapshot = open_snapshot()
     # The inode comparison reports the files that are absent or shorter at the source.
     inodes = snapshot.read_inodes(to_bitmap(chunks["fid"])).filter(has_file_type(stat.S_IFREG))
     chunks = chunks.join(inodes, on="fid", maintain_order="left")

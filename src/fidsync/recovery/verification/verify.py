@@ -8,8 +8,9 @@ import msgspec
 import polars as pl
 
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap, unite_bitmaps
+from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.verification.compare import compare_with_snapshot
+from fidsync.recovery.verification.compare import OpenSnapshot, compare_with_snapshot
 from fidsync.recovery.verification.damage import (
     Damage,
     describe_damaged_packs,
@@ -58,19 +59,19 @@ class Verifier:
         self,
         repository: Repository,
         scrubber: Scrubber,
-        worker_count: int | None,
+        pool: WorkerPool,
         report_progress: ReportProgress,
     ) -> None:
         self._repository = repository
         self._scrubber = scrubber
-        self._worker_count = worker_count
+        self._pool = pool
         self._report_progress = report_progress
         self._run_errors: dict[Run, str] = {}
 
-    def check_backup(self, snapshot: Snapshot | None = None) -> Verification:
+    def check_backup(self, open_snapshot: OpenSnapshot | None = None) -> Verification:
         """Check the scrubber's point, or the objects of all points and the tree of the newest.
 
-        `snapshot` is the source at the cut of that point.
+        `open_snapshot` returns the source at the cut of that point.
         """
         checkpoint = self._scrubber.checkpoint
         is_single_point = checkpoint.point_id is not None
@@ -81,10 +82,9 @@ class Verifier:
             runs = view_runs if is_single_point else self._list_intact_runs(view.manifest)
             self._run_errors = self._scrubber.check_runs(runs)
             is_readable = self._run_errors.keys().isdisjoint(view_runs)
-            with WorkerPool(self._worker_count) as pool:
-                intact_runs = [run for run in runs if run not in self._run_errors]
-                scope = view if is_single_point and is_readable else None
-                self._scrubber.check_chunks(intact_runs, scope, pool)
+            intact_runs = [run for run in runs if run not in self._run_errors]
+            scope = view if is_single_point and is_readable else None
+            self._scrubber.check_chunks(intact_runs, scope, self._pool)
             return Verification(
                 point_id=view.point_id,
                 run_count=len(runs),
@@ -93,7 +93,7 @@ class Verifier:
                 damaged_objects=self._describe_damage(
                     view.manifest, self._read_damaged_rows(view.manifest)
                 ),
-                problems=self._check_tree(view, snapshot) if is_readable else [],
+                problems=self._check_tree(view, open_snapshot) if is_readable else [],
             )
 
     def repair_chunks(self, verification: Verification, snapshot: Snapshot) -> None:
@@ -124,11 +124,14 @@ class Verifier:
         repaired = damaged.join(remaining, on=[*CHUNKS.key_columns, "hash"], how="anti")
         verification.repaired_chunk_count = repaired.height
 
-    def _check_tree(self, view: View, snapshot: Snapshot | None) -> list[Problem]:
+    def _check_tree(self, view: View, open_snapshot: OpenSnapshot | None) -> list[Problem]:
         self._report_progress("Checking the tree", 0, None)
         problems = check_structure(view)
-        if snapshot is not None:
-            problems |= compare_with_snapshot(view, snapshot, self._report_progress)
+        if open_snapshot:
+            handle = ViewHandle(self._repository.store.url, view.manifest.sequence, view.point_id)
+            problems |= compare_with_snapshot(
+                handle, open_snapshot, self._pool, self._report_progress
+            )
         examples = {
             description: fids[:_MAX_EXAMPLE_COUNT] for description, fids in problems.items()
         }
