@@ -154,7 +154,7 @@ def test_barrier_does_not_hold_after_timeout_or_restart(file_system):
     assert not file_system.source.thaw(barrier)
 
 
-def test_unreachable_server_is_an_error_and_freezes_no_client(create_file_system):
+def test_unreachable_server_is_an_error_and_ends_the_barrier(create_file_system):
     file_system = create_file_system(storage_nodes=1)
     fid = file_system.client.write_file("/file", b"data")
     snapshot = take_snapshot(file_system.source)
@@ -164,7 +164,7 @@ def test_unreachable_server_is_an_error_and_freezes_no_client(create_file_system
     with pytest.raises(UnreachableError):
         file_system.source.freeze(60)
     file_system.start_servers()
-    assert read_stats(file_system.config).barrier_count == 1
+    assert take_cut(file_system.source)
 
 
 def test_unreadable_file_is_reported_by_fid(file_system):

@@ -126,7 +126,7 @@ class Changelog:
         keys = self._block_keys[first : bisect.bisect_left(self._block_keys, end_index)]
         records = bytearray()
         durable_address = self._database.log.durable_address
-        async for page in self._database.slicer.iterate_slices(keys, _BLOCKS_PER_SLICE):
+        async for page in self._database.slicer.iterate_pages(keys, _BLOCKS_PER_SLICE):
             for key in page:
                 if (block := self._blocks.get(key)) and block.address < durable_address:
                     records += self._read_block(block, start_index - key, end_index - key)

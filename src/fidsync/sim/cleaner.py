@@ -48,7 +48,7 @@ class Cleaner:
 
     async def _evacuate_segment(self, segment: int) -> None:
         fids = set(self._fids[segment])
-        async for page in self._database.slicer.iterate_slices(fids, _OBJECTS_PER_SLICE):
+        async for page in self._database.slicer.iterate_pages(fids, _OBJECTS_PER_SLICE):
             for fid in page:
                 if stored := self._objects.get(fid):
                     extents = tuple(

@@ -32,6 +32,10 @@ Task = Generator[Call | list[Call], Any, T]
 
 _MAX_BATCH_OPERATIONS = 2000
 _MAX_BATCH_BYTES = 16 << 20
+# A busy client spaces its batches by about the CPU time that one step of all its tasks takes. That
+# costs it little throughput, and saves the servers from many small batches.
+_BATCH_INTERVAL_SECONDS_PER_TASK = 20e-6
+_MAX_BATCH_INTERVAL_SECONDS = 0.02
 _MAX_CONFLICT_DELAY_SECONDS = 0.03
 _RESEND_INTERVAL_SECONDS = 0.1
 _LEASE_RENEWAL_INTERVAL_SECONDS = 5.0
@@ -49,6 +53,7 @@ class _Channel:
     batch_deadline: float = 0.0
     pending_call: PendingCall[list[object]] | None = None
     resend_time: float = 0.0
+    next_batch_time: float = 0.0
 
 
 class Driver:
@@ -149,6 +154,8 @@ class Driver:
         if not channel.batch:
             channel.batch_calls = _take_calls(channel.queue)
             channel.batch_deadline = time.monotonic() + self._timeout_seconds
+            interval = 0 if channel.queue else self.task_count * _BATCH_INTERVAL_SECONDS_PER_TASK
+            channel.next_batch_time = time.monotonic() + min(interval, _MAX_BATCH_INTERVAL_SECONDS)
             operations = [call[0] for call in channel.batch_calls]
             sequence = next(self._sequences)
             channel.batch = ExecuteBatch(self._client_id, sequence, time.time_ns(), operations)
@@ -171,7 +178,7 @@ class Driver:
             self._schedule_resend(channel, error)
             return
         channel.batch = channel.pending_call = None
-        channel.resend_time = 0.0
+        channel.resend_time = channel.next_batch_time
         calls, channel.batch_calls = channel.batch_calls, []
         conflict = -errno.EAGAIN
         for call, result in zip(calls, results, strict=True):

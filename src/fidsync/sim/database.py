@@ -107,7 +107,7 @@ class Database:
 
     async def read_snapshot(self, name: str, items: Iterable[T]) -> AsyncIterator[list[T]]:
         """Yield `items` in slices, and fail if the snapshot is destroyed between two of them."""
-        async for page in self.slicer.iterate_slices(items, _ROWS_PER_SLICE):
+        async for page in self.slicer.iterate_pages(items, _ROWS_PER_SLICE):
             self.require_snapshot(name)
             yield page
         self.require_snapshot(name)
@@ -143,7 +143,7 @@ class Database:
         frames = []
         self._checkpoint_row_count = 0
         for target_snapshot, table_name, rows in copies:
-            async for page in self.slicer.iterate_slices(rows, _ROWS_PER_SLICE):
+            async for page in self.slicer.iterate_pages(rows, _ROWS_PER_SLICE):
                 existing_names = snapshot_names if target_snapshot else []
                 frames.append(
                     self._encode_frame(existing_names, target_snapshot, {table_name: page})

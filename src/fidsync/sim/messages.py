@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from fidsync.errors import FidsyncError
-from fidsync.rpc.protocol import Ping, Request
+from fidsync.rpc.protocol import Request
 from fidsync.sim.operations import AnyOperation, NamespaceOperation
 
 DIRECTORY_BYTES = 4096
@@ -213,7 +213,7 @@ class RelayRequest(Request[list[Any]]):
 
     start_index: int
     end_index: int
-    request: Ping | Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
+    request: Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
 
 
 class EvictClient(Request[None]):

@@ -6,8 +6,7 @@ import itertools
 import logging
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Sequence
 
 from fidsync.config import SimulatorConfig
 from fidsync.rpc.server import Handlers
@@ -19,7 +18,7 @@ from fidsync.sim.operations import Close, Query
 from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
 from fidsync.sim.shard import Shard
 from fidsync.sim.shard_reader import ShardReader
-from fidsync.sim.tables import Table
+from fidsync.sim.state_store import StateStore
 from fidsync.sim.transport import Peer, call_peers
 
 logger = logging.getLogger(__name__)
@@ -28,8 +27,6 @@ logger = logging.getLogger(__name__)
 LEASE_TIMEOUT_INTERVALS = 120
 
 _MAX_DESTROYED_FIDS_PER_RUN = 20_000
-
-_Handler = Callable[[Any], object]
 
 
 class MetadataService(Service):
@@ -47,27 +44,17 @@ class MetadataService(Service):
         self._storage_servers = storage_servers
         self._shard = Shard(database, shard_index, metadata_servers, clock_skew_seconds)
         self._reader = ShardReader(database, self._shard, self.stats)
-        self._state = database.add_table("state", Table[str, bytes](str, bytes))
+        self._state_store = StateStore(database)
         self._idle_intervals: dict[int, int] = {}
         database.recover_tables()
         self._shard.load_state()
         self._generations = itertools.count(database.increment_counter("start_count") << 32)
 
     def get_handlers(self) -> Handlers:
-        changelog, state = self._shard.changelog, self._state
-        transactions: Handlers = {
-            messages.GetLogState: lambda request: changelog.get_log_state(request.consumer),
-            messages.GetState: lambda request: state.get(request.key),
-            messages.ListStateKeys: self._list_state_keys,
-            messages.CreateState: self._create_state,
-            messages.DeleteState: lambda request: state.put(request.key, None),
-        }
         return {
             **super().get_handlers(),
-            **{
-                request_type: functools.partial(self._execute_transaction, handler)
-                for request_type, handler in transactions.items()
-            },
+            **self._state_store.get_handlers(),
+            messages.GetLogState: self._get_log_state,
             messages.RenewLease: lambda request: self._renew_lease(request.client_id),
             messages.AllocateGeneration: lambda _: next(self._generations),
             messages.ExecuteSteps: self._shard.participant.execute_steps,
@@ -121,10 +108,10 @@ class MetadataService(Service):
         self.stats.inode_count = self._shard.count_inodes()
         return super().get_stats()
 
-    async def _execute_transaction(self, handler: _Handler, request: object) -> object:
-        reply = handler(request)
+    async def _get_log_state(self, request: messages.GetLogState) -> object:
+        state = self._shard.changelog.get_log_state(request.consumer)
         await self.database.commit()
-        return reply
+        return state
 
     def _close_without_records(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
         """As in Lustre, a close succeeds during a barrier, and its record is lost."""
@@ -147,15 +134,6 @@ class MetadataService(Service):
 
     async def _read_records(self, request: messages.ReadRecords) -> bytearray:
         return await self._shard.changelog.read_records(request.start_index, request.end_index)
-
-    def _list_state_keys(self, request: messages.ListStateKeys) -> list[str]:
-        return sorted(key for key in self._state.rows if key.startswith(request.prefix))
-
-    def _create_state(self, request: messages.CreateState) -> bool:
-        if request.key in self._state.rows:
-            return False
-        self._state.put(request.key, request.value)
-        return True
 
     def _get_links(self, request: messages.GetLinks) -> dict[int, tuple[int, bytes]]:
         return {
@@ -205,7 +183,7 @@ class MetadataService(Service):
             request = messages.DestroyObjects(group, includes_striped)
             for index in list_stripe_servers(group[0], server_count)[stripes]:
                 tasks.append(asyncio.create_task(self._storage_servers[index].call(request)))
-            await self.database.slicer.end_slice()
+            await self.database.slicer.yield_if_due()
         return list(itertools.chain.from_iterable(await asyncio.gather(*tasks)))
 
     async def _reclaim_space(self) -> None:

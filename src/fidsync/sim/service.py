@@ -83,7 +83,7 @@ class Service(abc.ABC):
             if outcomes[index] is None and not isinstance(operation, Query)
         )
         slicer = self.database.slicer
-        async for page in slicer.iterate_slices(modifications, _MODIFICATIONS_PER_SLICE):
+        async for page in slicer.iterate_pages(modifications, _MODIFICATIONS_PER_SLICE):
             await self.barrier.wait_for_thaw()
             for index, operation in page:
                 try:

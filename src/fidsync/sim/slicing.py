@@ -2,25 +2,31 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import AsyncIterator, Iterable
 from typing import TypeVar
 
 T = TypeVar("T")
 
+_SLICE_SECONDS = 0.001
+
 
 class TimeSlicer:
     def __init__(self) -> None:
         self._queue = asyncio.Lock()
+        self._deadline = 0.0
 
-    async def end_slice(self) -> None:
-        """Let the loop poll its sockets. At most one computation resumes between two polls."""
-        async with self._queue:
-            await asyncio.sleep(0)
+    async def yield_if_due(self) -> None:
+        """Once the slice is used up, let the loop poll its sockets and resume one computation."""
+        if time.monotonic() >= self._deadline:
+            async with self._queue:
+                await asyncio.sleep(0)
+            self._deadline = time.monotonic() + _SLICE_SECONDS
 
-    async def iterate_slices(self, items: Iterable[T], item_count: int) -> AsyncIterator[list[T]]:
-        """Yield lists of `item_count` items, which should take about a millisecond to process."""
+    async def iterate_pages(self, items: Iterable[T], item_count: int) -> AsyncIterator[list[T]]:
+        """Yield lists of `item_count` items, which should take at most a slice to process."""
         remaining_items = iter(items)
         while page := list(itertools.islice(remaining_items, item_count)):
             yield page
             if len(page) == item_count:
-                await self.end_slice()
+                await self.yield_if_due()

@@ -177,7 +177,7 @@ class StorageService(Service):
     async def _destroy_objects(self, request: messages.DestroyObjects) -> list[int]:
         striped_fids = []
         slicer = self.database.slicer
-        async for page in slicer.iterate_slices(request.fids, _DESTRUCTIONS_PER_SLICE):
+        async for page in slicer.iterate_pages(request.fids, _DESTRUCTIONS_PER_SLICE):
             await self.barrier.wait_for_thaw()
             for fid in page:
                 stored = self._objects.get(fid)
@@ -229,7 +229,7 @@ class StorageService(Service):
                 data += self._read_range(get_object(fid), offset, length)
                 if len(data) >= slice_end:
                     slice_end = len(data) + _BYTES_PER_SLICE
-                    await self.database.slicer.end_slice()
+                    await self.database.slicer.yield_if_due()
                     self.database.require_snapshot(request.snapshot_name)
         self.stats.bytes_read += len(data)
         return data

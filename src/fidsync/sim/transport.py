@@ -93,7 +93,7 @@ class _ServerConnection(_FrameProtocol):
         self._heartbeat_timer.cancel()
         self._write_bytes(FRAME_HEADER.pack(kind, len(body)) + body[:_BYTES_PER_SLICE])
         for offset in range(_BYTES_PER_SLICE, len(body), _BYTES_PER_SLICE):
-            await self._slicer.end_slice()
+            await self._slicer.yield_if_due()
             self._write_bytes(body[offset : offset + _BYTES_PER_SLICE])
 
     def _schedule_heartbeat(self) -> None:

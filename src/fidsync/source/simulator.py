@@ -10,7 +10,7 @@ from fidsync.config import Config
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.rpc.client import Client
-from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS, Ping
+from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
 from fidsync.sim import messages
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.connections import (
@@ -82,8 +82,6 @@ class SimulatorSource:
         return sum(shard.inode_count for shard in shards)
 
     def freeze(self, timeout_seconds: float) -> Barrier:
-        # Clients should not be frozen during TLS handshakes, or while a dead server times out.
-        self._connections.call_all_servers(Ping())
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
         try:
             states = self._connections.call_all_servers(
