@@ -45,7 +45,7 @@ from fidsync.sender.tasks import (
 # that a failure loses.
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
-_INODES_PER_TASK = (4096, 50_000)
+_INODES_PER_TASK = (4096, 25_000)
 _BYTES_PER_TASK = (8 << 20, 128 << 20)
 
 _MAX_BUFFERED_SCAN_RESULTS = 256
