@@ -2,9 +2,9 @@
 
 import os
 import re
+import shlex
 import shutil
 import subprocess
-import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -14,7 +14,7 @@ from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.sender.control import request_sync
 from fidsync.sim.client import SimulatorClient
-from tests.support.cli import start_fidsync
+from tests.support.cli import build_command, start_fidsync
 from tests.support.trees import assert_trees_equal, read_source_tree, read_tree
 from tests.support.waiting import wait_until
 
@@ -41,13 +41,13 @@ class Runbook:
     def run_next_block(self, section, expected_exit_code=0, **variables):
         self.used_sections.add(section)
         blocks = self.remaining_blocks[section]
-        search_path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+        script = f'fidsync() {{ {shlex.join(build_command())} "$@"; }}\n{blocks.pop(0)}'
         # A background mount would keep a pipe open.
         output_path = self._directory / f"{section} {len(blocks)}.log"
         with output_path.open("w") as output:
             exit_code = subprocess.call(
-                ["bash", "-euc", blocks.pop(0)],
-                env=os.environ | self.variables | variables | {"PATH": search_path},
+                ["bash", "-euc", script],
+                env=os.environ | self.variables | variables,
                 stdout=output,
                 stderr=output,
             )
