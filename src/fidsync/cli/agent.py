@@ -1,0 +1,25 @@
+"""`fidsync agent`."""
+
+import os
+import signal
+
+from fidsync.cli.options import ConfigOption, NameOption
+from fidsync.config import LustreConfig, find_node, load_config
+from fidsync.errors import ConfigurationError
+from fidsync.monitoring.logs import configure_logging
+from fidsync.rpc.server import Server
+from fidsync.source.lustre.agent.service import RUNTIME_DIRECTORY, create_handlers
+
+
+def run_command(config_path: ConfigOption, name: NameOption) -> None:
+    """Run the agent of a Lustre server or client, in the foreground. It is safe to kill."""
+    config = load_config(config_path)
+    if not isinstance(config.source, LustreConfig):
+        raise ConfigurationError(f'an agent requires source.type = "lustre" in {config_path}')
+    node = find_node(config.source.agents, name)
+    if os.geteuid() != 0:
+        raise ConfigurationError("an agent must run as root, to create and mount snapshots")
+    configure_logging(name)
+    handlers = create_handlers(config.source.file_system, RUNTIME_DIRECTORY)
+    Server(node.listen_address or node.address, config.primary_tls, handlers)
+    signal.pause()

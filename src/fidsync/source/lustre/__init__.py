@@ -1,0 +1,1 @@
+"""The source adapter for Lustre on ZFS, and the agent that it calls."""

@@ -1,0 +1,204 @@
+"""The source interface on Lustre, implemented by calls to agents."""
+
+import bisect
+import logging
+from contextlib import suppress
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import unite_bitmaps
+from fidsync.changelog.decoder import find_record_bounds
+from fidsync.config import LustreConfig, TlsConfig
+from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
+from fidsync.errors import FidsyncError
+from fidsync.source.errors import ConsumerMissingError
+from fidsync.source.interface import Barrier, Consumer, LogState, Shard, UnloggedChanges
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.messages import MGS, ROOT_TARGET, ChangelogState, ChangelogUser
+from fidsync.source.lustre.routing import Router
+from fidsync.source.lustre.snapshot import LustreSnapshot
+
+logger = logging.getLogger(__name__)
+
+
+class _Cursor(msgspec.Struct, frozen=True):
+    snapshot_name: str
+    storage_targets: list[str]  # The OSTs that have a bookmark of the snapshot.
+
+
+def truncate_records(data: bytes, end_index: int) -> bytes:
+    """Return the `changelog_rec` structures of `data` whose index is at most `end_index`."""
+    bounds = find_record_bounds(data)
+
+    def read_index(start: int) -> int:
+        return int.from_bytes(data[start + 8 : start + 16], "little")
+
+    return data[: bounds[bisect.bisect(bounds[:-1].tolist(), end_index, key=read_index)]]
+
+
+class LustreStateStore:
+    def __init__(self, router: Router, target: str) -> None:
+        self._router = router
+        self._target = target
+
+    def get(self, key: str) -> bytes | None:
+        return self._router.call_target(self._target, messages.GetState(self._target, key))
+
+    def list_keys(self, prefix: str) -> list[str]:
+        return self._router.call_target(self._target, messages.ListStateKeys(self._target, prefix))
+
+    def create(self, key: str, value: bytes) -> bool:
+        request = messages.CreateState(self._target, key, value)
+        return self._router.call_target(self._target, request)
+
+    def delete(self, key: str) -> None:
+        self._router.call_target(self._target, messages.DeleteState(self._target, key))
+
+
+class LustreShard:
+    def __init__(self, router: Router, target: str) -> None:
+        self.state_store = LustreStateStore(router, target)
+        self._router = router
+        self._target = target
+
+    def register_consumer(self, consumer: str) -> None:
+        self._router.call_target(self._target, messages.RegisterConsumer(self._target, consumer))
+
+    def deregister_consumer(self, consumer: str) -> None:
+        self._router.call_target(self._target, messages.DeregisterConsumer(self._target, consumer))
+
+    def get_log_state(self, consumer: str) -> LogState:
+        state = self._get_changelog_state(consumer)
+        if state.user is None:
+            return LogState(state.current_index, None)
+        registration_id = state.registration_count << 32 | state.user.user_id
+        return LogState(state.current_index, Consumer(registration_id, state.user.position))
+
+    def read_records(self, start_index: int, end_index: int) -> Buffer:
+        data = self._router.call_client(messages.ReadRecords(self._target, start_index, end_index))
+        return truncate_records(data, end_index)
+
+    def clear_records(self, consumer: str, end_index: int) -> None:
+        user = self._require_user(consumer)
+        if self._router.call_client(messages.ClearRecords(self._target, user.user_id, end_index)):
+            return
+        # Lustre uses the same error numbers for a missing user and for an index out of range.
+        if self._require_user(consumer).position <= end_index:
+            raise FidsyncError(f"{self._target} refused to clear records up to index {end_index}")
+
+    def _get_changelog_state(self, consumer: str) -> ChangelogState:
+        request = messages.GetChangelogState(self._target, consumer)
+        return self._router.call_target(self._target, request)
+
+    def _require_user(self, consumer: str) -> ChangelogUser:
+        if user := self._get_changelog_state(consumer).user:
+            return user
+        raise ConsumerMissingError(f"consumer {consumer!r} is not registered on {self._target}")
+
+
+class LustreSource:
+    def __init__(self, config: LustreConfig, tls: TlsConfig, consumer: str) -> None:
+        self._router = Router(config, tls)
+        self._consumer = consumer
+        self.shards: list[Shard] = [
+            LustreShard(self._router, target) for target in self._router.metadata_targets
+        ]
+
+    def get_identity(self) -> str:
+        return self._router.call_target(ROOT_TARGET, messages.GetIdentity())
+
+    def count_inodes(self) -> int:
+        return self._router.call_client(messages.CountInodes())
+
+    def freeze(self, timeout_seconds: float) -> Barrier:
+        # Clients should not be frozen during TLS handshakes, or while a dead server times out.
+        targets = self._router.list_targets()
+        self._router.call_targets(targets, messages.PingTarget)
+        generation = self._router.call_target(MGS, messages.Freeze(timeout_seconds))
+        try:
+            return Barrier(generation, self._read_indexes())
+        except FidsyncError:
+            with suppress(FidsyncError):
+                self._router.call_target(MGS, messages.Thaw(generation))
+            raise
+
+    def thaw(self, barrier: Barrier) -> bool:
+        try:
+            indexes = self._read_indexes()
+        finally:
+            has_held = self._router.call_target(MGS, messages.Thaw(barrier.generation))
+        return has_held and indexes == barrier.indexes
+
+    def create_snapshot(self, name: str, barrier: Barrier) -> None:
+        targets = self._router.list_targets()
+        self._router.call_targets(targets, lambda target: messages.CreateSnapshot(target, name))
+
+    def list_snapshots(self) -> list[str]:
+        replies = self._router.call_targets(self._router.list_targets(), messages.ListSnapshots)
+        replies += self._router.call_reachable_clients(messages.ListClientMounts())
+        return sorted({name for names in replies for name in names})
+
+    def destroy_snapshot(self, name: str) -> None:
+        router = self._router
+        # A client that is down now reports its mount in `list_snapshots` when it returns.
+        router.call_reachable_clients(messages.UnmountClient(name))
+        other_targets = [target for target in router.list_targets() if target != ROOT_TARGET]
+        router.call_targets(other_targets, lambda target: messages.DestroySnapshot(target, name))
+        # The name stays listed, and so the caller retries, until the configuration is erased.
+        router.call_target(MGS, messages.EraseConfiguration(name))
+        router.call_target(ROOT_TARGET, messages.DestroySnapshot(ROOT_TARGET, name))
+
+    def open_snapshot(self, name: str) -> LustreSnapshot:
+        return LustreSnapshot(self._router, name)
+
+    def list_open_files(self) -> BitMap64:
+        router = self._router
+        return unite_bitmaps(router.call_targets(router.metadata_targets, messages.ListOpenFiles))
+
+    def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
+        """Compare each OST's snapshot with the bookmark of the previous one."""
+        consumer, targets = self._consumer, self._list_storage_targets()
+        self._router.call_targets(
+            targets, lambda target: messages.CreateBookmark(target, consumer, snapshot_name)
+        )
+        next_cursor = encode_msgpack(_Cursor(snapshot_name, targets))
+        if cursor is None:
+            return UnloggedChanges(BitMap64(), next_cursor)
+        base = decode_msgpack(cursor, _Cursor, "change cursor")
+
+        def create_request(target: str) -> messages.ListChangedFiles:
+            base_name = base.snapshot_name if target in base.storage_targets else None
+            return messages.ListChangedFiles(target, consumer, base_name, snapshot_name)
+
+        fids = BitMap64()
+        for target, target_fids in zip(
+            targets, self._router.call_targets(targets, create_request), strict=True
+        ):
+            if target_fids is None:
+                logger.error("changes on an OST are unknown", extra={"target": target})
+                return UnloggedChanges(None, next_cursor)
+            fids |= target_fids
+        return UnloggedChanges(fids, next_cursor)
+
+    def release_unlogged_changes(self, cursor: bytes | None) -> None:
+        name = decode_msgpack(cursor, _Cursor, "change cursor").snapshot_name if cursor else None
+        self._router.call_targets(
+            self._list_storage_targets(),
+            lambda target: messages.DestroyBookmarks(target, self._consumer, name),
+        )
+
+    def resolve_fids(self, fids: BitMap64) -> dict[int, bytes]:
+        return self._router.call_client(messages.ResolveFids(fids))
+
+    def resolve_path(self, path: bytes) -> int | None:
+        return self._router.call_client(messages.ResolvePath(path))
+
+    def close(self) -> None:
+        self._router.close()
+
+    def _read_indexes(self) -> list[int]:
+        return self._router.call_targets(self._router.metadata_targets, messages.GetCurrentIndex)
+
+    def _list_storage_targets(self) -> list[str]:
+        return [target for target in self._router.list_targets() if target.startswith("OST")]

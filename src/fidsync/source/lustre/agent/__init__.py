@@ -1,0 +1,1 @@
+"""The process that runs on Lustre nodes. It imports none of the columnar libraries."""

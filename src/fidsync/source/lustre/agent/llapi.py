@@ -1,0 +1,98 @@
+"""Bindings for liblustreapi, and the binary formats of Lustre's extended attributes."""
+
+import ctypes
+import functools
+import os
+import struct
+from pathlib import Path
+from typing import Any
+
+from fidsync.changelog.fid import pack_fid, unpack_fid
+
+_FID = struct.Struct("<QI4x")
+_PATH_MAX = 4096
+
+_LINK_HEADER = struct.Struct("<4xI16x")  # Entry count.
+_LINK_ENTRY = struct.Struct(">HQI4x")  # Entry length, parent FID. The name follows.
+
+_COMPOSITE_LAYOUT_MAGIC = 0x0BD60BD0
+_COMPOSITE_HEADER = struct.Struct("<I10xH16x")  # Magic, component count.
+_COMPONENT_ENTRY = struct.Struct("<24xI20x")  # Offset of the component's layout.
+_LAYOUT_PATTERN = struct.Struct("<4xI")
+_PATTERN_MDT = 0x100
+_HASH_FLAG_MIGRATION = 0x80000000
+
+# Up to this sequence, an inode number is `sequence << 24 | object_id`. Above, it is a hash.
+MAX_INVERTIBLE_SEQUENCE = (1 << 40) - 1
+
+
+def convert_inode_number(inode_number: int) -> int:
+    """Return the FID for `st_ino` or `d_ino`, which saves one lookup per directory entry."""
+    return pack_fid(*divmod(inode_number, 1 << 24))
+
+
+def parse_parent_fids(value: bytes) -> list[int]:
+    """Return the parent of each link in the attribute `trusted.link`. It can be a stripe."""
+    parent_fids, offset = [], _LINK_HEADER.size
+    for _ in range(*_LINK_HEADER.unpack_from(value)):
+        length, sequence, object_id = _LINK_ENTRY.unpack_from(value, offset)
+        parent_fids.append(pack_fid(sequence, object_id))
+        offset += length
+    return parent_fids
+
+
+def is_migrating(directory_layout: bytes) -> bool:
+    """Return whether the attribute `trusted.lmv` is that of a partly migrated directory."""
+    return bool(int.from_bytes(directory_layout[12:16], "little") & _HASH_FLAG_MIGRATION)
+
+
+def has_data_on_mdt(layout: bytes) -> bool:
+    """Return whether the attribute `lustre.lov` has a Data-on-MDT component."""
+    if len(layout) < _COMPOSITE_HEADER.size:
+        return False
+    magic, component_count = _COMPOSITE_HEADER.unpack_from(layout)
+    entries = layout[_COMPOSITE_HEADER.size :][: component_count * _COMPONENT_ENTRY.size]
+    return magic == _COMPOSITE_LAYOUT_MAGIC and any(
+        _LAYOUT_PATTERN.unpack_from(layout, offset)[0] & _PATTERN_MDT
+        for (offset,) in _COMPONENT_ENTRY.iter_unpack(entries)
+    )
+
+
+def get_data_version(descriptor: int) -> int:
+    version = ctypes.c_uint64()
+    _call_function("llapi_get_data_version", descriptor, ctypes.byref(version), ctypes.c_uint64(0))
+    return version.value
+
+
+def resolve_fid(mount_path: Path, fid: int) -> bytes:
+    """Return the absolute path, within the file system, of the first link to `fid`."""
+    path, encoded_fid = ctypes.create_string_buffer(_PATH_MAX), _FID.pack(*unpack_fid(fid))
+    descriptor = os.open(mount_path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        _call_function("llapi_fid2path_at", descriptor, encoded_fid, path, _PATH_MAX, None, None)
+    finally:
+        os.close(descriptor)
+    return b"/" + path.value.strip(b"/")
+
+
+def resolve_path(mount_path: Path, path: bytes) -> int:
+    """Look up one name at a time, so that neither a symlink nor ".." leaves the file system."""
+    descriptor = os.open(mount_path, os.O_PATH)
+    try:
+        for name in filter(None, os.path.normpath(b"/" + path).split(b"/")):
+            child_descriptor = os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=descriptor)
+            os.close(descriptor)
+            descriptor = child_descriptor
+        return convert_inode_number(os.fstat(descriptor).st_ino)
+    finally:
+        os.close(descriptor)
+
+
+@functools.cache
+def load_library() -> ctypes.CDLL:
+    return ctypes.CDLL("liblustreapi.so.1")
+
+
+def _call_function(name: str, *arguments: Any) -> None:
+    if (result := getattr(load_library(), name)(*arguments)) < 0:
+        raise OSError(-result, f"{name}: {os.strerror(-result)}")

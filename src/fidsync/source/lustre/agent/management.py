@@ -1,0 +1,72 @@
+"""Operations on the management server: the write barrier and the configuration logs."""
+
+import math
+import re
+import secrets
+import threading
+import time
+
+from fidsync.source.errors import BarrierError
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.node import CommandError, Node, read_parameter, run_tool
+from fidsync.source.lustre.messages import MGS
+
+
+def parse_registered_targets(text: str) -> list[str]:
+    """Parse the parameter `mgs.MGS.live.FILE_SYSTEM`."""
+    return re.findall(r"^\S+-((?:MDT|OST)[0-9a-f]{4})$", text, re.MULTILINE)
+
+
+class ManagementService:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        # Lustre's barrier has no owner or generation, so the agent supplies one.
+        self._barrier_lock = threading.Lock()
+        self._generation: int | None = None
+        self._deadline = 0.0
+
+    def list_targets(self, _request: messages.ListRegisteredTargets) -> list[str]:
+        return parse_registered_targets(read_parameter(f"mgs/MGS/live/{self._node.file_system}"))
+
+    def freeze(self, request: messages.Freeze) -> int:
+        # Lustre counts whole seconds, so a timeout of 1 could expire at once.
+        timeout_seconds = max(2, math.ceil(request.timeout_seconds))
+        with self._barrier_lock:
+            deadline = time.monotonic() + timeout_seconds
+            try:
+                run_tool("lctl", "barrier_freeze", self._node.file_system, str(timeout_seconds))
+            except CommandError as error:
+                raise BarrierError(str(error)) from error
+            self._generation, self._deadline = secrets.randbits(63), deadline
+            return self._generation
+
+    def thaw(self, request: messages.Thaw) -> bool:
+        with self._barrier_lock:
+            # After the deadline, an active barrier can be that of an administrator.
+            if request.generation != self._generation or time.monotonic() >= self._deadline:
+                return False
+            self._generation = None
+            state = run_tool("lctl", "barrier_stat", "--state", self._node.file_system).strip()
+            if state == "frozen":
+                run_tool("lctl", "barrier_thaw", self._node.file_system)
+            return state == "frozen"
+
+    def fork_configuration(self, request: messages.ForkConfiguration) -> None:
+        name = self._node.get_snapshot_file_system(request.snapshot_name)
+        with self._node.lock_for_mount(MGS, request.snapshot_name):
+            if not _has_configuration(name):
+                run_tool("lctl", "fork_lcfg", self._node.file_system, name)
+
+    def erase_configuration(self, request: messages.EraseConfiguration) -> None:
+        name = self._node.get_snapshot_file_system(request.snapshot_name)
+        with self._node.lock_for_destruction(MGS, request.snapshot_name):
+            try:
+                run_tool("lctl", "erase_lcfg", name)
+            except CommandError:
+                # After erasing, lctl 2.18 fails if the MGS has no persistent parameters.
+                if _has_configuration(name):
+                    raise
+
+
+def _has_configuration(file_system: str) -> bool:
+    return f"{file_system}-client" in run_tool("lctl", "--device", MGS, "llog_catlist").split()

@@ -1,0 +1,117 @@
+"""Operations on a metadata server: change log users and open files."""
+
+import re
+import threading
+from collections import defaultdict
+from contextlib import suppress
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import parse_fid
+from fidsync.errors import CorruptDataError
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.node import (
+    Node,
+    find_parameter,
+    find_parameters,
+    read_parameter,
+    run_tool,
+)
+from fidsync.source.lustre.agent.state import StateService
+from fidsync.source.lustre.messages import ChangelogState, ChangelogUser
+
+# An MDT records the union of its own mask and those of its users. OPEN is unnecessary because
+# the OSTs report every changed file.
+REQUIRED_MASK = frozenset(
+    {"CREAT", "MKDIR", "HLINK", "SLINK", "MKNOD", "UNLNK", "RMDIR", "RENME", "RNMTO", "MIGRT"}
+    | {"CLOSE", "LYOUT", "TRUNC", "SATTR", "XATTR", "HSM", "MTIME", "CTIME", "FLRW", "RESYNC"}
+)
+
+_INDEX_PATTERN = re.compile(r"current.index: (\d+)")
+_USER_PATTERN = re.compile(r"cl(\d+)(?:-(\S+))?\s+(\d+) \(\d+\)(?: mask=(\S*))?\s*")
+
+
+def parse_changelog_users(text: str) -> tuple[int, dict[str, ChangelogUser]]:
+    """Return the current index and the named users in the parameter `mdd.*.changelog_users`."""
+    if not (index_match := _INDEX_PATTERN.match(text)):
+        raise CorruptDataError(f"changelog_users has no current index: {text!r}")
+    users = {}
+    for line in text.splitlines()[2:]:
+        if not (match := _USER_PATTERN.fullmatch(line)):
+            raise CorruptDataError(f"changelog_users has a malformed line: {line!r}")
+        user_id, name, position, mask = match.groups()
+        if name:
+            types = frozenset(mask.split(",")) if mask else None
+            users[name] = ChangelogUser(int(user_id), int(position), types)
+    return int(index_match[1]), users
+
+
+def parse_open_files(text: str) -> BitMap64:
+    return BitMap64(map(parse_fid, text.split()))
+
+
+def read_changelog_users(device_name: str) -> tuple[int, dict[str, ChangelogUser]]:
+    return parse_changelog_users(read_parameter(f"mdd/{device_name}/changelog_users"))
+
+
+class MetadataService:
+    def __init__(self, node: Node, state: StateService) -> None:
+        self._node = node
+        self._state = state
+        self._locks: defaultdict[tuple[str, str], threading.Lock] = defaultdict(threading.Lock)
+        self._committed_states: dict[tuple[str, str], ChangelogState] = {}
+
+    def register_consumer(self, request: messages.RegisterConsumer) -> None:
+        target, consumer = request.target, request.consumer
+        with self._locks[target, consumer]:
+            state = self._read_state(target, consumer)
+            if state.user is None:
+                key = f"{_get_registration_prefix(consumer)}{state.registration_count}"
+                self._state.create_value(messages.CreateState(target, key, b""))
+                mask = ",".join(sorted(REQUIRED_MASK))
+                self._change_users(target, "changelog_register", "--user", consumer, "--mask", mask)
+
+    def deregister_consumer(self, request: messages.DeregisterConsumer) -> None:
+        with self._locks[request.target, request.consumer]:
+            if user := self._read_state(request.target, request.consumer).user:
+                self._change_users(request.target, "changelog_deregister", f"cl{user.user_id}")
+
+    def get_changelog_state(self, request: messages.GetChangelogState) -> ChangelogState:
+        key = request.target, request.consumer
+        with self._locks[key]:
+            state = self._read_state(*key)
+        # The current index includes uncommitted records. A crash would discard them and give
+        # their indexes to other operations.
+        if state != self._committed_states.get(key):
+            self._commit_transactions(request.target)
+            self._committed_states[key] = state
+        return state
+
+    def get_current_index(self, request: messages.GetCurrentIndex) -> int:
+        return read_changelog_users(self._node.get_device_name(request.target))[0]
+
+    def list_open_files(self, request: messages.ListOpenFiles) -> BitMap64:
+        exports = f"mdt/{self._node.get_device_name(request.target)}/exports"
+        fids = BitMap64()
+        for path in find_parameters(f"{exports}/*/open_files"):
+            with suppress(FileNotFoundError):  # The client has disconnected.
+                fids |= parse_open_files(path.read_text())
+        find_parameter(exports)  # An unmounted MDT must not look like one without clients.
+        return fids
+
+    def _read_state(self, target: str, consumer: str) -> ChangelogState:
+        current_index, users = read_changelog_users(self._node.get_device_name(target))
+        prefix = _get_registration_prefix(consumer)
+        registrations = self._state.list_keys(messages.ListStateKeys(target, prefix))
+        return ChangelogState(current_index, users.get(consumer), len(registrations))
+
+    def _change_users(self, target: str, *arguments: str) -> None:
+        run_tool("lctl", "--device", self._node.get_device_name(target), *arguments)
+        self._commit_transactions(target)
+
+    def _commit_transactions(self, target: str) -> None:
+        find_parameter(f"osd-zfs/{self._node.get_device_name(target)}/force_sync").write_text("1")
+
+
+def _get_registration_prefix(consumer: str) -> str:
+    return f"_registrations/{consumer}/"  # No valid request key starts with an underscore.

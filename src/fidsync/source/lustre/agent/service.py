@@ -1,0 +1,99 @@
+"""Maps each request type to the operation that executes it."""
+
+import functools
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from fidsync.errors import ConfigurationError
+from fidsync.rpc.server import Handlers
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.client import ClientService
+from fidsync.source.lustre.agent.management import ManagementService
+from fidsync.source.lustre.agent.metadata import MetadataService
+from fidsync.source.lustre.agent.node import Node, run_tool
+from fidsync.source.lustre.agent.reader import SnapshotReader
+from fidsync.source.lustre.agent.setup import list_node_problems
+from fidsync.source.lustre.agent.snapshots import SnapshotService
+from fidsync.source.lustre.agent.state import StateService
+
+RUNTIME_DIRECTORY = Path("/run/fidsync")
+
+
+def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
+    """Return the handlers of an agent that mounts snapshots below `runtime_directory`."""
+    node = Node(file_system, runtime_directory.resolve() / file_system)
+    node.runtime_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    management = ManagementService(node)
+    state = StateService(node)
+    metadata = MetadataService(node, state)
+    snapshots = SnapshotService(node)
+    client = ClientService(node)
+    snapshot_reads: dict[type, Callable[[SnapshotReader, Any], object]] = {
+        messages.ReadInodes: SnapshotReader.read_inodes,
+        messages.ListDirectories: SnapshotReader.list_directories,
+        messages.ContinueListing: SnapshotReader.continue_listing,
+        messages.ListParents: SnapshotReader.list_parents,
+        messages.ResolveMigrations: SnapshotReader.resolve_migrations,
+        messages.ListExtents: SnapshotReader.list_extents,
+        messages.ReadData: SnapshotReader.read_data,
+    }
+    return {
+        messages.GetRoles: functools.partial(_get_roles, node),
+        messages.PingTarget: functools.partial(_ping_target, node),
+        messages.GetIdentity: functools.partial(_get_identity, node),
+        messages.ListSetupProblems: functools.partial(list_node_problems, node),
+        messages.ListRegisteredTargets: management.list_targets,
+        messages.Freeze: management.freeze,
+        messages.Thaw: management.thaw,
+        messages.ForkConfiguration: management.fork_configuration,
+        messages.EraseConfiguration: management.erase_configuration,
+        messages.GetState: state.get_value,
+        messages.ListStateKeys: state.list_keys,
+        messages.CreateState: state.create_value,
+        messages.DeleteState: state.delete_value,
+        messages.RegisterConsumer: metadata.register_consumer,
+        messages.DeregisterConsumer: metadata.deregister_consumer,
+        messages.GetChangelogState: metadata.get_changelog_state,
+        messages.GetCurrentIndex: metadata.get_current_index,
+        messages.ListOpenFiles: metadata.list_open_files,
+        messages.CreateSnapshot: snapshots.create_snapshot,
+        messages.ListSnapshots: snapshots.list_snapshots,
+        messages.MountSnapshot: snapshots.mount_snapshot,
+        messages.DestroySnapshot: snapshots.destroy_snapshot,
+        messages.ListChangedFiles: snapshots.list_changed_files,
+        messages.CreateBookmark: snapshots.create_bookmark,
+        messages.DestroyBookmarks: snapshots.destroy_bookmarks,
+        messages.ReadRecords: client.read_records,
+        messages.ClearRecords: client.clear_records,
+        messages.ResolveFids: client.resolve_fids,
+        messages.ResolvePath: client.resolve_path,
+        messages.CountInodes: client.count_inodes,
+        messages.MountClient: client.mount_snapshot,
+        messages.UnmountClient: client.unmount_snapshot,
+        messages.ListClientMounts: client.list_snapshots,
+        **{
+            request_type: functools.partial(client.read_snapshot, read)
+            for request_type, read in snapshot_reads.items()
+        },
+    }
+
+
+def _get_roles(node: Node, request: messages.GetRoles) -> messages.NodeRoles:
+    if request.file_system != node.file_system:
+        raise ConfigurationError(
+            f"the agent on {os.uname().nodename} serves the file system {node.file_system!r}, "
+            f"not {request.file_system!r}"
+        )
+    return messages.NodeRoles(list(node.list_targets()), node.find_client_mount() is not None)
+
+
+def _ping_target(node: Node, request: messages.PingTarget) -> None:
+    node.get_dataset(request.target)
+
+
+def _get_identity(node: Node, _request: messages.GetIdentity) -> str:
+    dataset = node.get_dataset(messages.ROOT_TARGET)
+    guid = run_tool("zfs", "get", "-H", "-p", "-o", "value", "guid", dataset)
+    return f"{node.file_system}-{int(guid):016x}"

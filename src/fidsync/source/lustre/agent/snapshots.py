@@ -1,0 +1,130 @@
+"""ZFS snapshots and bookmarks of the local MDTs and OSTs.
+
+These are the steps of `lctl snapshot_create` and `lctl snapshot_mount`. Running them here needs no
+remote root shell, and leaves one command per target inside the barrier.
+"""
+
+import subprocess
+from pathlib import Path
+
+from pyroaring import BitMap64
+
+from fidsync.errors import CorruptDataError
+from fidsync.source.errors import SnapshotMissingError
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.node import (
+    CommandError,
+    Node,
+    is_mounted,
+    mount_device,
+    run_tool,
+    unmount_path,
+)
+from fidsync.source.lustre.agent.send_stream import list_stream_files
+from fidsync.source.lustre.messages import MGS, ROOT_TARGET
+
+# The agent neither lists nor destroys a snapshot or a bookmark without this prefix.
+_NAME_PREFIX = "fidsync."
+
+
+class SnapshotService:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+
+    def create_snapshot(self, request: messages.CreateSnapshot) -> None:
+        prefix = self._get_snapshot_prefix(request.target)
+        run_tool("zfs", "snapshot", prefix + request.snapshot_name)
+
+    def list_snapshots(self, request: messages.ListSnapshots) -> list[str]:
+        return _list_names(self._get_snapshot_prefix(request.target))
+
+    def mount_snapshot(self, request: messages.MountSnapshot) -> None:
+        target, name = request.target, request.snapshot_name
+        mount_path = self._get_mount_path(target, name)
+        with self._node.lock_for_mount(target, name):
+            if not is_mounted(mount_path):
+                snapshot = self._require_snapshot(target, name)
+                run_tool("zfs", "set", *self._list_properties(request), snapshot)
+                options = "rdonly_dev,nomgs" if target == ROOT_TARGET else "rdonly_dev"
+                mount_device(snapshot, mount_path, "lustre", options)
+
+    def destroy_snapshot(self, request: messages.DestroySnapshot) -> None:
+        prefix = self._get_snapshot_prefix(request.target)
+        with self._node.lock_for_destruction(request.target, request.snapshot_name):
+            unmount_path(self._get_mount_path(request.target, request.snapshot_name), "--force")
+            if request.snapshot_name in _list_names(prefix):
+                run_tool("zfs", "destroy", prefix + request.snapshot_name)
+
+    def list_changed_files(self, request: messages.ListChangedFiles) -> BitMap64 | None:
+        arguments = ["zfs", "send", "--large-block", "--compressed"]
+        if request.base_snapshot_name is not None:
+            prefix = self._get_bookmark_prefix(request.target, request.consumer)
+            if request.base_snapshot_name not in _list_names(prefix):
+                return None
+            arguments += ["-i", prefix + request.base_snapshot_name]
+        arguments.append(self._get_snapshot_prefix(request.target) + request.snapshot_name)
+        with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            assert process.stdout is not None and process.stderr is not None
+            try:
+                fids = list_stream_files(process.stdout)
+            except CorruptDataError as error:
+                process.stdout.close()
+                raise CommandError(
+                    f"`{' '.join(arguments)}`: {process.stderr.read().decode().strip()} ({error})"
+                ) from error
+            if process.wait():
+                raise CommandError(f"`{' '.join(arguments)}`: {process.stderr.read().decode()}")
+        return fids
+
+    def create_bookmark(self, request: messages.CreateBookmark) -> None:
+        """A bookmark can start an incremental stream. Unlike a snapshot, it retains no data."""
+        prefix = self._get_bookmark_prefix(request.target, request.consumer)
+        snapshot = self._require_snapshot(request.target, request.snapshot_name)
+        try:
+            run_tool("zfs", "bookmark", snapshot, prefix + request.snapshot_name)
+        except CommandError:
+            if request.snapshot_name not in _list_names(prefix):
+                raise
+
+    def destroy_bookmarks(self, request: messages.DestroyBookmarks) -> None:
+        prefix = self._get_bookmark_prefix(request.target, request.consumer)
+        names = _list_names(prefix)
+        if (retained_name := request.snapshot_name) is not None:
+            names = names[: names.index(retained_name)] if retained_name in names else []
+        for name in names:
+            run_tool("zfs", "destroy", prefix + name)
+
+    def _list_properties(self, request: messages.MountSnapshot) -> list[str]:
+        """Return the target's Lustre properties, with the snapshot's file system name."""
+        dataset = self._node.get_dataset(request.target)
+        output = run_tool("zfs", "get", "-H", "-s", "local", "-o", "property,value", "all", dataset)
+        properties = dict(line.split("\t", 1) for line in output.splitlines())
+        file_system = self._node.get_snapshot_file_system(request.snapshot_name)
+        properties["lustre:fsname"] = file_system
+        properties["lustre:svname"] = f"{file_system}-{request.target}"
+        if "lustre:mgsnode" not in properties and MGS in self._node.list_targets():
+            properties["lustre:mgsnode"] = ",".join(run_tool("lctl", "list_nids").split())
+        return [f"{key}={value}" for key, value in properties.items() if key.startswith("lustre:")]
+
+    def _require_snapshot(self, target: str, name: str) -> str:
+        prefix = self._get_snapshot_prefix(target)
+        if name not in _list_names(prefix):
+            raise SnapshotMissingError(f"snapshot {name} does not exist on {target}")
+        return prefix + name
+
+    def _get_snapshot_prefix(self, target: str) -> str:
+        return f"{self._node.get_dataset(target)}@{_NAME_PREFIX}"
+
+    def _get_bookmark_prefix(self, target: str, consumer: str) -> str:
+        return f"{self._node.get_dataset(target)}#{_NAME_PREFIX}{consumer}."
+
+    def _get_mount_path(self, target: str, name: str) -> Path:
+        return self._node.runtime_directory / target / name
+
+
+def _list_names(prefix: str) -> list[str]:
+    """Return the suffixes of the snapshots or bookmarks that start with `prefix`, oldest first."""
+    kind, separator = ("bookmark", "#") if "#" in prefix else ("snapshot", "@")
+    dataset = prefix.partition(separator)[0]
+    output = run_tool("zfs", "list", "-H", "-o", "name", "-s", "createtxg", "-t", kind, dataset)
+    return [name.removeprefix(prefix) for name in output.splitlines() if name.startswith(prefix)]

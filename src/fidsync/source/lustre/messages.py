@@ -1,0 +1,274 @@
+"""The complete set of operations that an agent executes.
+
+A string that reaches a command line or a path is validated by its type when it is decoded.
+"""
+
+from typing import Annotated
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.errors import UnreachableError
+from fidsync.rpc.protocol import Request
+
+MGS = "MGS"
+ROOT_TARGET = "MDT0000"
+
+Target = Annotated[str, msgspec.Meta(pattern=r"^(MDT|OST)[0-9a-f]{4}\Z")]
+ConsumerName = Annotated[str, msgspec.Meta(pattern=r"^[a-z][a-z0-9]{0,14}\Z")]
+SnapshotName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
+StateKey = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_/-]{0,199}\Z")]
+Unsigned = Annotated[int, msgspec.Meta(ge=0)]
+ByteRange = tuple[Unsigned, Unsigned, Unsigned]  # FID, offset, length.
+Entry = tuple[int, bytes, int]  # Parent FID, name, FID.
+# The columns of INODE_SCHEMA.
+Inode = tuple[int, int, int, int, int, int, int, int, int, int, int, bytes | None, bytes | None]
+
+
+class NotMountedError(UnreachableError):
+    """The node has not mounted the target or the file system, as after a failover."""
+
+
+class SnapshotNotMountedError(UnreachableError):
+    """The client has not mounted the snapshot."""
+
+
+class NodeRoles(msgspec.Struct, frozen=True):
+    targets: list[str]  # Includes MGS on the management server.
+    is_client: bool
+
+
+class GetRoles(Request[NodeRoles]):
+    file_system: str
+
+
+class SetupProblem(msgspec.Struct, frozen=True):
+    description: str
+    remedy: str
+    is_fatal: bool = True
+
+
+class ListSetupProblems(Request[list[SetupProblem]]):
+    consumer: ConsumerName
+
+
+# Management server
+
+
+class ListRegisteredTargets(Request[list[str]]):
+    pass
+
+
+class Freeze(Request[int]):
+    """Returns the generation of the barrier."""
+
+    timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=3600)]
+
+
+class Thaw(Request[bool]):
+    generation: int
+
+
+class ForkConfiguration(Request[None]):
+    snapshot_name: SnapshotName
+
+
+class EraseConfiguration(Request[None]):
+    snapshot_name: SnapshotName
+
+
+# Metadata servers
+
+
+class GetIdentity(Request[str]):
+    pass
+
+
+class RegisterConsumer(Request[None]):
+    target: Target
+    consumer: ConsumerName
+
+
+class DeregisterConsumer(Request[None]):
+    target: Target
+    consumer: ConsumerName
+
+
+class ChangelogUser(msgspec.Struct, frozen=True):
+    user_id: int  # The N of "clN".
+    position: int
+    mask: frozenset[str] | None  # None if the user follows the server's mask.
+
+
+class ChangelogState(msgspec.Struct, frozen=True):
+    current_index: int
+    user: ChangelogUser | None
+    registration_count: int  # Lustre reuses the ID of a deregistered user after a restart.
+
+
+class GetChangelogState(Request[ChangelogState]):
+    """Returns a state that is committed to disk."""
+
+    target: Target
+    consumer: ConsumerName
+
+
+class GetCurrentIndex(Request[int]):
+    """Includes uncommitted records, unless a barrier is active."""
+
+    target: Target
+
+
+class ListOpenFiles(Request[BitMap64]):
+    target: Target
+
+
+class GetState(Request[bytes | None]):
+    target: Target
+    key: StateKey
+
+
+class ListStateKeys(Request[list[str]]):
+    target: Target
+    prefix: str
+
+
+class CreateState(Request[bool]):
+    target: Target
+    key: StateKey
+    value: bytes
+
+
+class DeleteState(Request[None]):
+    target: Target
+    key: StateKey
+
+
+# Metadata and storage servers
+
+
+class PingTarget(Request[None]):
+    target: Target
+
+
+class CreateSnapshot(Request[None]):
+    target: Target
+    snapshot_name: SnapshotName
+
+
+class ListSnapshots(Request[list[str]]):
+    target: Target
+
+
+class MountSnapshot(Request[None]):
+    target: Target
+    snapshot_name: SnapshotName
+
+
+class DestroySnapshot(Request[None]):
+    target: Target
+    snapshot_name: SnapshotName
+
+
+class ListChangedFiles(Request[BitMap64 | None]):
+    """Returns None if the changes are unknown."""
+
+    target: Target
+    consumer: ConsumerName
+    base_snapshot_name: SnapshotName | None  # A bookmarked snapshot, or None to list every file.
+    snapshot_name: SnapshotName
+
+
+class CreateBookmark(Request[None]):
+    target: Target
+    consumer: ConsumerName
+    snapshot_name: SnapshotName
+
+
+class DestroyBookmarks(Request[None]):
+    """Destroys the bookmarks older than that of `snapshot_name`, or all if it is None."""
+
+    target: Target
+    consumer: ConsumerName
+    snapshot_name: SnapshotName | None
+
+
+# Clients
+
+
+class ReadRecords(Request[bytes]):
+    target: Target
+    start_index: Unsigned
+    end_index: Unsigned
+
+
+class ClearRecords(Request[bool]):
+    """Returns False if Lustre rejects the consumer or the index."""
+
+    target: Target
+    user_id: Unsigned
+    end_index: Unsigned
+
+
+class ResolveFids(Request[dict[int, bytes]]):
+    fids: BitMap64
+
+
+class ResolvePath(Request[int | None]):
+    path: bytes
+
+
+class CountInodes(Request[int]):
+    pass
+
+
+class MountClient(Request[None]):
+    snapshot_name: SnapshotName
+
+
+class UnmountClient(Request[None]):
+    snapshot_name: SnapshotName
+
+
+class ListClientMounts(Request[list[str]]):
+    pass
+
+
+class ReadInodes(Request[list[Inode]]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
+class EntryPage(msgspec.Struct, frozen=True):
+    entries: list[Entry]
+    cursor: str | None  # Valid once, on the same agent. None on the last page.
+
+
+class ListDirectories(Request[EntryPage]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
+class ContinueListing(Request[EntryPage]):
+    snapshot_name: SnapshotName
+    cursor: str
+
+
+class ListParents(Request[BitMap64]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
+class ResolveMigrations(Request[dict[int, int]]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
+class ListExtents(Request[list[ByteRange]]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
+class ReadData(Request[bytes]):
+    snapshot_name: SnapshotName
+    ranges: list[ByteRange]

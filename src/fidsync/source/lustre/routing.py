@@ -1,0 +1,133 @@
+"""Sends each request to the agent whose node has the target, or the file system, mounted."""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed, wait
+from typing import TypeVar
+
+from fidsync.config import LustreConfig, TlsConfig
+from fidsync.errors import ConfigurationError, UnreachableError
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.messages import MGS, NodeRoles
+
+T = TypeVar("T")
+
+_MAX_THREAD_COUNT = 2048  # All targets take their snapshots at once, to keep the barrier short.
+_PROBE_INTERVAL_SECONDS = 30.0
+
+
+class Router:
+    """Learns the roles of the agents on demand, and forgets those of an agent that fails."""
+
+    def __init__(self, config: LustreConfig, tls: TlsConfig) -> None:
+        self.agents = [
+            Client(node.address, tls, config.agent_timeout_seconds) for node in config.agents
+        ]
+        self.metadata_targets = [f"MDT{index:04x}" for index in range(config.metadata_target_count)]
+        self.executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
+        self._config = config
+        self._roles: dict[Client, NodeRoles] = {}
+        self._probes: dict[Client, Future[None]] = {}
+        self._probe_lock = threading.Lock()
+        self._next_probe_time = 0.0
+
+    def close(self) -> None:
+        self.executor.shutdown(wait=False)
+        for agent in self.agents:
+            agent.close()
+
+    def list_targets(self) -> list[str]:
+        """Return the MDTs and OSTs that the MGS knows, so that none is omitted silently."""
+        registered = self.call_target(MGS, messages.ListRegisteredTargets())
+        targets = sorted(set(registered) - set(self._config.retired_targets))
+        metadata_targets = [target for target in targets if target.startswith("MDT")]
+        if metadata_targets != self.metadata_targets:
+            raise ConfigurationError(
+                f"source.metadata_target_count is {len(self.metadata_targets)}, but "
+                f"{self._config.file_system} has {', '.join(metadata_targets)}"
+            )
+        return targets
+
+    def call_target(self, target: str, request: Request[ReplyT]) -> ReplyT:
+        agent, *_ = self._find_agents(lambda roles: target in roles.targets, target)
+        try:
+            return agent.call(request)
+        except UnreachableError as error:
+            self._roles.pop(agent, None)
+            raise UnreachableError(f"{target}: {error}") from error
+
+    def call_targets(
+        self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
+    ) -> list[ReplyT]:
+        """Call `targets` in parallel. An error is raised only after every call has ended."""
+        calls = [
+            self.executor.submit(self.call_target, target, create_request(target))
+            for target in targets
+        ]
+        wait(calls)
+        return [call.result() for call in calls]
+
+    def run_on_client(self, function: Callable[[Client], T]) -> T:
+        """Call the idempotent `function` with a random client agent, and fail over to others."""
+        agents = self._find_agents(lambda roles: roles.is_client, "a client")
+        random.shuffle(agents)
+        while True:
+            agent = agents.pop()
+            try:
+                return function(agent)
+            except UnreachableError:
+                self._roles.pop(agent, None)
+                if not agents:
+                    raise
+
+    def call_client(self, request: Request[ReplyT]) -> ReplyT:
+        return self.run_on_client(lambda agent: agent.call(request))
+
+    def call_reachable_clients(self, request: Request[ReplyT]) -> list[ReplyT]:
+        agents = self._find_agents(lambda roles: roles.is_client, "a client")
+        calls = {agent: self.executor.submit(agent.call, request) for agent in agents}
+        replies = []
+        for agent, call in calls.items():
+            try:
+                replies.append(call.result())
+            except UnreachableError:
+                self._roles.pop(agent, None)
+        return replies
+
+    def _find_agents(self, has_role: Callable[[NodeRoles], bool], role_name: str) -> list[Client]:
+        """Return as soon as one agent has the role, without waiting for those that are down."""
+
+        def list_agents() -> list[Client]:
+            return [agent for agent, roles in self._roles.copy().items() if has_role(roles)]
+
+        if agents := list_agents():
+            if time.monotonic() > self._next_probe_time:
+                self._start_probes()  # A client that has recovered should take load again.
+            return agents
+        errors = []
+        for probe in as_completed(self._start_probes()):
+            try:
+                probe.result()
+            except UnreachableError as error:
+                errors.append(f"; {error}")
+            if agents := list_agents():
+                return agents
+        raise UnreachableError(
+            f"no reachable agent has mounted {role_name} of {self._config.file_system}"
+            + "".join(errors[:3])
+        )
+
+    def _start_probes(self) -> list[Future[None]]:
+        with self._probe_lock:
+            self._next_probe_time = time.monotonic() + _PROBE_INTERVAL_SECONDS
+            for agent in self.agents:
+                if agent not in self._probes or self._probes[agent].done():
+                    self._probes[agent] = self.executor.submit(self._probe_agent, agent)
+            return list(self._probes.values())
+
+    def _probe_agent(self, agent: Client) -> None:
+        self._roles[agent] = agent.call(messages.GetRoles(self._config.file_system))

@@ -1,0 +1,81 @@
+"""The snapshot interface on Lustre. A snapshot is mounted when it is first read."""
+
+from collections.abc import Iterator
+from concurrent.futures import wait
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.encoding import Buffer
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.source.errors import SnapshotMissingError
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SnapshotNotMountedError
+from fidsync.source.lustre.routing import Router
+
+_REMOUNT_INTERVAL_SECONDS = 30.0
+
+
+class LustreSnapshot:
+    def __init__(self, router: Router, name: str) -> None:
+        self._router = router
+        self._name = name
+
+    def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
+        rows = self._call_client(messages.ReadInodes(self._name, fids))[1] if fids else []
+        return pl.DataFrame(rows, INODE_SCHEMA, orient="row")
+
+    def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
+        if not fids:
+            return
+        agent, page = self._call_client(messages.ListDirectories(self._name, fids))
+        while True:
+            yield pl.DataFrame(page.entries, ENTRY_SCHEMA, orient="row")
+            if page.cursor is None:
+                return
+            page = agent.call(messages.ContinueListing(self._name, page.cursor))
+
+    def list_parents(self, fids: BitMap64) -> BitMap64:
+        return self._call_client(messages.ListParents(self._name, fids))[1] if fids else BitMap64()
+
+    def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
+        return self._call_client(messages.ResolveMigrations(self._name, fids))[1] if fids else {}
+
+    def list_extents(self, fids: BitMap64) -> pl.DataFrame:
+        rows = self._call_client(messages.ListExtents(self._name, fids))[1] if fids else []
+        return pl.DataFrame(rows, RANGE_SCHEMA, orient="row")
+
+    def list_changed_ranges(self, versions: pl.DataFrame) -> pl.DataFrame | None:
+        return None
+
+    def read_data(self, ranges: pl.DataFrame) -> Buffer:
+        rows = ranges.select(RANGE_SCHEMA.names()).rows()
+        return self._call_client(messages.ReadData(self._name, rows))[1] if rows else b""
+
+    def _call_client(self, request: Request[ReplyT]) -> tuple[Client, ReplyT]:
+        def call_agent(agent: Client) -> tuple[Client, ReplyT]:
+            try:
+                return agent, agent.call(request)
+            except SnapshotNotMountedError:
+                self._mount_targets()
+                agent.call(messages.MountClient(self._name))
+                return agent, agent.call(request)
+
+        call = self._router.executor.submit(self._router.run_on_client, call_agent)
+        while wait([call], _REMOUNT_INTERVAL_SECONDS).not_done:
+            # A client waits forever for a target, and a restarted server mounts no snapshot.
+            self._mount_targets()
+        return call.result()
+
+    def _mount_targets(self) -> None:
+        """Start the snapshot as a read-only file system. Every step is idempotent."""
+        router, name = self._router, self._name
+        if name not in router.call_target(ROOT_TARGET, messages.ListSnapshots(ROOT_TARGET)):
+            raise SnapshotMissingError(f"snapshot {name} does not exist on {ROOT_TARGET}")
+        router.call_target(MGS, messages.ForkConfiguration(name))
+        router.call_target(ROOT_TARGET, messages.MountSnapshot(ROOT_TARGET, name))
+        router.call_targets(
+            router.list_targets(), lambda target: messages.MountSnapshot(target, name)
+        )

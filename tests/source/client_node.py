@@ -1,0 +1,66 @@
+"""Functions that the tests call on a Lustre client, which need not be the machine that runs pytest.
+
+As a program, this module executes the pickled calls on its standard input.
+"""
+
+import ctypes
+import os
+import pickle
+import subprocess
+import sys
+
+
+def run_command(*arguments):
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True)
+    if result.returncode:
+        raise OSError(f"{arguments} exited with {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+def make_directory(path, shard_index=0):
+    run_command("lfs", "mkdir", "-i", shard_index, os.fsdecode(path))
+
+
+def write_file(path, data, offset=None, should_sync=True):
+    flags = os.O_WRONLY | os.O_CREAT | (os.O_TRUNC if offset is None else 0)
+    descriptor = os.open(path, flags, 0o644)
+    try:
+        os.pwrite(descriptor, data, offset or 0)
+        if should_sync:
+            os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def overwrite_data(path, data):
+    """Write to the OST without any request that a barrier would block."""
+    descriptor = os.open(path, os.O_WRONLY)
+    os.write(descriptor, data)
+    os.close(descriptor)
+    run_command("lfs", "data_version", "-r", path)  # Flushes the client's cache.
+
+
+def punch_hole(path, offset, length):
+    """Unlike the fallocate command, this does not call fsync, which a barrier would block."""
+    keep_size_and_punch_hole = 0x3
+    with open(path, "r+b") as file:
+        bounds = ctypes.c_int64(offset), ctypes.c_int64(length)
+        if ctypes.CDLL(None, use_errno=True).fallocate(
+            file.fileno(), keep_size_and_punch_hole, *bounds
+        ):
+            raise OSError(ctypes.get_errno(), "fallocate failed", path)
+
+
+def serve_calls():
+    while sys.stdin.buffer.peek(1):
+        function, arguments, options = pickle.load(sys.stdin.buffer)
+        try:
+            result = function(*arguments, **options)
+        except Exception as error:
+            result = error
+        pickle.dump(result, sys.stdout.buffer)
+        sys.stdout.flush()
+
+
+if __name__ == "__main__":
+    serve_calls()

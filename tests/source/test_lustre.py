@@ -1,0 +1,73 @@
+"""Behavior that only a real Lustre file system has."""
+
+import os
+
+import polars as pl
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.source.errors import UnreadableFileError
+from fidsync.source.lustre.checks import list_setup_problems
+from tests.source import client_node, workload
+
+
+def list_unlogged_changes(site, cursor):
+    name = site.create_snapshot()
+    changes = site.source.list_unlogged_changes(cursor, name)
+    site.source.destroy_snapshot(name)
+    return changes
+
+
+def test_write_and_hole_punch_inside_a_barrier_are_found(lustre_site):
+    site, client, root = lustre_site, lustre_site.client, lustre_site.create_directory()
+    written, punched = f"{root}/written", f"{root}/punched"
+    for path in (written, punched):
+        client.write_file(path, b"x" * 10_000)
+    cursor = list_unlogged_changes(site, None).cursor
+
+    barrier = site.source.freeze(60)
+    client.call(client_node.overwrite_data, client.get_path(written), b"y")
+    client.call(client_node.punch_hole, client.get_path(punched), 0, 4096)
+    assert site.source.thaw(barrier), "the indexes changed, so the changes were logged"
+
+    expected = BitMap64([site.get_fid(written), site.get_fid(punched)])
+    for _ in range(2):  # A cursor remains valid until its successor is released.
+        changes = list_unlogged_changes(site, cursor)
+        assert expected <= changes.fids
+    site.source.release_unlogged_changes(changes.cursor)
+    assert list_unlogged_changes(site, changes.cursor).fids is not None
+    assert list_unlogged_changes(site, cursor).fids is None
+
+
+def test_partly_migrated_directory_has_one_fid(lustre_site):
+    site, client, root = lustre_site, lustre_site.client, lustre_site.create_directory()
+    client.mkdir(directory := f"{root}/migrated")
+    old_fid = site.get_fid(directory)
+    client.call(workload.interrupt_migration, client.get_path(directory), 1)
+    new_fid, names = site.get_fid(directory), client.call(os.listdir, client.get_path(directory))
+    snapshot = site.source.open_snapshot(site.create_snapshot())
+
+    fids = BitMap64([old_fid, new_fid])
+    assert snapshot.resolve_migrations(fids) == {old_fid: new_fid, new_fid: new_fid}
+    assert set(snapshot.read_inodes(fids)["fid"]) == {new_fid}
+    entries = pl.concat(snapshot.list_directories(fids))
+    expected = [(new_fid, name.encode(), site.get_fid(f"{directory}/{name}")) for name in names]
+    assert sorted(entries.rows()) == sorted(expected)
+    assert snapshot.list_parents(BitMap64(entries["fid"])) == BitMap64([new_fid])
+    client.call(workload.complete_migration, client.get_path(directory), 1)
+
+
+def test_data_on_mdt_is_refused(lustre_site):
+    site, path = lustre_site, f"{lustre_site.create_directory()}/file"
+    if not any("dom_stripesize" in item.description for item in list_setup_problems(site.config)):
+        pytest.skip("Data-on-MDT is disabled")
+    layout = ["-E", "64k", "-L", "mdt", "-E", "eof"]
+    site.client.run_command("lfs", "setstripe", *layout, site.client.get_path(path))
+    site.client.write_file(path, b"data")
+    ranges = pl.DataFrame([(site.get_fid(path), 0, 4)], RANGE_SCHEMA, orient="row")
+    snapshot = site.source.open_snapshot(site.create_snapshot())
+    site.client.unlink(path)
+    assert len(snapshot.read_inodes(BitMap64(ranges["fid"]))) == 1  # So it can be excluded.
+    with pytest.raises(UnreadableFileError, match="has data on an MDT"):
+        snapshot.read_data(ranges)
