@@ -29,6 +29,7 @@ BACKLOG_RATE_FACTOR = 3
 
 class Scenario(enum.StrEnum):
     UNREPLICATED = "unreplicated"
+    INITIAL_SYNC = "initial-sync"
     STEADY = "steady"
     CATCH_UP = "catch-up"
     FOLDED = "folded"
@@ -233,11 +234,11 @@ def run_benchmark(
         populate_files(testbed.config, population, files)
         print(f"populate: {files / (time.monotonic() - start_time):.0f} files/s")
         if Scenario.UNREPLICATED in scenarios:
-            scenarios.remove(Scenario.UNREPLICATED)
             benchmark.measure_unreplicated()
         benchmark.measure_initial_sync(files)
         for scenario in scenarios:
-            getattr(benchmark, f"measure_{scenario.name.lower()}")()
+            if scenario not in (Scenario.UNREPLICATED, Scenario.INITIAL_SYNC):
+                getattr(benchmark, f"measure_{scenario.name.lower()}")()
         testbed.verify_backup()
 
 

@@ -40,9 +40,9 @@ def test_random_traces_restore_to_the_tree_that_the_kernel_builds(create_cluster
     for line in lines:
         apply_line(expected_root, line)
 
-    for round_index in range(5):
+    for round_index in range(3):
         for stream in streams:
-            outcomes = apply_random_operations(expected_root, stream, generator, 60)
+            outcomes = apply_random_operations(expected_root, stream, generator, 100)
             lines += [operation for operation, error_number in outcomes if error_number is None]
         cluster.run("sim", "replay", write_trace(tmp_path / "trace.jsonl", lines))
         lines.clear()

@@ -36,6 +36,7 @@ def apply_line(root, line):
             os.close(descriptor)
         case trace.Truncate():
             os.truncate(path, line.size)
+            os.utime(path)  # Unlike ext4, tmpfs keeps the times if the size is unchanged.
         case trace.Rename():
             os.rename(path, f"{root}/{line.target}")
         case trace.Link():
