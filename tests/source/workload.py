@@ -50,8 +50,9 @@ def interrupt_migration(directory, shard_index):
         write_file(f"{directory}/static{number}", b"static", should_sync=False)
     inode_number = os.stat(directory).st_ino
     with subprocess.Popen(["lfs", "migrate", "-m", str(shard_index), directory]) as process:
-        while process.poll() is None and os.stat(directory).st_ino == inode_number:
-            time.sleep(0.01)
+        with contextlib.suppress(PermissionError):  # The old FID became a stripe during the call.
+            while process.poll() is None and os.stat(directory).st_ino == inode_number:
+                time.sleep(0.01)
         process.kill()
     assert "migrating" in run_command("lfs", "getdirstripe", directory)
 

@@ -7,7 +7,7 @@ import struct
 from pathlib import Path
 from typing import Any
 
-from fidsync.changelog.fid import pack_fid, unpack_fid
+from fidsync.changelog.fid import ROOT_FID, pack_fid, unpack_fid
 
 _FID = struct.Struct("<QI4x")
 _PATH_MAX = 4096
@@ -24,6 +24,12 @@ _HASH_FLAG_MIGRATION = 0x80000000
 
 # Up to this sequence, an inode number is `sequence << 24 | object_id`. Above, it is a hash.
 MAX_INVERTIBLE_SEQUENCE = (1 << 40) - 1
+FIRST_NORMAL_SEQUENCE = 0x200000400
+
+
+def is_reserved_fid(fid: int) -> bool:
+    """Return whether `fid` is one of Lustre's own objects, such as the directory `.lustre`."""
+    return fid != ROOT_FID and unpack_fid(fid)[0] < FIRST_NORMAL_SEQUENCE
 
 
 def convert_inode_number(inode_number: int) -> int:

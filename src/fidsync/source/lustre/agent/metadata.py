@@ -10,6 +10,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import parse_fid
 from fidsync.errors import CorruptDataError
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.llapi import is_reserved_fid
 from fidsync.source.lustre.agent.node import (
     Node,
     find_parameter,
@@ -47,7 +48,7 @@ def parse_changelog_users(text: str) -> tuple[int, dict[str, ChangelogUser]]:
 
 
 def parse_open_files(text: str) -> BitMap64:
-    return BitMap64(map(parse_fid, text.split()))
+    return BitMap64(fid for fid in map(parse_fid, text.split()) if not is_reserved_fid(fid))
 
 
 def read_changelog_users(device_name: str) -> tuple[int, dict[str, ChangelogUser]]:

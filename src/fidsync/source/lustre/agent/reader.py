@@ -92,6 +92,8 @@ class SnapshotReader:
 
     def _stat_inode(self, fid: int) -> os.stat_result | None:
         """Return None unless a directory entry names `fid`."""
+        if llapi.is_reserved_fid(fid):
+            return None
         # A single lstat would also report ENOENT for a file whose OST object is lost.
         try:
             descriptor = os.open(self._get_path(fid), os.O_PATH | os.O_NOFOLLOW)

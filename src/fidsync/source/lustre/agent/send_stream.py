@@ -16,6 +16,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import pack_fid
 from fidsync.errors import CorruptDataError
+from fidsync.source.lustre.agent.llapi import FIRST_NORMAL_SEQUENCE
 
 
 class _RecordType(enum.IntEnum):
@@ -39,7 +40,6 @@ _WRITE = struct.Struct("<32xQ10xB45xQ")  # Logical size, compression, compressed
 _SPILL = struct.Struct("<16xQ")
 _FID = struct.Struct("<QI")
 
-_FIRST_NORMAL_SEQUENCE = 0x200000400
 _IDIF_SEQUENCES = range(0x100000000, 0x200000000)
 
 
@@ -66,7 +66,7 @@ class _StreamObject:
         if not (match := _OBJECT_FID_PATTERN.search(self.attributes)):
             return False
         sequence, object_id = _FID.unpack(match[1])
-        holds_data = sequence >= _FIRST_NORMAL_SEQUENCE or sequence in _IDIF_SEQUENCES
+        holds_data = sequence >= FIRST_NORMAL_SEQUENCE or sequence in _IDIF_SEQUENCES
         return not (holds_data and object_id)
 
 

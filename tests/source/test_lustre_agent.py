@@ -1,0 +1,178 @@
+"""Agents without Lustre: captured mount tables and parameters replace /proc and /sys."""
+
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.cluster.certificates import create_certificates, get_tls_config
+from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
+from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
+from fidsync.rpc.server import Server
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent import node, setup
+from fidsync.source.lustre.agent.service import create_handlers
+from fidsync.source.lustre.checks import list_setup_problems
+from fidsync.source.lustre.routing import Router
+from tests.changelog.capture import CAPTURE_DIRECTORY
+
+CONSUMER = "testaf166d52"
+
+
+@pytest.fixture
+def start_agents(tmp_path):
+    """Return a function that serves each set of handlers and returns the configuration."""
+    create_certificates(tmp_path)
+    tls = get_tls_config(tmp_path, "primary")
+    with contextlib.ExitStack() as stack:
+
+        def start_servers(*handler_sets, consumer=CONSUMER, **settings):
+            agents = []
+            for handlers in handler_sets:
+                server = Server("127.0.0.1:0", tls, handlers)
+                stack.callback(server.close)
+                agents.append(NodeConfig(f"agent{len(agents)}", f"127.0.0.1:{server.port}"))
+            settings = {"file_system": "lab", "metadata_target_count": 4} | settings
+            return Config(
+                repository=str(tmp_path),
+                source=LustreConfig(agents=agents, **settings),
+                primary_tls=tls,
+                backup_tls=tls,
+                replication=ReplicationConfig(consumer=consumer),
+            )
+
+        yield start_servers
+
+
+@pytest.fixture
+def captured_node(tmp_path, monkeypatch):
+    def read_capture(name):
+        return (CAPTURE_DIRECTORY / "node" / name).read_text()
+
+    parameters = {
+        "version": "2.18.0",
+        "mgs/MGS/live/lab": read_capture("mgs-live.txt"),
+        "fld/srv-lab-MDT0000/fldb": read_capture("fldb.txt"),
+        "nodemap/active": "1",
+        "nodemap/default/audit_mode": "1",
+        "osd-zfs/lab-OST0000": "",
+        "osd-zfs/lab-OST0001": "",
+    }
+    for device_name in (f"lab-MDT000{index}" for index in range(4)):
+        parameters |= {
+            f"osd-zfs/{device_name}": "",
+            f"mdd/{device_name}/changelog_users": read_capture("changelog-users.txt"),
+            f"mdd/{device_name}/changelog_gc": "0",
+            f"mdd/{device_name}/enable_shard_pfid": "0",
+            f"mdt/{device_name}/enable_dir_auto_split": "0",
+            f"lod/{device_name}-mdtlov/dom_stripesize": "0",
+        }
+    for name, value in parameters.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(value)
+    mounts = node.parse_mounts(read_capture("mounts.txt"))
+    monkeypatch.setattr(node, "_PARAMETER_ROOTS", [tmp_path])
+    monkeypatch.setattr(node, "list_mounts", lambda: mounts)
+    monkeypatch.setattr(setup, "run_tool", lambda *_: "sa\tlocal\n")
+    monkeypatch.setattr(setup.llapi, "load_library", lambda: None)
+    return SimpleNamespace(handlers=create_handlers("lab", tmp_path), mounts=mounts)
+
+
+def open_router(config):
+    return contextlib.closing(Router(config.source, config.primary_tls))
+
+
+def test_check_accepts_a_correct_setup(start_agents, captured_node):
+    assert list_setup_problems(start_agents(captured_node.handlers)) == []
+
+
+@pytest.mark.parametrize(
+    ("parameter", "value", "expected_remedy"),
+    [
+        ("osd-zfs/lab-OST0001", None, "--backfstype=zfs"),
+        ("version", "2.15.6", "upgrade"),
+        ("mdd/lab-MDT0002/enable_shard_pfid", "1", "mdd.lab-MDT*.enable_shard_pfid=0"),
+        ("lod/lab-MDT0001-mdtlov/dom_stripesize", "1048576", "dom_stripesize=0"),
+        ("nodemap/default/audit_mode", "0", "--name default --property audit_mode"),
+        ("fld/srv-lab-MDT0000/fldb", "[0x10000000400-0x10040000400]:3:mdt", "not supported"),
+    ],
+)
+def test_check_refuses_a_setting(
+    start_agents, captured_node, tmp_path, parameter, value, expected_remedy
+):
+    if value is None:
+        (tmp_path / parameter).unlink()
+    else:
+        (tmp_path / parameter).write_text(value)
+    problem, *_ = list_setup_problems(start_agents(captured_node.handlers))
+    assert problem.is_fatal
+    assert expected_remedy in problem.remedy
+
+
+def test_check_refuses_a_mask_that_hides_changes(start_agents, captured_node):
+    problems = list_setup_problems(start_agents(captured_node.handlers, consumer="narrow"))
+    assert "cl5-narrow on MDT0000 lacks CLOSE" in problems[0].description
+
+
+def test_check_refuses_a_target_without_an_agent_unless_retired(start_agents, captured_node):
+    mounts, handlers = captured_node.mounts, captured_node.handlers
+    mounts[:] = [mount for mount in mounts if mount.device != "ost1/ost1"]
+    [problem] = list_setup_problems(start_agents(handlers))
+    assert "OST0001" in problem.description
+    assert list_setup_problems(start_agents(handlers, retired_targets=["OST0001"])) == []
+
+
+@pytest.mark.parametrize("settings", [{"metadata_target_count": 3}, {"file_system": "other"}])
+def test_configuration_must_match_the_file_system(start_agents, captured_node, settings):
+    with pytest.raises(ConfigurationError, match="lab"):
+        list_setup_problems(start_agents(captured_node.handlers, **settings))
+
+
+@pytest.mark.parametrize(
+    "invalid_request",
+    [
+        messages.DestroySnapshot("MDT0000", "a%z"),
+        messages.DestroySnapshot("MDT0000", "a,daily"),
+        messages.CreateSnapshot("../MDT0000", "name"),
+        messages.MountClient("../name"),
+        messages.GetState("MDT0000", ".."),
+        messages.RegisterConsumer("MDT0000", "--mask"),
+        messages.Freeze(1e9),
+    ],
+    ids=repr,
+)
+def test_invalid_argument_is_rejected(start_agents, captured_node, invalid_request):
+    config = start_agents(dict.fromkeys(captured_node.handlers, lambda _request: None))
+    with open_router(config) as router, pytest.raises(CorruptDataError):
+        router.agents[0].call(invalid_request)
+
+
+def test_unmounted_snapshot_is_not_read_as_deleted_files(captured_node):
+    with pytest.raises(messages.SnapshotNotMountedError):
+        captured_node.handlers[messages.ReadInodes](messages.ReadInodes("a", BitMap64([ROOT_FID])))
+
+
+def test_requests_follow_a_failover(start_agents):
+    active_names = ["first"]
+
+    def create_server_handlers(name):
+        def get_identity(_request):
+            if name not in active_names:
+                raise messages.NotMountedError("not mounted")
+            return name
+
+        def get_roles(_request):
+            return messages.NodeRoles(["MDT0000"] if name in active_names else [], False)
+
+        return {messages.GetRoles: get_roles, messages.GetIdentity: get_identity}
+
+    with open_router(start_agents(*map(create_server_handlers, ["first", "second"]))) as router:
+        assert router.call_target("MDT0000", messages.GetIdentity()) == "first"
+        active_names.clear()
+        for expected in ("not mounted", "no reachable agent has mounted MDT0000"):
+            with pytest.raises(UnreachableError, match=expected):
+                router.call_target("MDT0000", messages.GetIdentity())
+        active_names.append("second")
+        assert router.call_target("MDT0000", messages.GetIdentity()) == "second"
