@@ -37,8 +37,8 @@ from fidsync.sim.service import Outcomes
 from fidsync.sim.tables import Table
 from fidsync.sim.transport import Peer
 
-# While requests to a shard carry several steps, they start at least this far apart.
-_BUSY_REQUEST_INTERVAL_SECONDS = 0.008
+# While transactions overlap, the requests to a shard start at least this far apart.
+_BUSY_REQUEST_INTERVAL_SECONDS = 0.012
 
 _StepResult = dict[int, int] | FidsyncError
 
@@ -70,7 +70,7 @@ class _StepQueue:
                 results = [error] * len(steps)
             for future, result in zip(steps, results, strict=True):
                 future.set_result(result)
-            if len(steps) > 1:
+            if len(steps) > 1 or self._steps:
                 await asyncio.sleep(next_time - loop.time())
 
 

@@ -81,6 +81,7 @@ class Database:
 
     async def commit(self) -> None:
         """Wait until all changes so far are durable."""
+        await self.log.wait_for_write()  # The changes made meanwhile then share one frame.
         self._log_changes()
         await self.log.sync_frames()
 

@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 LEASE_TIMEOUT_INTERVALS = 120
 
 _MAX_DESTROYED_FIDS_PER_RUN = 20_000
+_DESTROY_REQUESTS_PER_SECOND = 100
 
 
 class MetadataService(Service):
@@ -170,6 +171,7 @@ class MetadataService(Service):
         await self._destroy_objects(striped_fids, home, includes_striped=True)
         for fid in fids:
             table.put(fid, None)
+        await asyncio.sleep(len(self._storage_servers) / _DESTROY_REQUESTS_PER_SECOND)
 
     async def _destroy_objects(
         self, fids: list[int], stripes: slice, includes_striped: bool

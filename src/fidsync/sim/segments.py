@@ -96,6 +96,10 @@ class SegmentLog:
         while self.durable_address < address:
             if self._write is None or self._write.done():
                 self._write = asyncio.get_running_loop().run_in_executor(None, self._write_or_exit)
+            await self.wait_for_write()
+
+    async def wait_for_write(self) -> None:
+        if self._write:
             await asyncio.shield(self._write)
 
     def read_payload(self, address: int, length: int) -> memoryview:

@@ -8,7 +8,9 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
-_SLICE_SECONDS = 0.001
+# Within these bounds, a slice is as long as the loop's other work before it.
+_MIN_SLICE_SECONDS = 0.001
+_MAX_SLICE_SECONDS = 0.004
 
 
 class TimeSlicer:
@@ -21,7 +23,9 @@ class TimeSlicer:
         if time.monotonic() >= self._deadline:
             async with self._queue:
                 await asyncio.sleep(0)
-            self._deadline = time.monotonic() + _SLICE_SECONDS
+            now = time.monotonic()
+            duration = min(max(now - self._deadline, _MIN_SLICE_SECONDS), _MAX_SLICE_SECONDS)
+            self._deadline = now + duration
 
     async def iterate_pages(self, items: Iterable[T], item_count: int) -> AsyncIterator[list[T]]:
         """Yield lists of `item_count` items, which should take at most a slice to process."""

@@ -14,8 +14,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager
 from typing import Any, cast
 
+import msgspec
+
 from fidsync.config import TlsConfig, parse_address
-from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError, UnreachableError
 from fidsync.rpc.protocol import (
     FRAME_HEADER,
@@ -111,11 +113,12 @@ async def serve_requests(
     """Serve `handlers`, which may be coroutine functions. They outlive a lost connection."""
     handlers = {Ping: lambda _request: None, **handlers}
     request_type: Any = functools.reduce(operator.or_, handlers)
+    decoder = msgspec.msgpack.Decoder(request_type)
     connections = weakref.WeakSet[_ServerConnection]()
 
     async def execute_request(body: bytearray) -> tuple[FrameKind, bytes]:
         try:
-            request = decode_msgpack(body, request_type, "request")
+            request = decoder.decode(body)
             reply = handlers[type(request)](request)
             if inspect.iscoroutine(reply):
                 reply = await reply
