@@ -1,6 +1,7 @@
 import contextlib
 import itertools
 import os
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -50,6 +51,7 @@ def unprivileged_directory():
     try:
         with tempfile.TemporaryDirectory() as directory:
             yield Path(directory)
+            subprocess.run(["chmod", "-R", "u+rwX", directory], user=os.geteuid(), check=True)
     finally:
         os.seteuid(original_uid)
 

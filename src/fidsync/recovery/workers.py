@@ -5,7 +5,7 @@ import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from typing import Self, TypeVar
 
 from fidsync.errors import FidsyncError
@@ -29,9 +29,11 @@ class WorkerPool:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_exception: object) -> None:
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         if self._executor:
             self._executor.shutdown(cancel_futures=True)
+        if isinstance(error, BrokenExecutor):
+            raise FidsyncError("a worker process was killed; run the command again") from error
 
     def run_tasks(
         self, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT]
@@ -43,19 +45,24 @@ class WorkerPool:
         if len(first_tasks) < 2 or self._worker_count == 1:
             yield from ((task, function(task)) for task in tasks)
             return
+        pending: deque[tuple[TaskT, Callable[[], ResultT]]] = deque()
+        for task in tasks:
+            pending.append((task, self.start_task(function, task)))
+            if len(pending) > 2 * self._worker_count:
+                task, get_result = pending.popleft()
+                yield task, get_result()
+        for task, get_result in pending:
+            yield task, get_result()
+
+    def start_task(
+        self, function: Callable[[TaskT], ResultT], task: TaskT
+    ) -> Callable[[], ResultT]:
+        """Return a function that waits for the result."""
+        if self._worker_count == 1:
+            return lambda: function(task)
         if self._executor is None:
             self._executor = create_process_pool(self._worker_count, _initialize_worker)
-        futures: deque[tuple[TaskT, Future[ResultT]]] = deque()
-        try:
-            for task in tasks:
-                futures.append((task, self._executor.submit(function, task)))
-                if len(futures) > 2 * self._worker_count:
-                    task, future = futures.popleft()
-                    yield task, future.result()
-            for task, future in futures:
-                yield task, future.result()
-        except BrokenExecutor as error:
-            raise FidsyncError("a worker process was killed; run the command again") from error
+        return self._executor.submit(function, task).result
 
 
 def _initialize_worker() -> None:

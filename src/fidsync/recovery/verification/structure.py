@@ -2,28 +2,43 @@
 
 import stat
 from collections import defaultdict
+from collections.abc import Callable
 
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.tree import (
     batch_pages,
     get_directory_fids,
     is_invalid_entry,
     is_invalid_inode,
 )
+from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.packs import CHUNK_BYTES
 from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.view import View
+
+_MIN_BACKGROUND_ENTRY_COUNT = 100_000  # A smaller tree is checked before a worker has started.
 
 # A description of each problem, and the inodes that have it.
 Problems = dict[str, BitMap64]
 
 
-def check_structure(view: View) -> Problems:
+def start_structure_check(handle: ViewHandle, pool: WorkerPool) -> Callable[[], Problems]:
+    """Return a function that waits for the result, so that a scrub can run in the meantime."""
+    if open_cached_view(handle).point.entry_count < _MIN_BACKGROUND_ENTRY_COUNT:
+        pool = WorkerPool(1)
+    get_tree_problems = pool.start_task(_check_tree, handle)
+    get_chunk_problems = pool.start_task(_check_chunks, handle)
+    return lambda: get_tree_problems() | get_chunk_problems()
+
+
+def _check_tree(handle: ViewHandle) -> Problems:
     """Memory use is a few FID bitmaps, and one row for each file with several links."""
+    view = open_cached_view(handle)
     problems: Problems = defaultdict(BitMap64)
     inode_fids, directory_fids = BitMap64(), BitMap64()
     # The rows of each file sum to its links in the inode table minus those in the entry table.
@@ -54,7 +69,6 @@ def check_structure(view: View) -> Problems:
     problems["inode has no entry"] = inode_fids - named_fids
     unreachable_fids = parent_fids - _find_reachable_directories(view, directory_fids)
     problems["parent of an entry is not a reachable directory"] = unreachable_fids
-    problems["chunk is outside a regular file"] = _find_misplaced_chunks(view)
     return {description: fids for description, fids in problems.items() if fids}
 
 
@@ -69,7 +83,8 @@ def _find_reachable_directories(view: View, directory_fids: BitMap64) -> BitMap6
     return reachable_fids
 
 
-def _find_misplaced_chunks(view: View) -> BitMap64:
+def _check_chunks(handle: ViewHandle) -> Problems:
+    view = open_cached_view(handle)
     is_valid = (
         has_file_type(stat.S_IFREG)
         & (pl.col("offset") % CHUNK_BYTES == 0)
@@ -80,4 +95,4 @@ def _find_misplaced_chunks(view: View) -> BitMap64:
     for chunks in view.scan_table(CHUNKS):
         rows = chunks.join(view.read_inodes(to_bitmap(chunks["fid"])), on="fid", how="left")
         fids |= to_bitmap(rows.filter(~is_valid.fill_null(False))["fid"])
-    return fids
+    return {"chunk is outside a regular file": fids} if fids else {}

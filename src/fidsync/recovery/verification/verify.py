@@ -19,7 +19,7 @@ from fidsync.recovery.verification.damage import (
     read_damaged_rows,
 )
 from fidsync.recovery.verification.scrub import Scrubber
-from fidsync.recovery.verification.structure import check_structure
+from fidsync.recovery.verification.structure import Problems, start_structure_check
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.manifest import Manifest
 from fidsync.repository.packs import hash_chunks
@@ -82,9 +82,18 @@ class Verifier:
             runs = view_runs if is_single_point else self._list_intact_runs(view.manifest)
             self._run_errors = self._scrubber.check_runs(runs)
             is_readable = self._run_errors.keys().isdisjoint(view_runs)
+            handle = ViewHandle(self._repository.store.url, view.manifest.sequence, view.point_id)
+            get_problems = start_structure_check(handle, self._pool) if is_readable else Problems
             intact_runs = [run for run in runs if run not in self._run_errors]
             scope = view if is_single_point and is_readable else None
             self._scrubber.check_chunks(intact_runs, scope, self._pool)
+            problems: Problems = {}
+            if open_snapshot and is_readable:
+                problems = compare_with_snapshot(
+                    handle, open_snapshot, self._pool, self._report_progress
+                )
+            self._report_progress("Checking the tree", 0, None)
+            problems |= get_problems()
             return Verification(
                 point_id=view.point_id,
                 run_count=len(runs),
@@ -93,7 +102,7 @@ class Verifier:
                 damaged_objects=self._describe_damage(
                     view.manifest, self._read_damaged_rows(view.manifest)
                 ),
-                problems=self._check_tree(view, open_snapshot) if is_readable else [],
+                problems=_describe_problems(view, problems),
             )
 
     def repair_chunks(self, verification: Verification, snapshot: Snapshot) -> None:
@@ -124,27 +133,6 @@ class Verifier:
         repaired = damaged.join(remaining, on=[*CHUNKS.key_columns, "hash"], how="anti")
         verification.repaired_chunk_count = repaired.height
 
-    def _check_tree(self, view: View, open_snapshot: OpenSnapshot | None) -> list[Problem]:
-        self._report_progress("Checking the tree", 0, None)
-        problems = check_structure(view)
-        if open_snapshot:
-            handle = ViewHandle(self._repository.store.url, view.manifest.sequence, view.point_id)
-            problems |= compare_with_snapshot(
-                handle, open_snapshot, self._pool, self._report_progress
-            )
-        examples = {
-            description: fids[:_MAX_EXAMPLE_COUNT] for description, fids in problems.items()
-        }
-        names = name_files(view, unite_bitmaps(examples.values()))
-        return [
-            Problem(
-                description,
-                len(problems[description]),
-                sorted(name for fid in fids for name in names[fid]),
-            )
-            for description, fids in examples.items()
-        ]
-
     def _list_intact_runs(self, manifest: Manifest) -> list[Run]:
         runs = self._repository.catalog.list_runs(manifest)
         return [run for run in runs if run not in self._run_errors]
@@ -161,3 +149,16 @@ class Verifier:
             *describe_damaged_runs(self._repository, manifest, self._run_errors),
             *describe_damaged_packs(self._repository, manifest, damaged_rows),
         ]
+
+
+def _describe_problems(view: View, problems: Problems) -> list[Problem]:
+    examples = {description: fids[:_MAX_EXAMPLE_COUNT] for description, fids in problems.items()}
+    names = name_files(view, unite_bitmaps(examples.values()))
+    return [
+        Problem(
+            description,
+            len(problems[description]),
+            sorted(name for fid in fids for name in names[fid]),
+        )
+        for description, fids in examples.items()
+    ]
