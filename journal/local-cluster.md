@@ -31,3 +31,16 @@ The proxy exposed a transport bug. A 2 MiB request at 2 Mbit/s failed after 4.3 
 buffers accepted the whole frame at once, and the server sent no heartbeat until it had received
 all of it, so the client's inactivity timeout expired. Every retry would have failed in the same
 way. With heartbeats during reception, the request completes in 8.6 s; the rate allows 8.4 s.
+
+## The proxy's own cost
+
+The first proxy had four blocking threads per connection. Its benchmark showed 9.76 to 9.96 Gb/s on
+32 cores, but it wrote 1 MiB at a time, and TLS writes 16 KiB. Real replication of 4 GB took 5.7 s
+through the proxy and 3.6 s without it: every small read woke two threads and allocated a buffer.
+
+| Design | CPU seconds per GB (24 connections, 16 KiB writes, three alternating runs on 2 busy cores) |
+|---|---|
+| Four threads per connection | 3.71 to 3.88 |
+| One thread, one read per connection and millisecond, reused buffers | 0.54 to 0.60 |
+
+The three changes were not measured separately. The benchmark now writes 16 KiB from other processes.

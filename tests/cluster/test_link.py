@@ -72,3 +72,13 @@ def test_a_closed_receiver_resets_the_sender():
     with pytest.raises(ConnectionError):
         for _ in range(10_000):
             primary.sendall(bytes(1 << 20))
+
+
+def test_a_stalled_receiver_blocks_only_its_own_sender():
+    emulator = LinkEmulator(LinkSettings())
+    primary, _stalled_backup = connect_sites(emulator)
+    primary.settimeout(0.3)
+    with pytest.raises(TimeoutError):
+        for _ in range(500):
+            primary.sendall(bytes(1 << 20))
+    assert transfer_data(*connect_sites(emulator), b"other") == b"other"

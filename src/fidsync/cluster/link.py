@@ -2,27 +2,32 @@
 
 All connections share the rate of each direction. An outage is silent, like a cut fiber:
 connections stall without a reset, and data that was in flight arrives when the link returns.
+
+One thread moves all data, once per tick, so that each system call carries many TLS records.
 """
 
 import contextlib
-import queue
+import mmap
+import selectors
 import socket
 import threading
 import time
-from typing import Annotated
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 from fidsync.config import parse_address
 from fidsync.rpc.protocol import Request
 
+_TICK_SECONDS = 0.001
 _MIN_SEGMENT_BYTES = 1500
-_MAX_SEGMENT_BYTES = 1 << 20
+_MAX_SEGMENT_BYTES = 4 << 20
 # A connection occupies the link for at most this long at a time, so that others interleave.
 _SEGMENT_SECONDS = 0.002
-# Data that a connection may queue ahead, so that a late wake-up does not leave the link idle.
-_QUEUE_SECONDS = 0.01
-_MAX_SEGMENTS_IN_FLIGHT = 512
+# Data that is queued ahead of the transmitter, so that a late tick does not leave it idle.
+_QUEUE_SECONDS = 0.005
 
 
 class LinkSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -48,31 +53,42 @@ class GetLinkCounters(Request[LinkCounters]):
     pass
 
 
-class _Direction:
-    """The transmitter of one direction."""
-
-    def __init__(self) -> None:
-        self.byte_count = 0
-        self._idle_time = 0.0
-        self._lock = threading.Lock()
-
-    def schedule_segment(self, length: int, bytes_per_second: float) -> float:
-        """Return the monotonic time at which the transmission of the segment ends."""
-        with self._lock:
-            self.byte_count += length
-            self._idle_time = max(self._idle_time, time.monotonic()) + length / bytes_per_second
-            return self._idle_time
+@dataclass
+class _Transmitter:
+    byte_count: int = 0
+    idle_time: float = 0.0  # When the last queued segment has been transmitted.
 
 
-_SegmentQueue = queue.Queue[tuple[float, bytes] | None]  # Arrival time and data; None ends it.
+class _Segment(NamedTuple):
+    arrival_time: float
+    buffer: memoryview
+    length: int  # 0 ends the stream.
+
+
+@dataclass(eq=False)
+class _Stream:
+    """One direction of a connection."""
+
+    source: socket.socket
+    destination: socket.socket
+    transmitter: _Transmitter
+    segments: deque[_Segment] = field(default_factory=deque)
+    sent_length: int = 0  # Of the first segment.
+    last_read_time: float = 0.0
+    is_blocked: bool = False  # The destination's buffer is full.
 
 
 class LinkEmulator:
     def __init__(self, settings: LinkSettings) -> None:
         self._is_up = threading.Event()
-        self._to_backup = _Direction()
-        self._to_primary = _Direction()
+        self._to_backup = _Transmitter()
+        self._to_primary = _Transmitter()
+        self._selector = selectors.EpollSelector()
+        self._busy_streams: set[_Stream] = set()
+        self._half_closed_sources: set[socket.socket] = set()
+        self._free_buffers: list[memoryview] = []  # New memory would cost a fault per page.
         self.apply_settings(settings)
+        threading.Thread(target=self._forward_data, daemon=True).start()
 
     def apply_settings(self, settings: LinkSettings) -> None:
         self._settings = settings
@@ -86,66 +102,87 @@ class LinkEmulator:
 
     def add_route(self, listener: socket.socket, backup_address: str) -> None:
         """Forward the connections of `listener` to `backup_address`."""
-        arguments = [listener, backup_address]
-        threading.Thread(target=self._accept_connections, args=arguments, daemon=True).start()
+        listener.setblocking(False)
+        self._selector.register(listener, selectors.EVENT_READ, (listener, backup_address))
 
-    def _accept_connections(self, listener: socket.socket, backup_address: str) -> None:
-        while self._is_up.wait():
-            arguments = [listener.accept()[0], backup_address]
-            threading.Thread(target=self._forward_connection, args=arguments, daemon=True).start()
-
-    def _forward_connection(self, primary: socket.socket, backup_address: str) -> None:
-        self._is_up.wait()
-        with (
-            contextlib.suppress(OSError),
-            primary,
-            socket.create_connection(parse_address(backup_address)) as backup,
-        ):
-            for connection in (primary, backup):
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            arguments = [backup, primary, self._to_primary]
-            reverse_thread = threading.Thread(target=self._forward_stream, args=arguments)
-            reverse_thread.start()
-            self._forward_stream(primary, backup, self._to_backup)
-            reverse_thread.join()
-
-    def _forward_stream(
-        self, source: socket.socket, destination: socket.socket, direction: _Direction
-    ) -> None:
-        segments = _SegmentQueue(_MAX_SEGMENTS_IN_FLIGHT)
-        arguments = [segments, source, destination]
-        delivery_thread = threading.Thread(target=self._deliver_segments, args=arguments)
-        delivery_thread.start()
-        with contextlib.suppress(OSError):
-            # Peeking waits for data, so that the segment's length follows the current rate.
-            while source.recv(1, socket.MSG_PEEK) and self._is_up.wait():
-                settings = self._settings
-                length = int(settings.bytes_per_second * _SEGMENT_SECONDS)
-                data = source.recv(min(max(length, _MIN_SEGMENT_BYTES), _MAX_SEGMENT_BYTES))
-                end_time = direction.schedule_segment(len(data), settings.bytes_per_second)
-                segments.put((end_time + settings.rtt_seconds / 2, data))
-                _sleep_until(end_time - _QUEUE_SECONDS)
-        segments.put(None)
-        delivery_thread.join()
-
-    def _deliver_segments(
-        self, segments: _SegmentQueue, source: socket.socket, destination: socket.socket
-    ) -> None:
-        pending_segments = iter(segments.get, None)
-        try:
-            for arrival_time, data in pending_segments:
-                _sleep_until(arrival_time)
-                self._is_up.wait()
-                destination.sendall(data)
+    def _forward_data(self) -> None:
+        while True:
+            events = self._selector.select(0 if self._busy_streams else None)
             self._is_up.wait()
-            destination.shutdown(socket.SHUT_WR)
+            now = time.monotonic()
+            readable_streams = []
+            for key, _ in events:
+                if isinstance(key.data, _Stream):
+                    readable_streams.append(key.data)
+                else:
+                    with contextlib.suppress(OSError):
+                        self._accept_connection(*key.data)
+            for stream in sorted(readable_streams, key=lambda stream: stream.last_read_time):
+                if not stream.is_blocked and stream.transmitter.idle_time < now + _QUEUE_SECONDS:
+                    self._read_segment(stream, now)
+            for stream in list(self._busy_streams):
+                self._deliver_segments(stream, now)
+            time.sleep(max(0.0, now + _TICK_SECONDS - time.monotonic()))
+
+    def _accept_connection(self, listener: socket.socket, backup_address: str) -> None:
+        primary, backup = listener.accept()[0], socket.socket()
+        for connection in (primary, backup):
+            connection.setblocking(False)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        backup.connect_ex(parse_address(backup_address))  # The first read reports a failure.
+        for stream in (
+            _Stream(primary, backup, self._to_backup),
+            _Stream(backup, primary, self._to_primary),
+        ):
+            self._selector.register(stream.source, selectors.EVENT_READ, stream)
+
+    def _read_segment(self, stream: _Stream, now: float) -> None:
+        settings, transmitter = self._settings, stream.transmitter
+        if not self._free_buffers:
+            self._free_buffers.append(memoryview(mmap.mmap(-1, _MAX_SEGMENT_BYTES)))
+        buffer = self._free_buffers.pop()
+        max_length = max(int(settings.bytes_per_second * _SEGMENT_SECONDS), _MIN_SEGMENT_BYTES)
+        try:
+            length = stream.source.recv_into(buffer[:max_length])
         except OSError:
+            length = 0
+        if not length:
+            self._selector.unregister(stream.source)
+        transmitter.byte_count += length
+        transmitter.idle_time = max(transmitter.idle_time, now) + length / settings.bytes_per_second
+        arrival_time = transmitter.idle_time + settings.rtt_seconds / 2
+        stream.segments.append(_Segment(arrival_time, buffer, length))
+        stream.last_read_time = now
+        self._busy_streams.add(stream)
+
+    def _deliver_segments(self, stream: _Stream, now: float) -> None:
+        stream.is_blocked = False
+        while stream.segments and stream.segments[0].arrival_time <= now:
+            _, buffer, length = stream.segments[0]
+            try:
+                while remainder := buffer[stream.sent_length : length]:
+                    stream.sent_length += stream.destination.send(remainder)
+            except BlockingIOError:
+                stream.is_blocked = True
+                return
+            except OSError:
+                length = 0
+            stream.sent_length = 0
+            self._free_buffers.append(stream.segments.popleft().buffer)
+            if not length:
+                self._end_stream(stream)
+        if not stream.segments:
+            self._busy_streams.remove(stream)
+
+    def _end_stream(self, stream: _Stream) -> None:
+        stream.segments.clear()
+        with contextlib.suppress(KeyError):
+            self._selector.unregister(stream.source)
+        if stream.destination in self._half_closed_sources:
+            self._half_closed_sources.remove(stream.destination)
+            stream.source.close()
+            stream.destination.close()
+        else:
+            self._half_closed_sources.add(stream.source)
             with contextlib.suppress(OSError):
-                source.shutdown(socket.SHUT_RDWR)
-            for _ in pending_segments:  # The reading thread may be blocked on a full queue.
-                pass
-
-
-def _sleep_until(monotonic_time: float) -> None:
-    if (delay := monotonic_time - time.monotonic()) > 0:
-        time.sleep(delay)
+                stream.destination.shutdown(socket.SHUT_WR)
