@@ -27,6 +27,30 @@ def check_history(event_list, config):
     return {promise: messages for promise, messages in violations.items() if messages}
 
 
+def list_missing_observations(event_list, has_directory_repository):
+    """Name what a complete trial must have recorded. Without it, a check passes vacuously."""
+    events = group_events(event_list)
+    steps = {(event.role, event.step) for event in events[history.StepDiscovered]}
+    optional_types = {history.PromiseViolated}
+    if ("sender", "log records folded") not in steps:
+        optional_types |= {history.FlagStored, history.FlagDeleted}
+    if not has_directory_repository:
+        optional_types |= {
+            history.ObjectsConfirmed,
+            history.PathLinked,
+            history.PathSynced,
+            history.PathUnlinked,
+        }
+    missing_types = (
+        set(history.Event.__subclasses__()) - optional_types - set(map(type, event_list))
+    )
+    missing_roles = {"mds", "oss", "sender", "receiver"} - {role for role, _ in steps}
+    return [
+        *sorted(f"no {event_type.__name__} event" for event_type in missing_types),
+        *sorted(f"no step of role {role}" for role in missing_roles),
+    ]
+
+
 def group_events(event_list):
     events = defaultdict(list)
     for event in sorted(event_list, key=attrgetter("time_ns")):

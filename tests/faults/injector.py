@@ -110,6 +110,16 @@ class Injector:
             cluster.history.record_event(event)
         return event
 
+    def allows_failover(self):
+        """Return whether the active faults spare the source, the link, a sender and a receiver."""
+        cluster = self._cluster
+        if any(event.fault_name == "corrupt_traffic" for event in self._active_faults):
+            return False  # Such a node answers probes, so it is neither dead nor isolated.
+        faulty_names = {name for event in self._active_faults for name in event.node_names}
+        return faulty_names.isdisjoint(cluster.list_names("mds", "oss", "link")) and not any(
+            faulty_names.issuperset(cluster.list_names(role)) for role in ("sender", "receiver")
+        )
+
     def heal_faults(self):
         self._cluster.heal_faults()
         fault_names = [event.fault_name for event in self._active_faults]

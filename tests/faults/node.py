@@ -8,6 +8,7 @@ to stop. Steps are discovered as they run, so new request types are covered with
 
 import collections
 import errno
+import inspect
 import itertools
 import logging
 import os
@@ -23,6 +24,8 @@ import msgspec
 from fidsync.cli.main import main as run_fidsync
 from fidsync.rpc.client import Client, PendingCall
 from fidsync.rpc.server import Server
+from fidsync.sim import server as simulator_server
+from fidsync.sim.transport import Peer
 from tests.faults import history as events
 from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.wrapping import wrap_function
@@ -61,6 +64,7 @@ class Probes:
 
     def install(self):
         self._probe_requests()
+        self._probe_simulator_requests()
         self._probe_log()
         self._probe_clock()
         if self._role == "sender":
@@ -108,15 +112,40 @@ class Probes:
         @wrap_function(Server, "__init__")
         def create_server(original, server, address, tls, handlers):
             def handle_request(request):
-                start_ns = time.monotonic_ns()
-                self._reach_step(f"execute {get_request_name(request)}")
-                self._record_request(request)
-                reply = handlers[type(request)](request)
-                self._record_reply(request, reply, start_ns)
-                self._reach_step(f"acknowledge {get_request_name(request)}")
-                return reply
+                start_ns = self._begin_request(request)
+                return self._end_request(request, handlers[type(request)](request), start_ns)
 
             original(server, address, tls, dict.fromkeys(handlers, handle_request))
+
+    def _probe_simulator_requests(self):
+        @wrap_function(Peer, "call")
+        async def call_peer(original, peer, request):
+            self._reach_step(f"send {get_request_name(request)}")
+            reply = await original(peer, request)
+            self._reach_step(f"reply to {get_request_name(request)}")
+            return reply
+
+        @wrap_function(simulator_server, "serve_requests")
+        def serve_requests(original, address, tls, handlers, *arguments):
+            async def handle_request(request):
+                start_ns = self._begin_request(request)
+                reply = handlers[type(request)](request)
+                if inspect.iscoroutine(reply):
+                    reply = await reply
+                return self._end_request(request, reply, start_ns)
+
+            return original(address, tls, dict.fromkeys(handlers, handle_request), *arguments)
+
+    def _begin_request(self, request):
+        start_ns = time.monotonic_ns()
+        self._reach_step(f"execute {get_request_name(request)}")
+        self._record_request(request)
+        return start_ns
+
+    def _end_request(self, request, reply, start_ns):
+        self._record_reply(request, reply, start_ns)
+        self._reach_step(f"acknowledge {get_request_name(request)}")
+        return reply
 
     def _record_request(self, request):
         match get_request_name(request):

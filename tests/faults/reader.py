@@ -9,10 +9,18 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.mirror import get_default_index_path, open_mirror
+from fidsync.recovery.progress import ignore_progress
 from fidsync.repository.packs import read_chunk_data
 from fidsync.repository.repository import Repository
 from tests.faults.consistency import list_differences
-from tests.faults.history import PointRead, PointsListed, PromiseViolated, WindowConfirmed
+from tests.faults.history import (
+    PathSynced,
+    PointRead,
+    PointsListed,
+    PromiseViolated,
+    WindowConfirmed,
+)
 from tests.faults.model import (
     STRIPE_BYTES,
     Entry,
@@ -38,8 +46,7 @@ class PointReader:
     def read_points(self, first_point_id):
         """Read the retained points from `first_point_id` to the last that a receiver confirmed."""
         start_ns = time.monotonic_ns()
-        windows = self._history.read_events(WindowConfirmed)
-        last_point_id = max((w.point_id for w in windows if w.is_recovery_point), default=0)
+        last_point_id = self._find_confirmed_point_id()
         if last_point_id < first_point_id:
             return
         with self._cluster.repository_lock:
@@ -53,12 +60,41 @@ class PointReader:
                         self._record_point(repository, repository.open_view(manifest, point_id))
         self._last_point_id = last_point_id
 
-    def _record_point(self, repository, view):
+    def check_mirror(self):
+        """Advance a mirror to the newest point, and compare the two."""
+        directory = self._cluster.directory / "mirror"
+        index_path, path = get_default_index_path(directory), encode_path(CHECKED_ROOT)
+        if not self._last_point_id:
+            return
+        with self._cluster.repository_lock:
+            repository = Repository.open(self._cluster.config.repository)
+            with open_mirror(repository, directory, index_path, path, 1) as mirror:
+                if mirror.is_current():
+                    return
+                point_id = mirror.update_tree(ignore_progress).point_id
+            if point_id > self._find_confirmed_point_id():
+                # The mirror has synced this manifest, but this process has no probes.
+                self._history.record_event(PathSynced("manifests", time.monotonic_ns()))
+            with repository.open_point(point_id) as view:
+                tree = self._read_tree(repository, view)
+        for difference in compare_restored_tree(directory, tree):
+            message = f"mirror of point {point_id}: {difference}"
+            self._history.record_event(PromiseViolated("restorability", message))
+
+    def _find_confirmed_point_id(self):
+        windows = self._history.read_events(WindowConfirmed)
+        return max((window.point_id for window in windows if window.is_recovery_point), default=0)
+
+    def _read_tree(self, repository, view):
         fids = self._list_paths(view)
         entries = read_entries(repository, view, BitMap64(fids.values()))
         tree = {path: entries[fid] for path, fid in fids.items() if fid in entries}
         if paths := sorted(fids.keys() - tree.keys()):
             self._report_violation(view, f"{paths[0]!r} has no inode")
+        return tree
+
+    def _record_point(self, repository, view):
+        tree = self._read_tree(repository, view)
         changes = {
             path: tree.get(path)
             for path in tree.keys() | self._previous_tree.keys()
@@ -121,6 +157,7 @@ def read_entries(repository, view, fids):
 def compare_restored_tree(directory, expected):
     """Return the differences between a restored copy of the checked subtree and the model."""
     actual = {}
+    expected = {path: entry for path, entry in expected.items() if get_client_name(path)}
     for file_path in directory.rglob("*"):
         path = f"{CHECKED_ROOT}/{decode_path(bytes(file_path.relative_to(directory)))}"
         if not get_client_name(path):

@@ -8,7 +8,7 @@ import pytest
 
 from fidsync.config import MonitoringConfig, ReplicationConfig, RetentionConfig
 from tests.faults import history
-from tests.faults.checker import check_history
+from tests.faults.checker import check_history, list_missing_observations
 from tests.faults.disks import DurabilityModel, LoopVolume, can_mount_volumes
 from tests.faults.model import STRIPE_BYTES, Model, Operation
 
@@ -165,6 +165,12 @@ def test_later_cut_must_advance(point_id, indexes):
     assert list_violated_promises(*BASE_HISTORY, *create_point(point_id, 95, 96, indexes)) == [
         "monotonicity"
     ]
+
+
+def test_probe_that_records_nothing_is_reported():
+    messages = list_missing_observations(BASE_HISTORY, has_directory_repository=True)
+    assert "no RecordsCleared event" in messages
+    assert "no CutTaken event" not in messages
 
 
 def test_power_loss_drops_unsynced_objects(tmp_path):

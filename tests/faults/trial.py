@@ -20,7 +20,7 @@ from fidsync.sender.state import SourceState
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.faults import history, workload
-from tests.faults.checker import check_history, group_events, list_points
+from tests.faults.checker import check_history, group_events, list_missing_observations, list_points
 from tests.faults.cluster import FaultCluster
 from tests.faults.injector import Injector
 from tests.faults.model import encode_path
@@ -152,6 +152,8 @@ class Trial(contextlib.ExitStack):
             )
         # The longer range exceeds the timeouts of barriers, requests and the lease.
         time.sleep(generator.uniform(*generator.choice([(0.2, 1), (0.2, 3), (4, 8)])))
+        if injector.allows_failover() and generator.random() < 0.5:
+            self.wait_for_point()
         injector.heal_faults()
 
     def wait_for_point(self):
@@ -190,9 +192,15 @@ class Trial(contextlib.ExitStack):
         has_recovered = has_recovered and self.wait_for_point()
         self._observer_stack.close()
         if has_recovered:
+            self._record_sync(RECOVERY_TIMEOUT_SECONDS, hold_label=None)
             self.reader.read_points(first_point_id=1)
             self._verify_against_source()
             self._restore_without_nodes()
+            events = self.history.read_events()
+            for message in list_missing_observations(
+                events, bool(self.cluster.repository_directory)
+            ):
+                self.history.record_event(history.PromiseViolated("probes_work", message))
         return check_history(self.history.read_events(), self.config)
 
     def _start_source(self):
@@ -260,9 +268,8 @@ class Trial(contextlib.ExitStack):
                 record_event(history.SnapshotsCounted(read_stats(config).snapshot_count))
 
         def record_sync():
-            start_ns, label = time.monotonic_ns(), next(hold_labels)
             with contextlib.suppress(FidsyncError):
-                record_event(history.SyncReturned(start_ns, request_sync(config, 10, label), label))
+                self._record_sync(timeout_seconds=10, hold_label=next(hold_labels))
 
         def request_resync():
             with contextlib.suppress(FidsyncError):
@@ -277,6 +284,14 @@ class Trial(contextlib.ExitStack):
             ("recovery", 61, request_resync),
         ]:
             self._observer_stack.enter_context(self._repeat_action(*arguments))
+        if not self.options.load_rate:  # Its scans of the load's changes would starve the reader.
+            repeater = self._repeat_action("restorability", 2, self.reader.check_mirror)
+            self._observer_stack.enter_context(repeater)
+
+    def _record_sync(self, timeout_seconds, hold_label):
+        start_ns = time.monotonic_ns()
+        point_id = request_sync(self.config, timeout_seconds, hold_label)
+        self.history.record_event(history.SyncReturned(start_ns, point_id, hold_label))
 
     @contextlib.contextmanager
     def _repeat_action(self, promise, interval_seconds, action):
