@@ -5,6 +5,7 @@ Each file has one row in each table. The packs that the `chunks` rows name are n
 
 import contextlib
 import itertools
+import logging
 import multiprocessing
 import os
 import sys
@@ -23,6 +24,7 @@ import typer
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
+from fidsync.repository import compaction
 from fidsync.repository.maintenance import run_maintenance
 from fidsync.repository.manifest import encode_manifest, generate_key
 from fidsync.repository.repository import Repository
@@ -79,7 +81,14 @@ def write_runs(url, plan_id, point_id, indexes):
     return runs
 
 
-def run_receiver(url, node_index, node_count, errors):
+def run_receiver(url, node_index, node_count, errors, merged_rows):
+    def count_rows(record):
+        with merged_rows.get_lock():
+            merged_rows[record.output_level] += record.input_row_count
+
+    compaction.logger.setLevel(logging.INFO)
+    compaction.logger.addFilter(count_rows)
+
     def report_error(error):
         if error:
             errors.put(error)
@@ -120,12 +129,13 @@ def record_duration(durations):
 
 
 class Benchmark:
-    def __init__(self, repository, executor, receivers, task_count):
+    def __init__(self, repository, executor, receivers, merged_rows):
+        self.merged_rows = merged_rows
         self.repository = repository
         self.url = repository.store.url
         self.executor = executor
         self.receivers = [psutil.Process(receiver.pid) for receiver in receivers]
-        self.task_count = task_count
+        self.task_count = len(receivers)
         self.generator = np.random.default_rng()
         self.file_count = 0
         self.expected_point_ids = np.zeros(1 << 30, np.uint16)  # Only touched pages take memory.
@@ -141,7 +151,7 @@ class Benchmark:
             row_count += 3 * len(indexes)
             peak_bytes = max(receiver.memory_info().rss for receiver in self.receivers)
             run_count = len(manifest.inline_runs) + sum(
-                len(page.live_ids) for page in manifest.run_pages
+                page.live_flags.count("1") for page in manifest.run_pages
             )
             samples.append((len(encode_manifest(manifest)), run_count, peak_bytes))
         end_time = time.monotonic()
@@ -159,6 +169,11 @@ class Benchmark:
             f"{row_count / (self.read_cpu_seconds() - start_cpu_seconds):,.0f} published rows "
             f"per CPU-second; peak {peak_bytes >> 20} MiB per receiver"
         )
+        print(
+            "  merged per published row, by level:",
+            *(f"{count / row_count:.1f}" for count in self.merged_rows[1:7]),
+        )
+        self.merged_rows[:] = [0] * len(self.merged_rows)
 
     def publish_window(self, indexes, commit_seconds):
         with record_duration(commit_seconds):
@@ -244,7 +259,7 @@ class Benchmark:
 def run_benchmark(
     rows: Annotated[int, typer.Option(help="Rows before the steady phase.")] = 200_000_000,
     windows: Annotated[int, typer.Option(help="Steady windows of 100,000 rows.")] = 400,
-    windows_per_second: float = 5,
+    windows_per_second: float = 3,
     nodes: Annotated[int, typer.Option(help="Writing processes, and compacting ones.")] = 8,
     directory: Annotated[Path | None, typer.Option(help="Parent of the repository.")] = None,
 ):
@@ -252,19 +267,19 @@ def run_benchmark(
     sys.stdout.reconfigure(line_buffering=True)
     os.environ["POLARS_MAX_THREADS"] = "2"
     context = multiprocessing.get_context("spawn")
-    errors = context.Queue()
+    errors, merged_rows = context.Queue(), context.Array("q", 10)
     with contextlib.ExitStack() as stack:
         url = stack.enter_context(tempfile.TemporaryDirectory(prefix="fidsync-", dir=directory))
         repository = Repository.open(url, create=True)
         executor = stack.enter_context(ProcessPoolExecutor(nodes, context))
         receivers = [
-            context.Process(target=run_receiver, args=(url, index, nodes, errors))
+            context.Process(target=run_receiver, args=(url, index, nodes, errors, merged_rows))
             for index in range(nodes)
         ]
         for receiver in receivers:
             receiver.start()
             stack.callback(receiver.kill)
-        benchmark = Benchmark(repository, executor, receivers, nodes)
+        benchmark = Benchmark(repository, executor, receivers, merged_rows)
         bounds = itertools.pairwise([*range(0, rows // 3, BUILD_FILES_PER_WINDOW), rows // 3])
         benchmark.measure_windows("build", itertools.starmap(np.arange, bounds), 0)
         benchmark.report_sizes()

@@ -21,6 +21,7 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(scan, "BATCH_MEMORY_BYTES", 1000)
     monkeypatch.setattr(levels, "RUN_ROWS", 6)
     monkeypatch.setattr(levels, "FIRST_SORTED_LEVEL_RUNS", 3)
+    monkeypatch.setattr(levels, "LEVEL_RATIO", 2)
     monkeypatch.setattr(levels, "FANOUT", 2)
     monkeypatch.setattr(catalog, "POINTS_PER_PAGE", 3)
     monkeypatch.setattr(catalog, "RUNS_PER_PAGE", 8)

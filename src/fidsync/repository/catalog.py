@@ -5,7 +5,7 @@ little however large the repository is. Removing an item clears a bit in the pag
 """
 
 import threading
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterator, MutableMapping, Sequence, Set
 from typing import Any, TypeVar
 
 import cachetools
@@ -34,7 +34,9 @@ class PointMissingError(FidsyncError):
 class Catalog:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._pages = cachetools.TTLCache[str, Any](_CACHED_PAGE_COUNT, CACHE_SECONDS)
+        self._pages: MutableMapping[str, Any] = cachetools.TTLCache(
+            _CACHED_PAGE_COUNT, CACHE_SECONDS
+        )
         self._lock = threading.Lock()
 
     def scan_points(self, manifest: Manifest) -> Iterator[Point]:

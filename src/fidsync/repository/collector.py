@@ -123,7 +123,7 @@ class Collector:
             and sequence not in open_ids
         }
         garbage_keys.difference_update(roots.runs, roots.page_keys)
-        usage_by_run = {}
+        usage_by_run, is_usage_complete = {}, True
         for run in roots.runs.values():
             first_pack, last_pack = run.pack_key_range or ("", "")
             if last_pack < first_key or last_key < first_pack:
@@ -133,6 +133,7 @@ class Collector:
             except (CorruptDataError, ObjectMissingError) as error:
                 logger.info("keeping the packs of an unreadable run", extra={"error": str(error)})
                 garbage_keys = {key for key in garbage_keys if not first_pack <= key <= last_pack}
+                is_usage_complete = False  # Its chunks would count as dead.
                 continue
             if first_pack < first_key or last_key < last_pack:
                 is_in_batch = pl.col("pack_key").is_between(pl.lit(first_key), pl.lit(last_key))
@@ -140,4 +141,4 @@ class Collector:
             garbage_keys.difference_update(usage["pack_key"])
             if run.key in roots.live_run_keys:
                 usage_by_run[run.key] = usage
-        return garbage_keys, usage_by_run
+        return garbage_keys, usage_by_run if is_usage_complete else {}

@@ -16,8 +16,9 @@ from fidsync.repository.runs import Run
 RUN_ROWS = 1 << 20
 RUN_BYTES = 64 << 20
 FIRST_SORTED_LEVEL = 2
-FIRST_SORTED_LEVEL_RUNS = 4  # Its capacity, in full runs.
-FANOUT = 8
+FIRST_SORTED_LEVEL_RUNS = 8  # Its capacity, in full runs.
+LEVEL_RATIO = 4  # Between the capacities of consecutive levels; see journal/compaction.md.
+FANOUT = 8  # Windows per merge in level 0, and runs in level 1.
 MAX_OVERLAPPING_INPUTS = 256  # A merge holds one row group of each in memory.
 
 # After points are pruned, the runs of a table are rewritten at about this rate to free their rows.
@@ -92,7 +93,7 @@ class _Tree:
 
     def drain_full_levels(self) -> Iterator[Merge]:
         for level, runs in reversed(self._levels.items()):
-            if _count_rows(runs) > _get_capacity(level):
+            if _count_rows(filter(self._is_unclaimed, runs)) > _get_capacity(level):
                 oldest = itertools.islice(filter(self._is_unclaimed, runs), 2 * FANOUT)
                 merges = [self._merge_into([run], level + 1) for run in oldest]
                 # Prefer the range that rewrites the fewest rows per row moved.
@@ -153,7 +154,7 @@ def _limit_inputs(runs: list[Run]) -> list[Run]:
 
 
 def _get_capacity(level: int) -> int:
-    return int(FIRST_SORTED_LEVEL_RUNS * RUN_ROWS * FANOUT ** (level - FIRST_SORTED_LEVEL))
+    return int(FIRST_SORTED_LEVEL_RUNS * RUN_ROWS * LEVEL_RATIO ** (level - FIRST_SORTED_LEVEL))
 
 
 def _is_small(run: Run) -> bool:

@@ -15,6 +15,7 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
@@ -172,6 +173,7 @@ class RunReader:
     def __init__(self, store: Store, run: Run) -> None:
         self.run = run
         self._store = store
+        self._table = TABLES[run.table]
         footer = store.get_range(run.key, run.size - run.footer_length, run.footer_length)
         verify_checksum(run.key, footer, run.footer_checksum)
         with self._translate_errors():
@@ -180,32 +182,50 @@ class RunReader:
                 self._get_field(_ROW_GROUPS_FIELD), list[RowGroup], f"footer of run {run.key}"
             )
             for index, group in enumerate(self.groups):
-                if group.index != index or not group.has_valid_keys(TABLES[run.table]):
+                if group.index != index or not group.has_valid_keys(self._table):
                     raise ValueError(f"row group {index} has invalid bounds")
             self.first_fids = np.array([group.first_fid for group in self.groups], np.uint64)
             self.last_fids = np.array([group.last_fid for group in self.groups], np.uint64)
 
     def read_groups(self, groups: Sequence[RowGroup]) -> pl.DataFrame:
-        """Read consecutive row groups with one request."""
+        return self.decode_rows(groups, self.fetch_groups(groups))
+
+    def fetch_groups(self, groups: Sequence[RowGroup]) -> bytes:
+        """Return the verified bytes of consecutive row groups, with one request."""
         start, end = groups[0].offset, groups[-1].offset + groups[-1].length
-        data = memoryview(self._store.get_range(self.run.key, start, end - start))
+        data = self._store.get_range(self.run.key, start, end - start)
         for group in groups:
-            verify_checksum(
-                self.run.key, data[group.offset - start :][: group.length], group.checksum
-            )
+            group_data = memoryview(data)[group.offset - start :][: group.length]
+            verify_checksum(self.run.key, group_data, group.checksum)
+        return data
+
+    def decode_rows(self, groups: Sequence[RowGroup], data: bytes) -> pl.DataFrame:
         with self._translate_errors():
-            source = cast(Any, _PartialFile(data, start, self.run.size))
-            file = pq.ParquetFile(source, metadata=self._metadata, pre_buffer=False)
-            indexes = [group.index for group in groups]
-            rows = pl.DataFrame(file.read_row_groups(indexes, use_threads=False))
-        if rows.schema != TABLES[self.run.table].schema:
+            rows = pl.DataFrame(self._decode_columns(groups, data, None))
+        if rows.schema != self._table.schema:
             raise CorruptDataError(f"run {self.run.key} lacks the schema of table {self.run.table}")
         return rows
+
+    def decode_fids(self, groups: Sequence[RowGroup], data: bytes) -> NDArray[np.uint64]:
+        """Decode only the first key column."""
+        with self._translate_errors():
+            columns = self._decode_columns(groups, data, self._table.key_columns[:1])
+            return np.asarray(columns[self._table.key_columns[0]], np.uint64)
 
     def read_pack_usage(self) -> pl.DataFrame:
         """Return `pack_key`, `pack_data_bytes` and `live_bytes`. Requires `run.pack_key_range`."""
         with self._translate_errors():
             return pl.read_ipc_stream(base64.b64decode(self._get_field(_PACK_USAGE_FIELD)))
+
+    def _decode_columns(
+        self, groups: Sequence[RowGroup], data: bytes, names: list[str] | None
+    ) -> pa.Table:
+        # Parquet needs the data at its offset in the file. The rest is never touched.
+        image = pa.allocate_buffer(groups[0].offset + len(data))
+        memoryview(image).cast("B")[groups[0].offset :] = data
+        source = pa.BufferReader(image)
+        file = pq.ParquetFile(source, metadata=self._metadata, pre_buffer=False)
+        return file.read_row_groups([group.index for group in groups], names, use_threads=False)
 
     def _get_field(self, name: bytes) -> bytes:
         return (self._metadata.metadata or {})[name]
@@ -218,30 +238,10 @@ class RunReader:
             pa.ArrowException,
             pl.exceptions.PolarsError,
             OSError,
-            KeyError,
+            LookupError,
             ValueError,
         ) as error:
             raise CorruptDataError(f"run {self.run.key} is malformed: {error}") from error
-
-
-class _PartialFile(io.RawIOBase):
-    """A file of `size` bytes of which only `data`, at `offset`, can be read."""
-
-    def __init__(self, data: memoryview, offset: int, size: int) -> None:
-        self._data, self._offset, self._size = data, offset, size
-        self._position = 0
-
-    def readable(self) -> bool:
-        return True
-
-    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._position = (0, self._position, self._size)[whence] + offset
-        return self._position
-
-    def read(self, size: int = -1) -> bytes:
-        start = self._position - self._offset
-        self._position += size
-        return bytes(self._data[start : start + size])
 
 
 def encode_run(table: Table, rows: pl.DataFrame, key: str) -> tuple[Run, bytes]:

@@ -1,5 +1,6 @@
 """Reading many runs of one table as a single sorted sequence of row versions."""
 
+import functools
 import heapq
 import itertools
 import threading
@@ -22,6 +23,18 @@ BoundsFilter = Callable[[Bounds], bool]
 RowFilter = Callable[[pl.DataFrame], pl.DataFrame]
 
 
+class CachedGroup:
+    """A row group that is decoded on demand. Its FIDs cost a twentieth of its rows."""
+
+    def __init__(self, open_run: Callable[[], RunReader], group: RowGroup) -> None:
+        reader = open_run()  # Not retained, so that the footer cache can evict it.
+        data = reader.fetch_groups([group])
+        self.fids = reader.decode_fids([group], data)
+        self.decode_rows = functools.cache(lambda: open_run().decode_rows([group], data))
+        # The estimate in `group` omits `fids`, two 16-byte binary views per row, and overhead.
+        self.memory_bytes = len(data) + group.memory_bytes + 40 * group.row_count + (16 << 10)
+
+
 class Scanner:
     """Reads runs through LRU caches of footers and decoded row groups. Thread-safe."""
 
@@ -39,12 +52,14 @@ class Scanner:
             return RunReader(store, run)
 
         @cachetools.cached(
-            cachetools.TTLCache(_ROW_CACHE_BYTES, CACHE_SECONDS, getsizeof=_estimate_memory),
+            cachetools.TTLCache(
+                _ROW_CACHE_BYTES, CACHE_SECONDS, getsizeof=lambda group: group.memory_bytes
+            ),
             key=lambda run, group: (run.checksum, group.index),
             lock=threading.Lock(),
         )
-        def read_group(run: Run, group: RowGroup) -> pl.DataFrame:
-            return open_run(run).read_groups([group])
+        def read_group(run: Run, group: RowGroup) -> CachedGroup:
+            return CachedGroup(lambda: open_run(run), group)
 
         self.open_run = open_run
         self.read_group = read_group
@@ -103,13 +118,8 @@ class Scanner:
         is_consecutive = groups[-1].index - groups[0].index == len(groups) - 1
         if is_consecutive and (len(groups) > 2 or not use_cache):
             return [self.open_run(run).read_groups(groups)]
-        return [self.read_group(run, group) for group in groups]
+        return [self.read_group(run, group).decode_rows() for group in groups]
 
 
 def sort_versions(table: Table, rows: pl.DataFrame) -> pl.DataFrame:
     return rows.sort(*table.key_columns, "point_id") if rows.height > 1 else rows
-
-
-def _estimate_memory(rows: pl.DataFrame) -> float:
-    # `estimated_size` omits the 16-byte views of two binary columns, and per-column overhead.
-    return rows.estimated_size() + 32 * rows.height + 1024 * rows.width

@@ -146,7 +146,7 @@ class View:
         if run.first_key <= key <= run.last_key:
             for group in self._scanner.open_run(run).groups:
                 if group.first_key <= key <= group.last_key:
-                    rows = self._scanner.read_group(run, group)
+                    rows = self._scanner.read_group(run, group).decode_rows()
                     yield rows[table.find_key(rows, key)]
 
     def _scan_newest(
@@ -178,9 +178,11 @@ class View:
                 if group.min_point_id > self.point_id or not may_match(group):
                     continue
                 group_fids = run_fids[starts[group.index] : ends[group.index]]
-                rows = _select_fids(self._scanner.read_group(run, group), group_fids)
-                if rows.is_empty():
+                cached = self._scanner.read_group(run, group)
+                candidates = cached.fids.take(cached.fids.searchsorted(group_fids), mode="clip")
+                if not (candidates == group_fids).any():
                     continue
+                rows = _select_fids(cached.decode_rows(), group_fids)
                 frames.append(rows)
                 point_ids = rows["point_id"].to_numpy()
                 is_final = point_ids <= self.point_id
