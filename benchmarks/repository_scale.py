@@ -12,7 +12,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Annotated
@@ -211,7 +211,7 @@ class Benchmark:
 
     def measure_lookups(self):
         indexes = self.generator.choice(self.file_count, LOOKUP_COUNT, replace=False)
-        durations = {name: [] for name in ("open", "first lookup", "cached lookup", "batch")}
+        durations = defaultdict(list)
         for index, (parent_fid, fid, name) in zip(
             indexes, build_entries(indexes).rows(), strict=True
         ):
@@ -224,13 +224,19 @@ class Benchmark:
                     [point_id] = view.read_inodes(BitMap64([fid]))["point_id"]
                 assert point_id == self.expected_point_ids[index]
         for _ in range(3):
-            indexes = self.choose_steady_files()
-            fids = BitMap64(compute_fids(indexes).tolist())
-            with record_duration(durations["batch"]):
-                assert len(view.read_inodes(fids)) == (indexes < self.file_count).sum()
+            start_index = self.generator.integers(self.file_count)
+            batches = {
+                "one window's inodes": self.choose_steady_files(),
+                "500 scattered": self.generator.choice(self.file_count, 500, replace=False),
+                "100,000 consecutive": start_index + np.arange(100_000),
+            }
+            for label, indexes in batches.items():
+                fids = BitMap64(compute_fids(indexes).tolist())
+                with record_duration(durations[label]):
+                    assert len(view.read_inodes(fids)) == (indexes < self.file_count).sum()
         print(
             *(f"  {name}: {format_milliseconds(values)}" for name, values in durations.items()),
-            sep=";",
+            sep="\n",
         )
 
     def verify_tables(self):
