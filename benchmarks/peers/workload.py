@@ -19,7 +19,8 @@ TIMEOUT_SECONDS = 1800
 
 _HARMONIC_SUM = sum(1 / rank for rank in range(1, JOB_COUNT + 1))
 # A stream is sequential, so a busy job has several.
-_CHANGES_PER_STREAM = 500
+_CHANGES_PER_STREAM = 100
+_POPULATION_STREAMS_PER_JOB = 32
 _CHANGE_WEIGHTS = {"create": 72, "rewrite": 73, "delete": 52, "move": 30, "rename": 12, "hot": 1}
 
 
@@ -37,8 +38,9 @@ class Workload:
     def generate_files(self, job):
         for number in range(self.file_count // JOB_COUNT):
             path = f"{job}/{number % 2}/{number}.nc"
-            yield trace.Create(path, 0o644, stream=job)
-            yield trace.Write(path, 0, FILE_BYTES, number * JOB_COUNT + job, stream=job)
+            stream = number % _POPULATION_STREAMS_PER_JOB * JOB_COUNT + job
+            yield trace.Create(path, 0o644, stream=stream)
+            yield trace.Write(path, 0, FILE_BYTES, number * JOB_COUNT + job, stream=stream)
 
     def generate_changes(self, job):
         change_count = round(self.change_count / (job + 1) / _HARMONIC_SUM)
