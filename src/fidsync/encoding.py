@@ -1,8 +1,8 @@
 """Serialization of typed structures: MessagePack between processes, JSON in the repository."""
 
 import base64
-from collections.abc import Callable
-from typing import Any, TypeVar
+import functools
+from typing import Any, TypeVar, cast
 
 import msgspec
 from pyroaring import BitMap64
@@ -18,7 +18,7 @@ def encode_msgpack(value: object) -> bytes:
 
 
 def decode_msgpack(data: Buffer, value_type: type[T], description: str) -> T:
-    return _decode(msgspec.msgpack.decode, data, value_type, description)
+    return _decode(msgspec.msgpack.Decoder, data, value_type, description)
 
 
 def encode_json(value: object) -> bytes:
@@ -26,14 +26,19 @@ def encode_json(value: object) -> bytes:
 
 
 def decode_json(data: Buffer, value_type: type[T], description: str) -> T:
-    return _decode(msgspec.json.decode, data, value_type, description)
+    return _decode(msgspec.json.Decoder, data, value_type, description)
 
 
-def _decode(decode: Callable[..., T], data: Buffer, value_type: type[T], description: str) -> T:
+def _decode(decoder_class: type, data: Buffer, value_type: type[T], description: str) -> T:
     try:
-        return decode(data, type=value_type, dec_hook=_decode_bitmap)
+        return cast(T, _create_decoder(decoder_class, cast(type, value_type)).decode(data))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, IndexError) as error:
         raise CorruptDataError(f"{description} is malformed: {error}") from error
+
+
+@functools.cache
+def _create_decoder(decoder_class: type, value_type: type) -> Any:
+    return decoder_class(value_type, dec_hook=_decode_bitmap)
 
 
 def _decode_bitmap(_value_type: type, value: Any) -> BitMap64:

@@ -46,7 +46,11 @@ class Publish(Request[Manifest]):
     position: Position
     runs: list[Run]
     stats: WindowStats
-    hold_labels: list[str]
+
+
+class AddHold(Request[int]):
+    label: str
+    point_id: int
 
 
 class PutObject(Request[None]):

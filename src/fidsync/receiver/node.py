@@ -100,9 +100,7 @@ def _put_object(repository: Repository, request: messages.PutObject) -> None:
 
 
 def _publish_window(repository: Repository, request: messages.Publish) -> Manifest:
-    manifest = repository.publish(
-        request.plan_id, request.position, request.runs, request.stats, request.hold_labels
-    )
+    manifest = repository.publish(request.plan_id, request.position, request.runs, request.stats)
     return _strip_catalog(manifest)
 
 
@@ -130,6 +128,7 @@ _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.GetManifest: lambda repository, _: _strip_catalog(repository.read_manifest()),
     messages.OpenPlan: lambda repository, r: _strip_catalog(repository.open_plan(r.plan)),
     messages.Publish: _publish_window,
+    messages.AddHold: lambda repository, r: repository.add_hold(r.label, r.point_id),
     messages.PutObject: _put_object,
     messages.GetObject: lambda repository, request: repository.store.get(request.key),
     messages.ListKeys: lambda repository, request: repository.store.list_keys(request.prefix),

@@ -2,24 +2,27 @@
 
 import contextlib
 import itertools
-import threading
+import math
 import time
 import uuid
 from collections.abc import Iterator
 
 from fidsync.config import Config
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
+from fidsync.repository.liveness import renew_periodically
 from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sender.messages import (
     ApplyControls,
     CancelSync,
     GetSenderStatus,
+    HoldPoint,
     NotCoordinatorError,
     Sync,
     SyncReply,
 )
 
-_RETRY_INTERVAL_SECONDS = 0.1
+_RETRY_INTERVAL_SECONDS = 0.02
 _RENEWAL_INTERVAL_SECONDS = 2.0
 
 
@@ -31,30 +34,27 @@ def request_sync(
     config: Config, timeout_seconds: float | None = None, hold_label: str | None = None
 ) -> int:
     """Wait for a recovery point whose cut begins after this call, and return its ID."""
-    request = Sync(uuid.uuid4().hex, hold_label, keep_snapshot=False)
-    with _open_sync(config, request, timeout_seconds) as (_, reply):
-        return reply.point_id
+    coordinator = _CoordinatorClient(config, timeout_seconds)
+    while True:
+        point_id = coordinator.call(Sync(uuid.uuid4().hex, keep_snapshot=False)).point_id
+        if hold_label is None or coordinator.call(HoldPoint(hold_label, point_id)):
+            return point_id
 
 
 @contextlib.contextmanager
 def hold_snapshot(config: Config, timeout_seconds: float | None = None) -> Iterator[SyncReply]:
     """Like `request_sync`, and keep the point's snapshot until the context exits."""
-    request = Sync(uuid.uuid4().hex, None, keep_snapshot=True)
-    with _open_sync(config, request, timeout_seconds) as (coordinator, reply):
-        released = threading.Event()
-
-        def renew_request() -> None:
-            while not released.wait(_RENEWAL_INTERVAL_SECONDS):
-                with contextlib.suppress(FidsyncError):
-                    coordinator.call(request)
-
-        thread = threading.Thread(target=renew_request, daemon=True)
-        thread.start()
-        try:
+    coordinator = _CoordinatorClient(config, timeout_seconds)
+    request = Sync(uuid.uuid4().hex, keep_snapshot=True)
+    reply = coordinator.call(request)
+    try:
+        with renew_periodically(
+            _RENEWAL_INTERVAL_SECONDS, lambda: coordinator.sender.call(request)
+        ):
             yield reply
-        finally:
-            released.set()
-            thread.join()
+    finally:
+        with contextlib.suppress(FidsyncError):
+            coordinator.sender.call(CancelSync(request.request_id))
 
 
 def apply_controls(config: Config) -> None:
@@ -64,34 +64,34 @@ def apply_controls(config: Config) -> None:
             Client(node.address, config.primary_tls).call(ApplyControls())
 
 
-@contextlib.contextmanager
-def _open_sync(
-    config: Config, request: Sync, timeout_seconds: float | None
-) -> Iterator[tuple[Client, SyncReply]]:
-    if not config.senders:
-        raise ConfigurationError("the configuration has no senders")
-    clients = itertools.cycle(Client(node.address, config.primary_tls) for node in config.senders)
-    client, coordinator, reply = next(clients), None, None
-    start_time = time.monotonic()
-    try:
-        while reply is None:
-            if timeout_seconds is not None and time.monotonic() - start_time > timeout_seconds:
-                raise SyncTimeoutError(
-                    f"no recovery point within {timeout_seconds:g} s: {_explain_delay(coordinator)}"
-                )
+class _CoordinatorClient:
+    """Calls whichever sender holds the lease, across failovers."""
+
+    def __init__(self, config: Config, timeout_seconds: float | None) -> None:
+        if not config.senders:
+            raise ConfigurationError("the configuration has no senders")
+        self._senders = itertools.cycle(
+            Client(n.address, config.primary_tls) for n in config.senders
+        )
+        self._timeout_seconds = math.inf if timeout_seconds is None else timeout_seconds
+        self._deadline = time.monotonic() + self._timeout_seconds
+        self.sender = next(self._senders)
+
+    def call(self, request: Request[ReplyT | None]) -> ReplyT:
+        """Repeat `request` until its reply is not None."""
+        while time.monotonic() < self._deadline:
             try:
-                reply, coordinator = client.call(request), client
+                if (reply := self.sender.call(request)) is not None:
+                    return reply
             except (NotCoordinatorError, UnreachableError):
-                client, coordinator = next(clients), None
-                time.sleep(_RETRY_INTERVAL_SECONDS / len(config.senders))
-        yield client, reply
-    finally:
-        if coordinator:
-            with contextlib.suppress(FidsyncError):
-                coordinator.call(CancelSync(request.request_id))
+                self.sender = next(self._senders)
+                time.sleep(_RETRY_INTERVAL_SECONDS)
+        raise SyncTimeoutError(
+            f"no recovery point within {self._timeout_seconds:g} s: {self._explain_delay()}"
+        )
 
-
-def _explain_delay(coordinator: Client | None) -> str:
-    if coordinator is None:
+    def _explain_delay(self) -> str:
+        with contextlib.suppress(UnreachableError):
+            if (status := self.sender.call(GetSenderStatus())).is_coordinator:
+                return "; ".join(status.errors) or "a window is still in progress"
         return "no reachable sender holds the coordinator lease"
-    return "; ".join(coordinator.call(GetSenderStatus()).errors) or "a window is still in progress"

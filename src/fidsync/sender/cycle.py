@@ -114,9 +114,8 @@ class Coordinator:
         position = replicate_window(
             steps, manifest.position, self._source, self._config.replication
         )
-        hold_labels = self.sync_requests.list_hold_labels(snapshot_name)
         published = self._uplink.call(
-            Publish(plan_id, position, steps.runs, WindowStats(**steps.counters), hold_labels)
+            Publish(plan_id, position, steps.runs, WindowStats(**steps.counters))
         )
         logger.info(
             "window published",

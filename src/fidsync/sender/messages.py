@@ -48,9 +48,15 @@ class Sync(Request[SyncReply | None]):
     """
 
     request_id: str
-    hold_label: str | None
     keep_snapshot: bool  # For as long as the caller keeps repeating the request.
 
 
 class CancelSync(Request[None]):
     request_id: str
+
+
+class HoldPoint(Request[bool | None]):
+    """Exempt a point from retention. False if it was pruned; None if the backup is failing."""
+
+    label: str
+    point_id: int

@@ -10,8 +10,10 @@ from typing import Any, NoReturn
 
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError, UnreachableError
-from fidsync.repository.holds import validate_label
+from fidsync.receiver.messages import AddHold
+from fidsync.repository.catalog import PointMissingError
 from fidsync.repository.repository import StalePlanError
+from fidsync.repository.store import StoreError
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.server import Server
@@ -64,6 +66,7 @@ class Sender:
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.ProbeSites: lambda _: self._probe_sites(),
             messages.ApplyControls: lambda _: self._apply_controls(),
+            messages.HoldPoint: self._hold_point,
             messages.Sync: self._poll_sync,
             messages.CancelSync: self._coordinator.sync_requests.cancel_request,
         }
@@ -170,11 +173,19 @@ class Sender:
                 pass
 
     def _poll_sync(self, request: messages.Sync) -> messages.SyncReply | None:
-        if request.hold_label is not None:
-            validate_label(request.hold_label)
         self._load_controls()
         self._check_coordinator()
         return self._coordinator.sync_requests.poll_request(request)
+
+    def _hold_point(self, request: messages.HoldPoint) -> bool | None:
+        try:
+            self._uplink.receivers.call(AddHold(request.label, request.point_id))
+        except PointMissingError:
+            return False
+        except StoreError:
+            time.sleep(_POLL_INTERVAL_SECONDS)
+            return None
+        return True
 
     def _create_dispatcher(self, plan_id: int, is_resumed: bool) -> Dispatcher:
         return Dispatcher(

@@ -43,13 +43,6 @@ class SyncRequests:
         for entry in self._list_unanswered():
             entry.snapshot_name = snapshot_name
 
-    def list_hold_labels(self, snapshot_name: str) -> list[str]:
-        return [
-            entry.request.hold_label
-            for entry in self._list_unanswered()
-            if entry.snapshot_name == snapshot_name and entry.request.hold_label
-        ]
-
     def send_replies(self, reply: SyncReply) -> None:
         with self._condition:
             for entry in self._list_unanswered():

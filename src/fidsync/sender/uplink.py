@@ -16,7 +16,7 @@ from fidsync.rpc.protocol import Ping, ReplyT, Request
 _OUTAGE_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.05
 _ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
-_MAX_PACK_BYTES = 32 << 20
+_MAX_PACK_BYTES = 12 << 20  # malloc maps larger buffers afresh, which costs a fifth of the rate.
 _TARGET_UPLOAD_SECONDS = 0.5
 
 
