@@ -84,9 +84,14 @@ class Table:
         self.published_rows = self.merged_rows = self.max_depth = 0
 
 
-def run_experiment(files: int = 67_000_000, windows: int = 1500, fanout: int = levels.FANOUT):
+def run_experiment(
+    files: int = 67_000_000,
+    windows: int = 1000,
+    level_2_runs: int = levels.FIRST_SORTED_LEVEL_RUNS,
+    level_ratio: int = levels.LEVEL_RATIO,
+):
     levels.RUN_ROWS //= SCALE
-    levels.FANOUT = fanout
+    levels.FIRST_SORTED_LEVEL_RUNS, levels.LEVEL_RATIO = level_2_runs, level_ratio
     table, generator = Table(), np.random.default_rng(0)
     while table.file_count < files // SCALE:
         table.publish_window(table.file_count + np.arange(levels.RUN_ROWS // 4), 1.3)

@@ -109,7 +109,7 @@ class Window:
                 self.runs.append(run)
                 rows.clear()
 
-    def publish(self, hold_labels=(), stats=None, **position_fields):
+    def publish(self, is_held=False, stats=None, **position_fields):
         self.write_outputs()
         defaults = {
             "point_id": self.point_id,
@@ -120,7 +120,10 @@ class Window:
         }
         position = Position(**defaults | position_fields)
         stats = stats or WindowStats()
-        return self.repository.publish(self.plan_id, position, self.runs, stats, hold_labels)
+        manifest = self.repository.publish(self.plan_id, position, self.runs, stats)
+        if is_held:
+            self.repository.add_hold(f"point-{self.point_id}", self.point_id)
+        return manifest
 
 
 class History:
@@ -137,8 +140,7 @@ class History:
             window = Window(self.repository, self.states[last_point_id])
             self._fill_window(window)
             self.states[window.point_id] = window.state
-            is_held = self.random.random() < hold_probability
-            window.publish(hold_labels=[f"point-{window.point_id}"] * is_held)
+            window.publish(is_held=self.random.random() < hold_probability)
 
     def check_points(self, repository=None):
         repository = repository or self.repository

@@ -78,7 +78,7 @@ def test_reset_hides_the_chunks_in_later_batches(repository, small_limits):
     window = Window(repository)
     for offset in range(40):  # The first batches then have no live row.
         window.set_chunk(1, offset, None)
-    window.publish(hold_labels=["before"])
+    window.publish(is_held=True)
     window = Window(repository)
     window.set_chunk(1, 0, None, resets_file=True)
     window.publish()

@@ -31,9 +31,8 @@ def test_repeated_requests_commit_once(repository):
     window = Window(repository)
     assert repository.open_plan(window.plan).sequence == window.plan_id
     window.set_inode(1, 1)
-    manifest = window.publish(hold_labels=["label"])
+    manifest = window.publish()
     assert window.publish() == manifest == Repository.open(repository.store.url).read_manifest()
-    assert manifest.holds == {"label": 1}
 
 
 def test_new_plan_fences_the_open_one(repository):

@@ -112,7 +112,6 @@ class Repository:
         position: Position,
         runs: Sequence[Run],
         stats: WindowStats,
-        hold_labels: Sequence[str] = (),
     ) -> Manifest:
         """Commit the durable `runs` of the open plan together with `position`. Idempotent.
 
@@ -127,8 +126,6 @@ class Repository:
             manifest = self._add_runs(manifest, plan_id, runs)
             if position.walk is None:
                 manifest = self._add_point(manifest, plan_id, position, stats)
-                holds = manifest.holds | dict.fromkeys(hold_labels, position.point_id)
-                manifest = replace(manifest, holds=holds)
             if plan.starts_full_walk or ROOT_FID in plan.resync_requests.values():
                 manifest = replace(manifest, unmatched_delete_count=0)
             return replace(
