@@ -38,6 +38,12 @@ checkpoint file turns over 170 MB/s at 40,000 changes/s, so the scan ran every f
 cleaner had 187 of 1,464 profile samples on a storage server, against 80 for applying client writes.
 It now keeps a count of live bytes and a list of files per segment, and never scans.
 
+The cleaner could delete a segment only after a checkpoint, whose interval grows with the number of
+files. With 10 million files the data directories grew from 1.4 to 18 GB in 100 s of load. Cleaning
+sooner would move the same small files again and again, because they land in segments that the hot
+file fills with garbage. Large dead extents are now punched out in place, which needs no checkpoint
+and moves nothing, and a snapshot pins only data written before it.
+
 ## Data versions
 
 Lustre sums per-object transaction numbers, which supports only a test for equality. To answer

@@ -66,12 +66,12 @@ class FileSystem:
         self.start_servers()
 
     def measure_segments(self, role):
-        """Return the total size of the log segments of the servers with `role`."""
+        """Return the allocated bytes of the log segments of the servers with `role`."""
         byte_count = 0
         for node in self.config.list_source_nodes():
             for path in Path(node.data_directory).glob("*.segment"):
                 with contextlib.suppress(FileNotFoundError):
-                    byte_count += path.stat().st_size if node.name.startswith(role) else 0
+                    byte_count += path.stat().st_blocks * 512 if node.name.startswith(role) else 0
         return byte_count
 
 

@@ -104,6 +104,24 @@ def test_deleted_data_is_freed_after_its_snapshot(create_file_system, monkeypatc
     assert b"".join(client.read_file(f"/small{index}") for index in range(10)) == b"0123456789"
 
 
+def test_overwritten_data_is_freed_without_checkpoint(create_file_system, monkeypatch):
+    monkeypatch.setattr(segments, "SEGMENT_BYTES", 2 * STRIPE_BYTES)
+    file_system = create_file_system(shards=1, storage_nodes=1)
+    client, generator = file_system.client, random.Random(0)
+    old_content = generator.randbytes(STRIPE_BYTES)
+    fid = client.write_file("/checkpoint", old_content)
+    snapshot = take_snapshot(file_system.source)
+    content = bytearray(old_content)
+    for margin in range(0, 150_000, 5_000):  # Each write leaves both ends of the previous one.
+        data = generator.randbytes(STRIPE_BYTES - 2 * margin)
+        client.write_file("/checkpoint", data, offset=margin)
+        content[margin : margin + len(data)] = data
+    wait_until(lambda: file_system.measure_segments("oss") < 5 * STRIPE_BYTES)
+    file_system.restart_servers()
+    assert read_content(snapshot, fid) == old_content
+    assert client.read_file("/checkpoint") == content
+
+
 def test_listing_is_paged_and_isolated_from_later_changes(file_system, monkeypatch):
     monkeypatch.setattr(shard_reader, "ENTRIES_PER_PAGE", 4)
     client, source = file_system.client, file_system.source

@@ -41,8 +41,7 @@ class Database:
         self._lock_descriptor = lock_disk(directory)
         self.slicer = TimeSlicer()
         self.log = SegmentLog(directory)
-        self.snapshots: Snapshots[object] = Snapshots()
-        self.snapshot_address = 0  # Every payload of every snapshot is before this.
+        self.snapshots = Snapshots[int]()  # Each refers only to payloads before its address.
         self.flush_callbacks: list[Callable[[], None]] = []  # Run before each frame is built.
         self._directory = directory
         self._label = label
@@ -69,10 +68,11 @@ class Database:
         self._checkpoint_segment = checkpoint.first_segment
         try:
             self._checkpoint_row_count = sum(map(self._replay_frame, checkpoint.frames))
+            for payload_length, body in self.log.recover_frames(checkpoint.first_segment):
+                self._count_replay_cost(self._replay_frame(body), payload_length)
         except zstandard.ZstdError as error:
-            raise CorruptDataError(f"checkpoint in {self._directory} is corrupt") from error
-        for payload_length, body in self.log.recover_frames(checkpoint.first_segment):
-            self._count_replay_cost(self._replay_frame(body), payload_length)
+            raise CorruptDataError(f"a frame in {self._directory} is corrupt: {error}") from error
+        self.snapshots.update(dict.fromkeys(self.snapshots, self.log.end_address))
 
     def increment_counter(self, name: str) -> int:
         value = self.counters.get(name, 0) + 1
@@ -94,7 +94,6 @@ class Database:
         for table_name, table in self._snapshot_tables.items():
             changes = {table_name: list(table.snapshots[name].copy_rows())}
             self.log.append_frame(self._encode_frame(self.snapshots, name, changes))
-        self.snapshot_address = self.log.end_address
 
     async def destroy_snapshot(self, name: str) -> None:
         self._log_changes()  # Pending payloads belong to the frame of their changes.
@@ -116,9 +115,9 @@ class Database:
     async def list_checkpointed_segments(self) -> dict[int, int]:
         """Return the size of each segment that is needed only for its payloads.
 
-        A checkpoint is written first if replaying the log would take twice as long as loading one.
+        A checkpoint is written first if replaying the log would take longer than loading one.
         """
-        interval = max(MIN_CHECKPOINT_INTERVAL_ROWS, 2 * self._checkpoint_row_count)
+        interval = max(MIN_CHECKPOINT_INTERVAL_ROWS, self._checkpoint_row_count)
         if self._replay_row_count >= interval:
             await self._write_checkpoint()
         sizes = self.log.segment_sizes
@@ -203,4 +202,4 @@ class Database:
         for name in names - self.snapshots.keys():
             for table in self._snapshot_tables.values():
                 table.create_snapshot(name)
-            self.snapshots[name] = None
+            self.snapshots[name] = self.log.end_address

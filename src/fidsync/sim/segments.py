@@ -26,15 +26,18 @@ SEGMENT_BYTES = 32 << 20
 OFFSET_BITS = 32
 
 _OFFSET_MASK = (1 << OFFSET_BITS) - 1
-_HEADER = struct.Struct("<III")  # Payload length, body length, CRC-32 of both parts.
+_HEADER = struct.Struct("<III")  # Payload length, body length, CRC-32 of both.
 
 
 class SegmentLog:
     def __init__(self, directory: Path) -> None:
         self.end_address = 0  # Of the next frame.
         self.durable_address = 0
+        self.last_segment = 0  # The highest whose file durably exists.
+        # Without the holes of discarded payloads.
         self.segment_sizes = {
-            int(path.stem): path.stat().st_size for path in sorted(directory.glob("*.segment"))
+            int(path.stem): _get_allocated_bytes(path)
+            for path in sorted(directory.glob("*.segment"))
         }
         self._directory = directory
         self._payloads: list[Buffer] = []
@@ -55,7 +58,7 @@ class SegmentLog:
             with self._get_path(segment).open("r+b") as file:
                 data = memoryview(file.read())
                 offset = 0
-                while frame := _parse_frame(data[offset:]):
+                while frame := _parse_frame(data[offset:], is_last=segment == segments[-1]):
                     yield frame
                     offset += _HEADER.size + frame[0] + len(frame[1])
                 if segment == segments[-1]:
@@ -64,6 +67,7 @@ class SegmentLog:
                 elif offset != len(data):
                     raise CorruptDataError(f"{file.name} is corrupt at offset {offset}")
         sync_directory(self._directory)
+        self.last_segment = next_segment - 1
         self.end_address = self.durable_address = next_segment << OFFSET_BITS
 
     def append_payload(self, data: Buffer) -> int:
@@ -114,6 +118,21 @@ class SegmentLog:
             self._mappings[segment] = mapping
         return mapping[offset : offset + length]
 
+    async def discard_payloads(self, segment: int, ranges: list[tuple[int, int]]) -> None:
+        """Free the whole pages of each address and length. `segment` must not be the last."""
+
+        def punch_holes() -> None:
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+                for address, length in ranges:
+                    padding = -address % mmap.PAGESIZE
+                    aligned_length = (length - padding) // mmap.PAGESIZE * mmap.PAGESIZE
+                    offset = (address & _OFFSET_MASK) + padding
+                    mapping.madvise(mmap.MADV_REMOVE, offset, aligned_length)
+
+        path = self._get_path(segment)
+        await asyncio.to_thread(punch_holes)
+        self.segment_sizes[segment] = _get_allocated_bytes(path)
+
     async def delete_segment(self, segment: int) -> None:
         self._mappings.pop(segment, None)
         await asyncio.to_thread(self._get_path(segment).unlink)
@@ -147,6 +166,7 @@ class SegmentLog:
                 self._close_file()
                 self._file = self._get_path(address >> OFFSET_BITS).open("xb", buffering=1 << 18)
                 sync_directory(self._directory)
+                self.last_segment = address >> OFFSET_BITS
             parts, checksum = [*payloads, body], 0
             for part in parts:
                 checksum = zlib.crc32(part, checksum)
@@ -161,11 +181,17 @@ class SegmentLog:
             os.fdatasync(self._file.fileno())
 
 
-def _parse_frame(data: memoryview) -> tuple[int, memoryview] | None:
+def _get_allocated_bytes(path: Path) -> int:
+    return path.stat().st_blocks * 512
+
+
+def _parse_frame(data: memoryview, is_last: bool) -> tuple[int, memoryview] | None:
+    """Only the last segment can be torn. The others can have holes, so their CRCs do not apply."""
     if len(data) < _HEADER.size:
         return None
     payload_length, body_length, checksum = _HEADER.unpack_from(data)
     parts = data[_HEADER.size :][: payload_length + body_length]
-    if body_length and len(parts) == payload_length + body_length and zlib.crc32(parts) == checksum:
-        return payload_length, parts[payload_length:]
-    return None
+    is_complete = body_length and len(parts) == payload_length + body_length
+    if not is_complete or (is_last and zlib.crc32(parts) != checksum):
+        return None
+    return payload_length, parts[payload_length:]

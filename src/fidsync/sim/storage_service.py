@@ -81,7 +81,8 @@ class StorageService(Service):
             for query in queries
             if isinstance(query, StorageOperation)
         }
-        await self.database.commit()  # Data is readable only once it is durable.
+        with self._cleaner.pin_live_data():
+            await self.database.commit()  # Data is readable only once it is durable.
         return [
             try_query(functools.partial(self._execute_query, objects), query) for query in queries
         ]
@@ -135,7 +136,8 @@ class StorageService(Service):
     def _insert_extent(self, fid: int, extents: Extents, extent: Extent) -> Extents:
         overlap = find_overlap(extents, extent.start, extent.end)
         replacement = replace_extents(extents[overlap], extent)
-        self._cleaner.account_extents(fid, extents[overlap], replacement)
+        dead_parts = [clip_extent(old, extent.start, extent.end) for old in extents[overlap]]
+        self._cleaner.account_extents(fid, tuple(dead_parts), (extent,))
         return extents[: overlap.start] + replacement + extents[overlap.stop :]
 
     def _store_data(self, extents: Extents, write: operations.Write) -> Extent:
@@ -217,7 +219,7 @@ class StorageService(Service):
         return Ranges(bytes(ranges), striped_fids)
 
     async def _read_data(self, request: messages.ReadData) -> Buffer:
-        await self.database.log.sync_frames(self.database.snapshot_address)
+        await self.database.log.sync_frames(self.database.snapshots[request.snapshot_name])
         data = bytearray()
         slice_end = _BYTES_PER_SLICE
         get_object = self._objects.snapshots[request.snapshot_name].get
