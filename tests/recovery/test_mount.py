@@ -41,10 +41,12 @@ def test_read_only_mount(model, repository_arguments, tmp_path):
 
 def test_damaged_and_excluded_data_is_an_io_error(model, repository_arguments, tmp_path):
     model.add_file("damaged", model.random.randbytes(100))
+    model.add_file("neighbor", model.random.randbytes(100))
     model.add_file("excluded", size=100, data_version=None)
     model.publish()
     corrupt_packs(tmp_path, model["damaged"].chunks[0])
     with mount_point(tmp_path / "mount", *repository_arguments):
+        assert (tmp_path / "mount/neighbor").read_bytes() == model["neighbor"].chunks[0]
         for name in ("damaged", "excluded"):
             with pytest.raises(OSError, match=os.strerror(errno.EIO)):
                 (tmp_path / "mount" / name).read_bytes()
@@ -60,8 +62,10 @@ def test_overlay_keeps_writes_and_its_point(model, repository_arguments, tmp_pat
     arguments = [*repository_arguments, "--writable", tmp_path / "over,lay:1"]
     with mount_point(mountpoint, *arguments) as process:
         for name in names[:10]:
-            (mountpoint / name).chmod(0o644)
+            (mountpoint / name).write_text(name)
+            os.utime(mountpoint / name, ns=(0, model[name].mtime_ns))
         assert_trees_equal(mountpoint, model.describe_tree())
+        (mountpoint / "run/tool").rename(mountpoint / "tool")
         (mountpoint / "run").rename(mountpoint / "renamed")
         with (mountpoint / "renamed/output").open("ab") as file:
             file.write(b"appended")

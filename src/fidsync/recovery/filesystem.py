@@ -1,7 +1,6 @@
 """A recovery point as a read-only FUSE file system. Nothing is read before it is requested."""
 
 import errno
-import functools
 import itertools
 import logging
 import os
@@ -18,17 +17,26 @@ from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import FidsyncError
 from fidsync.recovery.tree import Inode, list_directory, read_inode
-from fidsync.repository.packs import CHUNK_BYTES, read_chunk_data
+from fidsync.repository.packs import (
+    CHUNK_BYTES,
+    SHARED_FRAME_BYTES,
+    read_chunk_data,
+    read_intact_chunks,
+)
 from fidsync.repository.store import Store
 from fidsync.repository.view import View
 
 _CACHED_ENTRY_COUNT = 200_000
-_CACHED_CHUNK_COUNT = 256
+_CHUNK_CACHE_BYTES = 256 << 20
+_CACHE_ITEM_OVERHEAD_BYTES = 512
+_READAHEAD_BYTES = 8 * CHUNK_BYTES
+_READAHEAD_FILE_COUNT = 64
 _BLOCK_BYTES = 512
 _MAX_NAME_BYTES = 255
 
 logger = logging.getLogger(__name__)
 
+ChunkKey = tuple[int, int]  # FID and offset.
 DirectoryEntry = tuple[str, dict[str, int], int]  # Name, attributes, and the next entry's offset.
 
 
@@ -80,7 +88,9 @@ class PointFileSystem:
         self._lock = threading.Lock()
         self._listings: dict[int, _Listing] = {}
         self._handles = itertools.count(1)
-        self._read_cached_chunk = functools.lru_cache(_CACHED_CHUNK_COUNT)(self._read_chunk)
+        self._chunks = cachetools.LRUCache[ChunkKey, bytes](
+            _CHUNK_CACHE_BYTES, lambda data: len(data) + _CACHE_ITEM_OVERHEAD_BYTES
+        )
 
     def init_with_config(self, connection: Any, _config: Any) -> None:
         connection.enable_capability(mfusepy.FuseCapability.POSIX_ACL)
@@ -138,7 +148,7 @@ class PointFileSystem:
         while offset < end:
             start = offset % CHUNK_BYTES
             length = min(CHUNK_BYTES - start, end - offset)
-            chunk = self._read_cached_chunk(inode.fid, offset - start)
+            chunk = self._read_chunk(inode.fid, offset - start)
             parts.append(chunk[start : start + length].ljust(length, b"\0"))
             offset += length
         return b"".join(parts)
@@ -184,5 +194,32 @@ class PointFileSystem:
                 yield os.fsdecode(name), inode
 
     def _read_chunk(self, fid: int, offset: int) -> bytes:
-        rows = self._view.read_chunks(pl.DataFrame([(fid, offset, 1)], RANGE_SCHEMA, orient="row"))
-        return read_chunk_data(self._store, rows)[0] if rows.height else b""
+        with self._lock:
+            data = self._chunks.get((fid, offset))
+            is_sequential = (fid, offset - CHUNK_BYTES) in self._chunks
+        if data is None:
+            chunks = self._load_chunks(fid, offset, is_sequential)
+            with self._lock:
+                self._chunks.update(chunks)
+            data = chunks[fid, offset]
+        return data
+
+    def _load_chunks(self, fid: int, offset: int, is_sequential: bool) -> dict[ChunkKey, bytes]:
+        """Read one chunk and those likely to follow; a query costs milliseconds at any size."""
+        ranges = [(fid, offset, _READAHEAD_BYTES if is_sequential else 1)]
+        if offset == 0:  # The files of one job have consecutive FIDs.
+            first_fid = fid - fid % _READAHEAD_FILE_COUNT
+            ranges = [(first_fid + index, 0, 1) for index in range(_READAHEAD_FILE_COUNT)]
+        rows = self._view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
+        requested = rows.filter(fid=fid, offset=offset)
+        # Another pack would cost another request.
+        rows = rows.join(requested, on="pack_key", how="semi")
+        rows = rows.filter((pl.col("fid") == fid) | (pl.col("length") < SHARED_FRAME_BYTES))
+        chunks = {(fid, offset): b""}
+        keys = rows.select("fid", "offset").rows()
+        for key, data in zip(keys, read_intact_chunks(self._store, rows), strict=True):
+            if data is not None:
+                chunks[key] = data
+            elif key == (fid, offset):
+                [chunks[key]] = read_chunk_data(self._store, requested)  # Raises with the cause.
+        return chunks

@@ -1,5 +1,6 @@
 """Mounting a recovery point, read-only or under a writable overlay."""
 
+import functools
 import logging
 import os
 import secrets
@@ -24,6 +25,13 @@ from fidsync.repository.view import View
 
 _CACHE_SECONDS = 86400  # A point never changes.
 _BASE_FILE_NAME = "base.json"
+# The overlay stores the FUSE file handle of each file that it copies. After a remount the handle
+# names another file, which causes ESTALE. The kernel ignores stored handles if two lower layers
+# have the same UUID, so `empty` is a ramfs, whose UUID is null like that of FUSE.
+# `redirect_dir` and `metacopy` let a rename or a chmod copy no data.
+_OVERLAY_OPTIONS = (
+    "lowerdir=empty:lower,upperdir=upper,workdir=work,index=off,redirect_dir=on,metacopy=on"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -100,23 +108,26 @@ def serve_overlay(
     errors: list[str] = []
 
     def mount_overlay() -> None:
-        # Relative paths need no escaping. `redirect_dir` permits directory renames. `index` and
-        # `metacopy` would trust stored FUSE file handles, which mean nothing after a remount.
-        options = (
-            "lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=on,index=off,metacopy=off"
-        )
-        command = ["mount", "-t", "overlay", "-o", options, "fidsync-overlay", str(mountpoint)]
-        result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
-        if result.returncode:
-            errors.append(" ".join(result.stderr.split()))
-        else:
+        run = functools.partial(subprocess.run, cwd=directory, capture_output=True, text=True)
+        try:
+            run(["mount", "-t", "ramfs", "none", "empty"], check=True)
+            run(
+                ["mount", "-t", "overlay", "-o", _OVERLAY_OPTIONS, "fidsync", mountpoint],
+                check=True,
+            )
             on_mounted()
-        # The overlay then has the only reference, so unmounting it ends the FUSE session.
-        subprocess.run(["umount", "--lazy", lower])
+        except subprocess.CalledProcessError as error:
+            errors.append(" ".join(error.stderr.split()))
+        finally:
+            # The overlay then has the only references, so unmounting it ends the FUSE session.
+            run(["umount", "--lazy", "empty", "lower"])
 
+    thread = threading.Thread(target=mount_overlay)
     try:
-        serve_point(store, view, lower, threading.Thread(target=mount_overlay).start)
+        serve_point(store, view, lower, thread.start)
     finally:
+        if thread.is_alive():
+            thread.join()
         if mountpoint.stat().st_dev != original_device:
             subprocess.run(["umount", "--lazy", mountpoint])
     if errors:
@@ -126,8 +137,8 @@ def serve_overlay(
 def _create_layers(view: View, directory: Path) -> None:
     # `work` is created last, so that an interrupted preparation is repeated.
     if not (directory / "work").exists():
-        (directory / "lower").mkdir(exist_ok=True)
-        (directory / "upper").mkdir(exist_ok=True)
+        for name in ("empty", "lower", "upper"):
+            (directory / name).mkdir(exist_ok=True)
         # The root of an overlay has the attributes of its upper layer.
         attributes = AttributeWriter(removes_xattrs=True)
         attributes.write_attributes(bytes(directory / "upper"), read_inode(view, ROOT_FID))
