@@ -1,0 +1,34 @@
+# Restore and mirror
+
+## Problem
+
+Restore must beat `rsync -aHAX` twice over, in bounded memory, at any depth, and resume. Mirror
+must turn the difference between two points into few system calls, and survive a crash at any of
+them. The repository has no index from a FID to its names.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Objection |
+|---|---|
+| One task per directory, in tree order | Inodes, chunks and packs are in FID order, and about 128 files of 1 KiB share a frame. After cross-directory renames a task decodes row groups and frames for a few files each. Hard links need a table that all workers share. |
+| Spill the walk to Parquet, sorted by FID | Solves restore, but mirror also needs a durable map from FID to name, changed in small transactions. |
+| Replay renames in dependency order | Serial, and a crash needs a journal entry per rename. |
+| A plan in SQLite, executed in FID order | The walk that fills it is serial. |
+
+With the plan in SQLite, a restore is a mirror update from an empty tree. Five steps follow each
+other, with a `syncfs` and a checkpoint between them: detach, attach directories, write files,
+write ranges of large files, set deferred attributes. Tasks of one step need no order. Opening a
+directory attaches its ancestors first, so swaps and parent-child inversions need no sorting.
+
+## Failures
+
+- **Short files.** The fault checker found wrong sizes in 8 of 24 trials. Restore skips
+  `ftruncate` when the last write ends at the size, and the search for blocks of zeros returned an
+  empty final range that counted as such a write. A file of 100 bytes extended to 65,536 came back
+  as 4,096. The random model wrote only random bytes, so it could not produce this. It now pads
+  with zeros, and one test restores every arrangement of three blocks, a tail and a hole.
+- **Lost target.** An interrupted update can outlive its target point. The namespace steps read
+  nothing from the repository, so the mirror finishes them, discards the pending files, and compares
+  its index with the newest point. A hold would be simpler, but costs a manifest per update.
