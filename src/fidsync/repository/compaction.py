@@ -94,7 +94,7 @@ class CompactionJob:
         if stop.is_set() or not self._is_claimed:
             self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._id}))
             return []
-        self._repository.chain.commit(lambda manifest: self._replace_inputs(manifest, outputs))
+        result = self._repository.chain.commit(lambda base: self._replace_inputs(base, outputs))
         logger.info(
             "runs compacted",
             extra={
@@ -104,6 +104,7 @@ class CompactionJob:
                 "input_row_count": sum(run.row_count for run in self.merge.inputs),
                 "output_row_count": sum(run.row_count for run in outputs),
                 "repacked_bytes": self._repacked_bytes,
+                "write_amplification": round(result.totals.write_amplification, 2),
                 "seconds": round(time.monotonic() - start_time, 3),
             },
         )

@@ -51,7 +51,10 @@ class Store(abc.ABC):
 
     @abc.abstractmethod
     def scan_keys(self, prefix: str) -> Iterator[str]:
-        """Yield the keys that start with `prefix` in order, with those of unfinished writes."""
+        """Yield the keys that start with `prefix`, including those of unfinished writes.
+
+        They are usually in order, which only the speed of garbage collection depends on.
+        """
 
     @abc.abstractmethod
     def delete(self, key: str) -> None:
@@ -59,7 +62,7 @@ class Store(abc.ABC):
 
     def list_keys(self, prefix: str) -> list[str]:
         """Return the keys of the complete objects that start with `prefix`, sorted."""
-        return [key for key in self.scan_keys(prefix) if not key.endswith(TEMPORARY_SUFFIX)]
+        return sorted(key for key in self.scan_keys(prefix) if not key.endswith(TEMPORARY_SUFFIX))
 
 
 def open_store(url: str) -> Store:
