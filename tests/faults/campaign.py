@@ -34,6 +34,11 @@ def parse_arguments():
     add_argument("--faults", type=int, default=20, help="minimum total over all clusters")
     add_argument("--clusters", type=int, default=1, help="each needs about one core")
     add_argument("--load-rate", type=int, default=0, help="background changes/s on each cluster")
+    add_argument(
+        "--spare-source",
+        action="store_true",
+        help="no faults that would lower the rate of the load",
+    )
     for name in ("shards", "storage_nodes", "senders", "receivers"):
         add_argument(f"--{name.replace('_', '-')}", type=int, default=getattr(TrialOptions, name))
     add_argument("--output-directory", type=Path, help="for the archive of each failed trial")
@@ -95,13 +100,15 @@ def run_campaign(arguments, directory, stack):
     for seed in range(arguments.seed, arguments.seed + arguments.clusters):
         options = TrialOptions(
             seed=seed,
+            trial_count=arguments.clusters,
             shards=arguments.shards,
             storage_nodes=arguments.storage_nodes,
             senders=arguments.senders,
             receivers=arguments.receivers,
             load_rate=arguments.load_rate,
             repository=repository_url and f"{repository_url}/{directory.name}-seed{seed}",
-            uses_volumes=can_mount_volumes(),
+            spares_source=arguments.spare_source,
+            uses_volumes=can_mount_volumes() and not arguments.spare_source,
         )
         seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed
     if arguments.s3_nodes and concurrent.futures.wait(seeds, S3_NODE_LIFETIME_SECONDS).not_done:

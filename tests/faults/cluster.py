@@ -17,18 +17,19 @@ from fidsync.cluster.launcher import FIDSYNC_COMMAND
 from fidsync.cluster.process import stop_nodes
 from tests.faults.disks import DurabilityModel, LoopVolume
 from tests.faults.history import History, PathLinked, PathSynced, PathUnlinked, PromiseViolated
-from tests.faults.node import NodeState
+from tests.faults.node import NodeState, claim_token, get_token_path
 from tests.faults.proxy import ProxyState
 from tests.support.cluster import Cluster
+from tests.support.waiting import wait_until
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
 KILL_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
-CLIENT_ROLES = ("mds", "sender")  # The other nodes open no connection to a peer.
 
 
 class FaultCluster(Cluster):
-    def __init__(self, directory, options, settings):
+    def __init__(self, directory, options, settings, proxied_roles):
         super().__init__(directory)
+        self._proxied_roles = proxied_roles
         self.configure(options)
         # With a loopback address of its own, no other cluster can take the port of a killed node.
         host = "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
@@ -52,7 +53,7 @@ class FaultCluster(Cluster):
 
     def __enter__(self):
         self.update_states(self.nodes)
-        for name in self.list_names(*CLIENT_ROLES):
+        for name in self.list_names(*self._proxied_roles):
             self._start_proxy(name)
         return self
 
@@ -91,17 +92,23 @@ class FaultCluster(Cluster):
             temporary_path.write_bytes(msgspec.json.encode(self._node_states[name]))
             temporary_path.replace(temporary_path.with_suffix(".json"))
 
-    def stop_at_step(self, role, step, timeout_seconds):
-        """Return the name of the first node of `role` that stops at `step`, or None."""
-        names = [name for name in self.list_names(role) if not self.is_stopped(name)]
-        deadline_ns = time.monotonic_ns() + int(timeout_seconds * 1e9)
-        self.update_states(names, stop_step=step, stop_deadline_ns=deadline_ns)
-        stopped_name = None
-        while not stopped_name and time.monotonic_ns() < deadline_ns:
+    def stop_at_step(self, role, step, timeout_seconds, started_name=None):
+        """Return the name of the node of `role` that stops at `step`, or None after the timeout."""
+        names = [name for name in self.list_names(role) if not self._is_stopped(name)]
+        token_path = get_token_path(self.directory, role, step)
+        token_path.touch()
+        self.update_states(names, stop_step=step)
+        if started_name:
+            self.nodes[started_name].start()
+        deadline = time.monotonic() + timeout_seconds
+        while token_path.exists() and time.monotonic() < deadline:
             time.sleep(0.02)
-            stopped_name = next(filter(self.is_stopped, names), None)
         self.update_states(names, stop_step=None)
-        return stopped_name
+        if claim_token(self.directory, role, step):
+            return None
+        return wait_until(
+            lambda: next(filter(self._is_stopped, names), None), interval_seconds=0.01
+        )
 
     def block_traffic(self, source_names, destination_names):
         """Hold back what the sources send to the destinations, both requests and replies."""
@@ -132,7 +139,7 @@ class FaultCluster(Cluster):
         if not self.get_link_settings().is_up:
             self.set_link(is_up=True)
 
-    def is_stopped(self, name):
+    def _is_stopped(self, name):
         pid = self.nodes[name].get_pid()
         return bool(pid) and psutil.Process(pid).status() == psutil.STATUS_STOPPED
 
@@ -141,7 +148,9 @@ class FaultCluster(Cluster):
             return dataclasses.replace(node, command=[*KILL_WITH_PARENT, *node.command])
         config_path = self._get_proxied_config_path(node.name)
         arguments = [
-            config_path if node.role in CLIENT_ROLES and word == str(self.config_path) else word
+            config_path
+            if node.role in self._proxied_roles and word == str(self.config_path)
+            else word
             for word in node.command[len(FIDSYNC_COMMAND) :]
         ]
         # Any local state of a node is then in the directory that a disk loss empties.

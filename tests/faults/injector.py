@@ -13,8 +13,15 @@ from fidsync.errors import FidsyncError
 from fidsync.source.factory import open_source
 from tests.faults.history import FaultInjected, FaultsHealed, RecordsDiscarded, StepDiscovered
 
-ROLES = ("sender", "receiver", "mds", "oss")
-ROLE_WEIGHTS = (5, 3, 2, 1)
+ROLE_WEIGHTS = {"sender": 5, "receiver": 3, "mds": 2, "oss": 1}
+ROLES = tuple(ROLE_WEIGHTS)
+SOURCE_ROLES = {"mds", "oss"}
+PEER_ROLES = {
+    "sender": ROLES,
+    "receiver": ("sender",),
+    "mds": ("sender", "mds", "oss"),
+    "oss": ("sender", "mds"),
+}
 
 # Fault name to its weight, and the roles of the nodes to which it applies.
 FAULTS = {
@@ -46,17 +53,25 @@ RECENT_STEP_SECONDS = 15
 class Injector:
     """A method named in `FAULTS` injects that fault, and returns the affected nodes."""
 
-    def __init__(self, cluster, seed, trial_count):
+    def __init__(self, cluster, options):
         self.fault_count = 0
         self._cluster = cluster
-        self._random = random.Random(f"{seed}/faults")
-        self._seed = seed
-        self._trial_count = trial_count
+        self._random = random.Random(f"{options.seed}/faults")
+        self._options = options
+        self._role_weights = {
+            role: weight
+            for role, weight in ROLE_WEIGHTS.items()
+            if not (options.spares_source and role in SOURCE_ROLES)
+        }
         self._step_counts = Counter()
         self._active_faults = []
         self._start_ns = 0
         unavailable_faults = set() if cluster.repository_directory else set(DIRECTORY_FAULTS)
         unavailable_faults |= set() if cluster.volumes else VOLUME_FAULTS
+        if options.spares_source:
+            unavailable_faults |= {
+                name for name in FAULTS if SOURCE_ROLES.issuperset(FAULTS[name][1])
+            }
         self.fault_names = [name for name in FAULTS if name not in unavailable_faults]
 
     def choose_fault(self):
@@ -65,7 +80,7 @@ class Injector:
 
     def choose_step(self):
         """Return a role, and one of its steps that have been tried least often."""
-        [role] = self._random.choices(ROLES, ROLE_WEIGHTS)
+        role = self._choose_role()
         # Steps that have not run recently, such as those of initial sync, would only time out.
         min_time_ns = time.monotonic_ns() - RECENT_STEP_SECONDS * 1e9
         steps = [
@@ -76,7 +91,9 @@ class Injector:
         self._random.shuffle(steps)
 
         def get_priority(step):
-            trial_distance = (zlib.crc32(step.encode()) - self._seed) % self._trial_count
+            trial_distance = (
+                zlib.crc32(step.encode()) - self._options.seed
+            ) % self._options.trial_count
             return self._step_counts[role, step], trial_distance
 
         step = min(steps, key=get_priority, default=None)
@@ -93,7 +110,7 @@ class Injector:
         if stopped_name in cluster.list_names(*roles):
             name = stopped_name
         else:
-            roles = self._random.choices(ROLES, ROLE_WEIGHTS) if roles == ROLES else roles
+            roles = [self._choose_role()] if roles == ROLES else roles
             name = self._random.choice(cluster.list_names(*roles))
         affected_names = getattr(self, fault_name)(name)
         if stopped_name and fault_name != "pause_node":
@@ -221,14 +238,12 @@ class Injector:
             return [name]
         return []
 
+    def _choose_role(self):
+        return self._random.choices(list(self._role_weights), self._role_weights.values())[0]
+
     def _choose_peers(self, name):
         """Return all nodes with which `name` communicates, or a random subset."""
-        peer_roles = {
-            "receiver": ["sender"],
-            "oss": ["sender", "mds"],
-            "mds": ROLES[:1] + ROLES[2:],
-        }
-        roles = peer_roles.get(self._cluster.nodes[name].role, ROLES)
+        roles = PEER_ROLES[self._cluster.nodes[name].role]
         peer_names = [peer for peer in self._cluster.list_names(*roles) if peer != name]
         peer_count = self._random.choice(
             [self._random.randint(1, len(peer_names)), len(peer_names)]

@@ -46,19 +46,18 @@ class NodeState(msgspec.Struct):
     clock_offset_ns: int = 0
     disk_errno: int = 0
     ignores_lease: bool = False
-    stop_step: str | None = None  # The node sends itself SIGSTOP at this step, once,
-    stop_deadline_ns: int = 0  # unless this monotonic time has passed.
+    stop_step: str | None = None  # The node that claims its token sends itself SIGSTOP there.
 
 
 class Probes:
     def __init__(self, directory, role, name):
+        self._directory = directory
         self._role = role
         self._name = name
         self._state_path = directory / "faults" / f"{name}.json"
         self._deleted_directory = directory / "deleted"
         self._record_event = events.History(directory / "history", name).record_event
         self._step_report_times = {}
-        self._used_deadline_ns = 0
         self._registration_ids = set()
         self._load_state()
 
@@ -90,9 +89,7 @@ class Probes:
         if now > self._step_report_times.get(step, 0) and not step.endswith(IGNORED_STEP_SUFFIXES):
             self._step_report_times[step] = now + STEP_REPORT_INTERVAL_SECONDS
             self._record_event(events.StepDiscovered(self._role, step))
-        deadline_ns = state.stop_deadline_ns
-        if step == state.stop_step and self._used_deadline_ns != deadline_ns > now * 1e9:
-            self._used_deadline_ns = deadline_ns
+        if step == state.stop_step and claim_token(self._directory, self._role, step):
             signal.raise_signal(signal.SIGSTOP)
 
     def _probe_requests(self):
@@ -300,6 +297,19 @@ class Probes:
                     unlink_file(saved_paths.popleft())
             original(path)
             return self._record_event(events.PathUnlinked(key, saved_path))
+
+
+def get_token_path(directory, role, step):
+    return directory / "faults" / f"{role} {step}"
+
+
+def claim_token(directory, role, step):
+    """Return True to exactly one caller, so that one node stops even if several reach the step."""
+    try:
+        get_token_path(directory, role, step).unlink()
+    except FileNotFoundError:
+        return False
+    return True
 
 
 def get_request_name(request):

@@ -41,6 +41,7 @@ class TrialOptions:
     receivers: int = 2
     load_rate: int = 0  # Of `fidsync sim load`, beside the recorded clients.
     repository: str | None = None
+    spares_source: bool = False  # No faults of its servers, and the default interval between cuts.
     uses_volumes: bool = False
     planted_bug: str | None = None
     replication_settings: dict = dataclasses.field(default_factory=dict)
@@ -64,12 +65,12 @@ def choose_settings(options, generator):
     """Scale the limits down, so that a short trial folds, walks, prunes and collects."""
     records_per_second = (100 + options.load_rate) // options.shards
     replication = {
-        "min_interval_seconds": 0.5,
-        "max_frozen_fraction": 0.5,
         "backlog_cap_records": records_per_second * generator.choice([1, 4, 4, 1000]),
         "clear_above_cap": generator.random() < 0.9,
         "walk_inodes_per_window": generator.choice([60, 200, 2000]) + 20 * options.load_rate,
     }
+    if not options.spares_source:
+        replication |= {"min_interval_seconds": 0.5, "max_frozen_fraction": 0.5}
     return {
         "replication": replication | options.replication_settings,
         "source": {"report_changed_ranges": generator.random() < 0.7},
@@ -92,7 +93,9 @@ class Trial(contextlib.ExitStack):
             receivers=options.receivers,
             repository=options.repository,
         )
-        self.cluster = FaultCluster(directory, topology, choose_settings(options, self.random))
+        proxied_roles = ("sender",) if options.spares_source else ("sender", "mds")
+        settings = choose_settings(options, self.random)
+        self.cluster = FaultCluster(directory, topology, settings, proxied_roles)
         self._skew_clocks()
         self.config = self.cluster.config
         self.history = self.cluster.history
@@ -207,7 +210,7 @@ class Trial(contextlib.ExitStack):
         cluster = self.enter_context(self.cluster)
         if self.options.uses_volumes:
             cluster.mount_volumes()
-        self.injector = Injector(cluster, self.options.seed, self.options.trial_count)
+        self.injector = Injector(cluster, self.options)
         cluster.update_states(cluster.nodes, planted_bug=self.options.planted_bug)
         cluster.start_nodes(*cluster.list_names("mds", "oss"))
         self.shared_directories = workload.create_shared_directories(self.config)

@@ -58,10 +58,7 @@ class Scenario(Trial):
     def start_until_step(self, step):
         """Start the nodes that are down. The sender stops when it first reaches `step`."""
         self.cluster.start_nodes("link", "receiver0")
-        self.cluster.update_states(["sender0"], stop_step=step, stop_deadline_ns=1 << 62)
-        self.cluster.nodes["sender0"].start()
-        wait_until(lambda: self.cluster.is_stopped("sender0"))
-        self.cluster.update_states(["sender0"], stop_step=None)
+        assert self.cluster.stop_at_step("sender", step, RECOVERY_TIMEOUT_SECONDS, "sender0")
 
     @contextlib.contextmanager
     def share_window(self, is_folded=False):
