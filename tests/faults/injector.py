@@ -112,6 +112,7 @@ class Injector:
         else:
             roles = [self._choose_role()] if roles == ROLES else roles
             name = self._random.choice(cluster.list_names(*roles))
+        was_running = bool(cluster.nodes[name].get_pid())
         affected_names = getattr(self, fault_name)(name)
         if stopped_name and fault_name != "pause_node":
             time.sleep(0.1)  # Nodes and proxies apply a new state asynchronously.
@@ -122,7 +123,7 @@ class Injector:
             f"{role}: {step}" if stopped_name else None,
         )
         self._active_faults.append(event)
-        if affected_names:
+        if was_running and affected_names:
             self.fault_count += 1
             cluster.history.record_event(event)
         return event

@@ -1,6 +1,7 @@
 """A short, seeded subset of the campaign and of the outage run."""
 
 from tests.faults.disks import can_mount_volumes
+from tests.faults.history import FaultInjected
 from tests.faults.outage import run_outage
 from tests.faults.report import create_report
 from tests.faults.trial import Trial, TrialOptions
@@ -20,6 +21,10 @@ def test_every_fault_type_keeps_the_promises(tmp_path):
             # The last faults are requests to a server, so they precede those that can stop it.
             trial.run_round(fault_names[::-1][index::round_count])
             trial.wait_for_point()
+        # A fault does not count if the other one in its round had killed its node.
+        injected_names = {event.fault_name for event in trial.history.read_events(FaultInjected)}
+        for fault_name in sorted(set(fault_names) - injected_names):
+            trial.run_round([fault_name])
         violations = trial.finish()
     assert not violations, f"seed {SEED}; the history is in {tmp_path}"
     report = create_report(trial.history.read_events())

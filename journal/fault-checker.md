@@ -1,0 +1,53 @@
+# An independent check of the promises
+
+## Problem
+
+`verify --against-source` compares a point with the simulator's snapshot, so it passes if the
+snapshot is wrong, and it says nothing about clears, fsyncs or older points. The check had to judge
+every point from what clients sent. It was written by a model that wrote none of the product code.
+
+## Decisions
+
+**One sequential client per set of names.** Checking linearizability of arbitrary concurrent renames
+needs a search. With disjoint names in shared directories, each client has one known sequence of
+states, and a point must match all clients at one moment. That is an intersection of intervals. The
+cost: two clients never race on one name. The background load does, and only `verify` checks that.
+
+**Two kinds of power loss.** An ext4 volume that is shut down without a journal flush is real, but
+any fsync there commits all directory entries, so it cannot expose a missing directory fsync. The
+repository therefore has a POSIX model, fed by the receivers' system calls. The model also checks
+every acknowledgement, without needing a power loss at the right moment. Simulator servers append
+in place, so they get the real volumes.
+
+**Partitions hold bytes instead of dropping connections.** A request then arrives after its caller
+has given up and another coordinator has moved on.
+
+**Steps are discovered.** Probes make a step of every request, store call, fsync and log event,
+about 220 in all. Choosing at random, nine trials of 20 faults hit 57 of them, so parallel trials now
+divide the steps among themselves.
+
+## Product bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 8 of the first 21 trials | `restore` left a file too short if its size was a multiple of 4 KiB and its last chunk ended in zeros. The points were right, and `verify` passed. | An empty write no longer counts as reaching the end. |
+| 1 of 3 trials on S3 | A point was pruned after 10.5 s with a retention of 20 s. A restarted receiver's repository clock was behind its peer's by the time without commits. After a long outage, that would prune a new point at once. | The clock follows each new manifest, also backward. |
+| 3 of 24 trials | `sync --hold` returned point 2, the hold then moved to point 5, and point 2 was pruned. A former coordinator still had the request, and applied it again. | See `sender/sync_requests.py`. |
+| 2 of the first 21 trials | A sender's task failed with a `TypeError` from Polars, and was retried. | |
+| Reading | Readers could use a manifest before its directory was synced. | Every reader syncs it. |
+| Reading | A receiver that started on an unreadable repository exited, so `status` did not name the cause. | It serves the error. |
+| Reading | Cut times were forced to increase, so one forward clock jump put all later points in the future. | Only small steps backward are hidden. |
+
+## Mistakes in the checker
+
+- **A vacuous pass.** When the simulator moved to an event loop, its servers bypassed the probes. A
+  run of 1,024 faults then checked no clear and no idle read, which only the totals showed. A trial
+  now fails if any type of event is missing.
+- **Two nodes stopped at one step.** The second was retrying the first one's request. The failover
+  check reported a stall twice; in both histories the silent node resumed on SIGCONT. A token now lets
+  exactly one node stop. The check and its timeout are unchanged.
+- **Trials that never ended.** The first guesses were a replication stall and a port collision. A
+  stack dump showed the set-up loop of the idle subtree, which had run out of names.
+- **Faults on a node that was already dead** were counted.
+- With proxies between metadata servers and ext4 volumes, the load reached 26,000 of 40,000
+  changes/s. `--spare-source` omits both.
