@@ -7,6 +7,7 @@ for `flush` or `fsync` to do. File locks are local to one mount.
 import errno
 import os
 import stat
+import sys
 import time
 from pathlib import Path
 
@@ -31,6 +32,7 @@ def mount_simulator(client: SimulatorClient, mountpoint: Path) -> None:
         _Fuse(
             operations,
             str(mountpoint.absolute()),
+            encoding=sys.getfilesystemencoding(),  # That of `os.fsencode`.
             fsname="fidsync-simulator",
             foreground=True,
             nothreads=True,  # The client is not thread-safe.
