@@ -32,6 +32,16 @@ def measure_fidsync(testbed, label, *arguments):
     measure_command(label, build_command(*arguments, "-c", testbed.config_path))
 
 
+def measure_mount(testbed, path, expected):
+    mountpoint = testbed.directory / "mount"
+    start_time = time.monotonic()
+    arguments = ["mount", "-c", testbed.config_path, mountpoint]
+    with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        assert (mountpoint / path).read_bytes() == expected
+        print(f"mount and first read: {time.monotonic() - start_time:.1f} s")
+
+
 def assert_directories_equal(first, second):
     command = ["rsync", "-aHAX", "-cni", "--delete", "--modify-window=-1", f"{first}/", second]
     differences = subprocess.run(command, capture_output=True, check=True).stdout
@@ -46,11 +56,12 @@ def remove_directory(path):
 def run_benchmark(
     files: int = 1_000_000,
     repeats: int = 1,
+    mount: Annotated[bool, typer.Option(help="Requires FUSE.")] = True,
     directory: Annotated[Path | None, typer.Option(help="For the cluster and the copies.")] = None,
 ):
     with create_testbed(directory, ClusterOptions()) as testbed:
-        restored, copied, mirror, mountpoint = (
-            testbed.directory / name for name in ("restored", "copied", "mirror", "mount")
+        restored, copied, mirror = (
+            testbed.directory / name for name in ("restored", "copied", "mirror")
         )
 
         def apply_changes(count, seed):
@@ -76,12 +87,8 @@ def run_benchmark(
         measure_fidsync(testbed, "diff --path", "diff", old_id, "--path", path.parent)
         measure_fidsync(testbed, "verify", "verify")
         measure_fidsync(testbed, "restore of one file", "restore", "--path", path, restored)
-        start_time = time.monotonic()
-        arguments = ["mount", "-c", testbed.config_path, mountpoint]
-        with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
-            process.stdout.readline()
-            assert (mountpoint / path).read_bytes() == file_path.read_bytes()
-            print(f"mount and first read: {time.monotonic() - start_time:.1f} s")
+        if mount:
+            measure_mount(testbed, path, file_path.read_bytes())
 
         for _ in range(repeats):
             remove_directory(restored)

@@ -5,6 +5,7 @@ import logging
 import os
 import secrets
 import subprocess
+import sys
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -56,6 +57,7 @@ def serve_point(store: Store, view: View, mountpoint: Path, on_mounted: Callable
             file_system,
             str(mountpoint.absolute()),
             fsname=f"fidsync-point-{view.point_id}",
+            encoding=sys.getfilesystemencoding(),
             foreground=True,
             ro=True,
             use_ino=True,
