@@ -6,13 +6,13 @@ import time
 
 import polars as pl
 import pytest
-from fidsync.source.factory import open_source
 
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.records import RecordType
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.load.generator import LoadGenerator, populate_files
 from fidsync.sim.load.workload import CHECKPOINT_BYTES, CHECKPOINT_PATH, WorkloadSettings
+from fidsync.source.factory import open_source
 from tests.support.cli import start_fidsync
 from tests.support.waiting import wait_until
 
