@@ -77,7 +77,7 @@ def run_benchmark(
         testbed.stop()
         print(f"entries: {testbed.read_newest_point().entry_count:,}")
 
-        file_path = next(Path(root, names[0]) for root, _, names in os.walk(mirror) if names)
+        file_path = next(mirror.glob("jobs/*/*/*.nc"))
         path = file_path.relative_to(mirror)
         measure_fidsync(testbed, "mirror of 1,000 changes", "mirror", "--once", mirror)
         measure_fidsync(testbed, "points", "points")

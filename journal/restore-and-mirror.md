@@ -32,3 +32,13 @@ directory attaches its ancestors first, so swaps and parent-child inversions nee
 - **Lost target.** An interrupted update can outlive its target point. The namespace steps read
   nothing from the repository, so the mirror finishes them, discards the pending files, and compares
   its index with the newest point. A hold would be simpler, but costs a manifest per update.
+
+## Tuning
+
+CPU times are for 103,931 entries on the shared development machine.
+
+| Change | Effect | Kept |
+|---|---|---|
+| 1,000 rows per `INSERT` in place of `executemany` | 0.29-0.37 s to 0.17-0.22 s of serial time | Yes |
+| `diff` finds paths from two scans of the entries, without the inode table | 0.24-0.27 s to 0.20-0.25 s per point | No. Only an index by child would stop it from growing with the tree. |
+| `verify --against-source` compares in processes in place of 8 threads, and checks the tree beside the scrub | 31-42 s for 1.2 million files to 8.2 s for a million, on two different large machines | Yes |

@@ -3,8 +3,8 @@
 The planner reads the repository and the index, never the destination tree. The caller commits.
 """
 
+import itertools
 import stat
-from collections.abc import Iterable
 
 import polars as pl
 from pyroaring import BitMap64
@@ -32,10 +32,13 @@ from fidsync.recovery.tree import (
 from fidsync.repository.tables import ENTRIES, INODES
 from fidsync.repository.view import View
 
+_ROWS_PER_STATEMENT = 1000
+
 
 def plan_single_entry(index: Index, name: bytes, inode: Inode) -> None:
     """Plan the restore of a path that is not a directory."""
-    _insert_pending_rows(index, [(inode.fid, SYNTHETIC_ROOT_FID, name, False, inode.size)])
+    row = {**inode._asdict(), "parent_fid": SYNTHETIC_ROOT_FID, "name": name}
+    _insert_pending(index, pl.DataFrame([row]))
 
 
 def plan_copy(index: Index, view: View, target: Tree) -> None:
@@ -131,12 +134,11 @@ def abandon_pending_files(index: Index) -> None:
 
 def _insert_pending(index: Index, rows: pl.DataFrame) -> None:
     rows = rows.select("fid", "parent_fid", "name", has_file_type(stat.S_IFDIR).cast(int), "size")
-    _insert_pending_rows(index, rows.sort("fid").iter_rows())
-
-
-def _insert_pending_rows(index: Index, rows: Iterable[tuple[int, int, bytes, int, int]]) -> None:
-    statement = f"INSERT INTO pending VALUES (?, ?, ?, ?, ?, {Origin.ABSENT})"
-    index.connection.executemany(statement, rows)
+    # This is the serial part of a restore, and `executemany` takes half as long again.
+    for batch in rows.sort("fid").iter_slices(_ROWS_PER_STATEMENT):
+        placeholders = ", ".join([f"(?, ?, ?, ?, ?, {Origin.ABSENT})"] * batch.height)
+        values = itertools.chain(*zip(*(column.to_list() for column in batch), strict=True))
+        index.connection.execute(f"INSERT INTO pending VALUES {placeholders}", list(values))
 
 
 def _move_to_removed(index: Index, condition: str, parameters: list[int | bytes]) -> None:
