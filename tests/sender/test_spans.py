@@ -81,3 +81,10 @@ def test_one_file_is_divided_among_tasks():
     groups = partition_spans([Span(1, 0, 10 * CHUNK_BYTES + 1, True, False)], 4 * CHUNK_BYTES)
     expected = [4 * CHUNK_BYTES, 4 * CHUNK_BYTES, 2 * CHUNK_BYTES + 1]
     assert [count_data_bytes(group) for group in groups] == expected
+
+
+def test_large_hole_is_divided_into_bounded_number_of_tasks():
+    def count_tasks(length):
+        return len(list(partition_spans([Span(1, 0, length, False, True)], CHUNK_BYTES)))
+
+    assert [count_tasks(length) for length in (1 << 30, 1 << 40, 1 << 62)] == [1, 8, 1024]

@@ -16,9 +16,9 @@ from fidsync.receiver import messages
 from fidsync.receiver.predecessors import find_predecessors
 from fidsync.receiver.reduce import reduce_weights
 from fidsync.repository.maintenance import run_maintenance
-from fidsync.repository.manifest import DATA_PREFIX, Manifest
+from fidsync.repository.manifest import DATA_PREFIX, Manifest, get_plan_prefix
 from fidsync.repository.repository import Repository
-from fidsync.repository.store import StoreError, open_store, verify_checksum
+from fidsync.repository.store import ObjectMissingError, StoreError, open_store, verify_checksum
 from fidsync.repository.view import View
 from fidsync.rpc.server import Handlers, Server
 
@@ -100,8 +100,22 @@ def _put_object(repository: Repository, request: messages.PutObject) -> None:
 
 
 def _publish_window(repository: Repository, request: messages.Publish) -> Manifest:
+    if repository.read_manifest().plan_id == request.plan_id:
+        _check_outputs(repository, request)
     manifest = repository.publish(request.plan_id, request.position, request.runs, request.stats)
     return _strip_catalog(manifest)
+
+
+def _check_outputs(repository: Repository, request: messages.Publish) -> None:
+    """Detect a repository that was rolled back while the plan was open."""
+    prefix = get_plan_prefix(request.plan_id)
+    keys = {run.key for run in request.runs}
+    for run in request.runs:
+        if run.pack_key_range:
+            pack_keys = repository.scanner.open_run(run).read_pack_usage()["pack_key"]
+            keys.update(pack_keys.filter(pack_keys.str.starts_with(prefix)))
+    if keys and (missing_keys := keys.difference(repository.store.list_keys(prefix))):
+        raise ObjectMissingError(f"object {min(missing_keys)} was stored, but has disappeared")
 
 
 def _lookup_inodes(repository: Repository, request: messages.LookupInodes) -> bytes:

@@ -1,5 +1,6 @@
 """Determines which ranges of large files must be compared, and divides them among tasks."""
 
+import math
 from collections.abc import Iterable, Iterator
 
 import polars as pl
@@ -11,6 +12,8 @@ from fidsync.sender.tasks import Span
 from fidsync.source.interface import Snapshot
 
 _MAX_SPANS_PER_TASK = 10_000
+_HOLE_BYTES_PER_TASK = 128 << 30  # A new hole needs a tombstone for each chunk that it replaces.
+_MAX_TASKS_PER_HOLE = 1024
 
 
 def list_spans(snapshot: Snapshot, files: pl.DataFrame) -> list[Span]:
@@ -57,17 +60,19 @@ def count_data_bytes(spans: Iterable[Span]) -> int:
 def partition_spans(spans: Iterable[Span], task_bytes: int) -> Iterator[list[Span]]:
     """Yield groups with about `task_bytes` of data, splitting spans at chunk boundaries."""
     group: list[Span] = []
-    free_bytes = task_bytes
+    free_share = 1.0
     for span in spans:
+        capacity = task_bytes
+        if not span.has_data:
+            capacity = max(_HOLE_BYTES_PER_TASK, span.length // _MAX_TASKS_PER_HOLE)
         while span.length:
-            max_length = -(-free_bytes // CHUNK_BYTES) * CHUNK_BYTES
-            length = min(span.length, max_length) if span.has_data else span.length
+            length = min(span.length, math.ceil(free_share * capacity / CHUNK_BYTES) * CHUNK_BYTES)
             group.append(replace(span, length=length))
             span = replace(span, offset=span.offset + length, length=span.length - length)
-            free_bytes -= length * span.has_data
-            if free_bytes <= 0 or len(group) == _MAX_SPANS_PER_TASK:
+            free_share -= length / capacity
+            if free_share * capacity < 1 or len(group) == _MAX_SPANS_PER_TASK:
                 yield group
-                group, free_bytes = [], task_bytes
+                group, free_share = [], 1.0
     if group:
         yield group
 

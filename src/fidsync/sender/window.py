@@ -36,7 +36,7 @@ def replicate_window(
     flagged_directories = scan.flagged_directories | migration.directories
 
     compared_fids = dirty.touched | migration.directories | plan.unlogged_fids | plan.excluded_fids
-    compared_fids |= base.carried_fids if base else BitMap64()
+    compared_fids |= plan.cut.open_fids | (base.carried_fids if base else BitMap64())
     temporary_fids = dirty.created & dirty.removed
     fids = (dirty.fids | compared_fids) - temporary_fids
 

@@ -1,0 +1,52 @@
+"""Storage that returns to an earlier state while replication is running."""
+
+import random
+import shutil
+from pathlib import Path
+
+from fidsync.sender.control import request_sync
+from fidsync.sim.client import SimulatorClient
+from tests.support.waiting import wait_until
+
+
+def test_window_is_repeated_if_its_pack_disappears(cluster):
+    request_sync(cluster.config, timeout_seconds=60)
+    cluster.run("pause")
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/large", random.Random(1).randbytes(20 << 20))
+    cluster.run("limit", "4MB")
+    cluster.run("resume")
+    pack_path = wait_until(lambda: next(Path(cluster.config.repository).rglob("*.pack"), None))
+    pack_path.unlink()
+    cluster.run("limit", "off")
+    cluster.run("verify", "--against-source")
+    assert "has disappeared" in cluster.read_log("sender0")
+
+
+def test_rolled_back_shard_causes_full_comparison(create_cluster, tmp_path):
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    source_config = cluster.config.source
+    servers = [*source_config.metadata_servers, *source_config.storage_servers]
+
+    def restart_servers(update_disk):
+        for server in servers:
+            cluster.kill_node(server.name)
+            update_disk(server.data_directory, tmp_path / server.name)
+        cluster.start_nodes()
+
+    def restore_disk(data_directory, copy_directory):
+        shutil.rmtree(data_directory)
+        shutil.copytree(copy_directory, data_directory)
+
+    def create_directories(prefix, count):
+        with SimulatorClient(cluster.config) as client:
+            client.run_tasks(client.paths.mkdir(f"/{prefix}{index}") for index in range(count))
+
+    request_sync(cluster.config, timeout_seconds=60)
+    restart_servers(shutil.copytree)
+    create_directories("lost", 5)
+    request_sync(cluster.config, timeout_seconds=60)
+    restart_servers(restore_disk)
+    wait_until(lambda: "were rolled back" in str(cluster.get_status()))
+    create_directories("new", 10)
+    cluster.run("verify", "--against-source")
