@@ -216,6 +216,7 @@ def run_benchmark(
     pinned: Annotated[bool, typer.Option(help="Give each of those nodes one core.")] = False,
     skewed: Annotated[bool, typer.Option(help="Half of the load on one shard; one idle.")] = False,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
+    repository: Annotated[str | None, typer.Option(help="If not inside the cluster.")] = None,
 ):
     """Measure the initial sync and SCENARIOS, then verify the backup against the source."""
     sys.stdout.reconfigure(line_buffering=True)
@@ -223,7 +224,11 @@ def run_benchmark(
     shard_weights = (shards - 2, *[1] * (shards - 2), 0) if skewed else None
     workload = WorkloadSettings(shard_weights=shard_weights)
     options = ClusterOptions(
-        shards=shards, storage_nodes=storage_nodes, senders=nodes, receivers=nodes
+        shards=shards,
+        storage_nodes=storage_nodes,
+        senders=nodes,
+        receivers=nodes,
+        repository=repository,
     )
     cores = sorted(os.sched_getaffinity(0))
     pinned_count = 2 * nodes if pinned else 0
