@@ -49,7 +49,6 @@ class Database:
         self._tables: dict[str, AnyTable] = {}
         self._snapshot_tables: dict[str, AnyTable] = {}
         self._checkpoint_segment = 0
-        self._checkpoint_row_count = 0
         self._replay_row_count = 0.0
         self.counters = self.add_table("counters", Table[str, int](str, int))
 
@@ -67,7 +66,8 @@ class Database:
         checkpoint = read_checkpoint(self._directory, self._label)
         self._checkpoint_segment = checkpoint.first_segment
         try:
-            self._checkpoint_row_count = sum(map(self._replay_frame, checkpoint.frames))
+            for frame in checkpoint.frames:
+                self._replay_frame(frame)
             for payload_length, body in self.log.recover_frames(checkpoint.first_segment):
                 self._count_replay_cost(self._replay_frame(body), payload_length)
         except zstandard.ZstdError as error:
@@ -117,8 +117,8 @@ class Database:
 
         A checkpoint is written first if replaying the log would take longer than loading one.
         """
-        interval = max(MIN_CHECKPOINT_INTERVAL_ROWS, self._checkpoint_row_count)
-        if self._replay_row_count >= interval:
+        row_count = sum(table.count_rows() for table in self._tables.values())
+        if self._replay_row_count >= max(MIN_CHECKPOINT_INTERVAL_ROWS, row_count):
             await self._write_checkpoint()
         sizes = self.log.segment_sizes
         return {segment: sizes[segment] for segment in sizes if segment < self._checkpoint_segment}
@@ -141,14 +141,12 @@ class Database:
         await self.commit()
 
         frames = []
-        self._checkpoint_row_count = 0
         for target_snapshot, table_name, rows in copies:
             async for page in self.slicer.iterate_pages(rows, _ROWS_PER_SLICE):
                 existing_names = snapshot_names if target_snapshot else []
                 frames.append(
                     self._encode_frame(existing_names, target_snapshot, {table_name: page})
                 )
-                self._checkpoint_row_count += len(page)
         frames.append(self._encode_frame(snapshot_names, None, {}))
         checkpoint = Checkpoint(self._label, first_segment, frames)
         await asyncio.to_thread(write_checkpoint, self._directory, checkpoint)

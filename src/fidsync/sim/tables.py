@@ -39,6 +39,9 @@ class Table(Generic[K, V]):
         else:
             self.rows[key] = value
 
+    def count_rows(self) -> int:
+        return len(self.rows)
+
     def copy_rows(self) -> Iterable[tuple[K, V]]:
         return self.rows.copy().items()
 
@@ -67,6 +70,7 @@ class GroupTable(Generic[K, V]):
         self.changes: dict[GroupKey[K], V | None] = {}
         self.snapshots: Snapshots[GroupTableSnapshot[K, V]] = Snapshots()
         self._groups: dict[int, dict[K, V]] = {}
+        self._row_count = 0
 
     def get(self, key: GroupKey[K]) -> V | None:
         group = self._groups.get(key[0])
@@ -81,12 +85,16 @@ class GroupTable(Generic[K, V]):
         for snapshot in self.snapshots.values():
             snapshot.overrides.setdefault(fid, {}).setdefault(member, group.get(member))
         self.changes[key] = value
+        self._row_count += (value is not None) - (member in group)
         if value is None:
             group.pop(member, None)
             if not group:
                 del self._groups[fid]
         else:
             group[member] = value
+
+    def count_rows(self) -> int:
+        return self._row_count
 
     def copy_rows(self) -> Iterable[tuple[GroupKey[K], V]]:
         return _copy_groups(self._groups)
