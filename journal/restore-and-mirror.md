@@ -29,6 +29,12 @@ directory attaches its ancestors first, so swaps and parent-child inversions nee
   empty final range that counted as such a write. A file of 100 bytes extended to 65,536 came back
   as 4,096. The random model wrote only random bytes, so it could not produce this. It now pads
   with zeros, and one test restores every arrangement of three blocks, a tail and a hole.
+- **Skipped files.** A review found that a crash just after the checkpoint of a step's last task
+  left its resume key in force for the following steps, so a resumed restore succeeded with files
+  missing. The tests crashed only before calls that modify the tree, and there is none between the
+  two commits. They now also crash before each `syncfs`, and one test tries every crash position.
+- **Wrong tree.** A mirror started while its destination was unmounted replaced its index, and
+  later reported the old tree as current. The index now holds the root's inode number.
 - **Lost target.** An interrupted update can outlive its target point. The namespace steps read
   nothing from the repository, so the mirror finishes them, discards the pending files, and compares
   its index with the newest point. A hold would be simpler, but costs a manifest per update.
@@ -39,6 +45,6 @@ CPU times are for 103,931 entries on the shared development machine.
 
 | Change | Effect | Kept |
 |---|---|---|
-| 1,000 rows per `INSERT` in place of `executemany` | 0.29-0.37 s to 0.17-0.22 s of serial time | Yes |
+| 1,000 rows per `INSERT` in place of `executemany` | 0.29-0.37 s to 0.17-0.22 s of serial time | Yes, as 199 rows for older SQLite |
 | `diff` finds paths from two scans of the entries, without the inode table | 0.24-0.27 s to 0.20-0.25 s per point | No. Only an index by child would stop it from growing with the tree. |
 | `verify --against-source` compares in processes in place of 8 threads, and checks the tree beside the scrub | 31-42 s for 1.2 million files to 8.2 s for a million, on two different large machines | Yes |

@@ -88,6 +88,7 @@ def crash_after(monkeypatch):
         with monkeypatch.context() as patch, contextlib.suppress(KeyboardInterrupt):
             for name in _MODIFYING_CALLS:
                 patch.setattr(os, name, wrap_call(getattr(os, name)))
+            patch.setattr(update, "sync_file_system", wrap_call(update.sync_file_system))
             yield
 
     return crash_after

@@ -167,6 +167,25 @@ def test_deleted_destination_is_copied_again(model, tmp_path):
     assert_trees_equal(tmp_path / "mirror", model.describe_tree())
 
 
+def test_index_of_another_tree_is_refused_and_the_right_one_is_kept(model, tmp_path):
+    destination = tmp_path / "mirror"
+    model.add_file("old")
+    model.publish()
+    update_mirror(model, destination)
+    destination.rename(tmp_path / "unmounted")
+    model.add_file("new")
+    model.publish()
+    update_mirror(model, destination)
+    destination.rename(tmp_path / "hidden")
+    (tmp_path / "unmounted").rename(destination)
+    with pytest.raises(DestinationError, match="describes another directory"):
+        update_mirror(model, destination)
+    index_path = get_default_index_path(destination)
+    os.replace(f"{index_path}.{destination.stat().st_ino}", index_path)
+    update_mirror(model, destination)
+    assert_trees_equal(destination, model.describe_tree())
+
+
 def test_symlink_in_place_of_a_directory_is_not_followed(model, tmp_path):
     model.add_directory("directory")
     model.publish()

@@ -77,6 +77,23 @@ def test_interrupted_restore_resumes_its_own_point(model, tmp_path, small_tasks,
     assert_trees_equal(output, expected)
 
 
+def test_restore_resumes_after_a_crash_at_each_call(model, tmp_path, small_tasks, crash_after):
+    model.add_file("first", b"data")
+    model.add_directory("directory")
+    model.add_file("directory/large", b"data", size=1 << 30)
+    model.link("first", "directory/link")
+    model.publish()
+    for call_count in itertools.count():
+        output, report = tmp_path / str(call_count), None
+        with crash_after(call_count):
+            report = restore_point(model.repository, output, worker_count=1)
+        if report:
+            break
+        if list(output.glob(".fidsync-staging-*/index.sqlite")):
+            restore_point(model.repository, output, worker_count=1)
+            assert_trees_equal(output, model.describe_tree())
+
+
 def test_non_empty_destination_is_refused(model, tmp_path):
     model.publish()
     (tmp_path / "output/.hidden").mkdir(parents=True)

@@ -134,6 +134,7 @@ class Mirror:
         self._state = State(
             repository_id=self._state.repository_id,
             path=self._state.path,
+            inode_number=self._state.inode_number,
             base=self._state.target,
             is_base_incomplete=is_incomplete,
         )
@@ -159,13 +160,20 @@ def open_mirror(
                 f"{index_path} belongs to a mirror of --path {escape_text(state.path)} of "
                 f"repository {state.repository_id}; choose another destination"
             )
-        if state is None or destination.is_empty():  # The tree was deleted, but not its index.
+        if state is None or destination.is_empty():
             destination.check_empty()
             destination.remove_default_acl()
-            if state:
-                index_path.unlink()
+            if state:  # Its tree was deleted, or is only unmounted.
+                index_path.replace(f"{index_path}.{state.inode_number}")
             index_path.touch(0o600)
-            state = State(repository_id=repository_id, path=path)
+            state = State(
+                repository_id=repository_id, path=path, inode_number=destination.inode_number
+            )
+        if state.inode_number != destination.inode_number:
+            raise DestinationError(
+                f"{index_path} describes another directory than {destination.path}; if "
+                f"{index_path}.{destination.inode_number} exists, pass it with --index"
+            )
         with open_index(index_path) as index:
             index.create_tables()
             yield Mirror(repository, destination, index, state, pool)

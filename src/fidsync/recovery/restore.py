@@ -63,6 +63,7 @@ def restore_point(
                 state = State(
                     repository_id=manifest.repository_id,
                     path=path,
+                    inode_number=destination.inode_number,
                     target=_plan_restore(index, view, path, root),
                 )
                 index.commit_state(state)

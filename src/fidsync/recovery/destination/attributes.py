@@ -5,6 +5,7 @@ import os
 import stat
 from collections import Counter
 
+from fidsync.recovery.destination.directories import close_descriptor
 from fidsync.recovery.tree import Inode
 
 # The caller lacks a privilege, or the destination file system lacks a feature.
@@ -36,8 +37,12 @@ class AttributeWriter:
                 mode &= ~(stat.S_ISUID | stat.S_ISGID)
         if inode.xattrs or self._removes_xattrs:
             self._write_xattrs(target, inode.decode_xattrs(), follow)
-        if not stat.S_ISLNK(inode.mode):
-            os.chmod(target, mode, follow_symlinks=follow)
+        if isinstance(target, int):
+            os.chmod(target, mode)
+        elif not stat.S_ISLNK(inode.mode):
+            # glibc before 2.32 has no `chmod` that leaves a symlink unfollowed.
+            with close_descriptor(os.open(target, os.O_PATH | os.O_NOFOLLOW)) as handle:
+                os.chmod(f"/proc/self/fd/{handle}", mode)
         os.utime(target, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=follow)
 
     def count_refusal(self, action: str, error: OSError) -> None:

@@ -84,6 +84,7 @@ class Tree(msgspec.Struct, frozen=True):
 class State(msgspec.Struct, kw_only=True):
     repository_id: str
     path: bytes
+    inode_number: int  # Of the destination. A device number can change on reboot.
     base: Tree | None = None  # None for an empty destination.
     target: Tree | None = None  # None unless an update is in progress.
     step_index: int = 0

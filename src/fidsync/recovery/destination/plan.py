@@ -32,7 +32,7 @@ from fidsync.recovery.tree import (
 from fidsync.repository.tables import ENTRIES, INODES
 from fidsync.repository.view import View
 
-_ROWS_PER_STATEMENT = 1000
+_ROWS_PER_STATEMENT = 199  # SQLite before 3.32 allows 999 variables.
 
 
 def plan_single_entry(index: Index, name: bytes, inode: Inode) -> None:

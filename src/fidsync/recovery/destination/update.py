@@ -48,8 +48,9 @@ class Destination:
     def __init__(self, path: Path, descriptor: int) -> None:
         self.path = path
         self._descriptor = descriptor
+        self.inode_number = os.fstat(descriptor).st_ino
         # A recovery point can contain the staging directory of a restore into the source.
-        self.staging_path = path / f".fidsync-staging-{os.fstat(descriptor).st_ino}"
+        self.staging_path = path / f".fidsync-staging-{self.inode_number}"
 
     def is_empty(self) -> bool:
         with os.scandir(self.path) as entries:
@@ -105,6 +106,7 @@ class Destination:
             state.step_index = steps.index(step)
             total_cost, completed_cost = step.measure_cost(index, state.resume_key), 0
             if total_cost == 0:
+                state.resume_key = FIRST_KEY
                 continue
             report_progress(step.description, 0, total_cost)
             checkpoint_time = time.monotonic()
