@@ -12,9 +12,9 @@ only chooses the inputs. So a test can merge random subsets and compare every re
 model. The hard case is `resets_file`: the chunks that it hides can be in another batch or run, and a
 superseded reset must survive as a tombstone.
 
-The model tests passed at once, so ten bugs were planted in compaction, views and collection. Two
+The model tests passed at once, so nine bugs were planted in compaction, views and collection. Two
 survived: a reset dropped at the end of a batch, and a lookup that stopped before another run of the
-same window. Each now has its own test, and all ten are caught.
+same window. Each now has its own test, and all nine are caught.
 
 ## Policy
 
