@@ -34,6 +34,9 @@ Review found three ways to lose work without an error. Each now has a check:
 
 ## Cost that remains
 
+The built-in copy is one client process and is CPU-bound: a million files took 96 s, with 95 CPU
+seconds. It fills only the simulator, so it was not made parallel.
+
 FIDs differ between file systems and the tables are keyed by FID, so a new epoch sends and stores
 all data again. At 4 PB over 10 Gb/s, that is 37 days without a new recovery point. The copy knows
 the mapping from old to new FIDs and could seed the new tables with the old chunk locations. That
