@@ -123,8 +123,8 @@ class SourceController:
     def _mark_carry_point(self, _shard_index: int, shard: Shard) -> _CarryPoint:
         log = shard.get_log_state(self._consumer)
         consumer = require_consumer(log, self._consumer)
-        if consumer.position == 0:  # This clear cannot be repeated, so carry over every record.
-            return _CarryPoint(0, consumer)
+        if consumer.position == consumer.origin_index:
+            return _CarryPoint(consumer.position, consumer)  # No clear to repeat: carry over all.
         shard.clear_records(self._consumer, consumer.position)
         return _CarryPoint(log.current_index, consumer)
 
@@ -149,13 +149,13 @@ class SourceController:
             min(3 * max(self._barrier_durations), settings.max_barrier_timeout_seconds),
         )
         start_time = time.monotonic()
-        self.next_cut_time = start_time + settings.min_interval_seconds  # If the freeze fails.
-        barrier = self._source.freeze(timeout_seconds)
+        barrier = None
         try:
+            barrier = self._source.freeze(timeout_seconds)
             self._source.create_snapshot(name, barrier)
         finally:
             self._schedule_next_cut(start_time)  # A thaw releases clients long before it returns.
-            has_held = self._source.thaw(barrier)
+            has_held = barrier is not None and self._source.thaw(barrier)
         if not has_held:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
         return barrier.indexes

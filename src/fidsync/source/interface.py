@@ -17,6 +17,7 @@ from fidsync.encoding import Buffer
 class Consumer(msgspec.Struct, frozen=True):
     registration_id: int  # The N of Lustre's "clN"; differs after every new registration.
     position: int  # Highest index that this consumer has cleared.
+    origin_index: int = 0  # Precedes the first record of the log. No clear can end there.
 
 
 class LogState(msgspec.Struct, frozen=True):
