@@ -82,7 +82,7 @@ def test_registration_is_idempotent_and_never_reuses_an_id(site):
     shard.register_consumer(site.consumer)
     state = get_log_state(site)
     assert state.consumer.registration_id != first.registration_id
-    assert state.consumer.position == state.current_index
+    assert state.consumer.position == state.current_index >= first.position
 
 
 def test_records_of_all_shards_sum_to_the_change(site):

@@ -3,12 +3,13 @@
 import gzip
 import io
 
+import polars as pl
 import pytest
 
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import parse_fid
 from fidsync.errors import CorruptDataError
-from fidsync.source.lustre.adapter import truncate_records
+from fidsync.source.lustre.adapter import convert_records
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.management import parse_registered_targets
 from fidsync.source.lustre.agent.metadata import (
@@ -74,12 +75,12 @@ def test_extended_attributes():
 
 
 @pytest.mark.parametrize("end_index", [0, 1, 500])
-def test_records_are_truncated_at_the_end_index(end_index):
+def test_records_are_truncated_and_renumbered(end_index):
     data = (CAPTURE_DIRECTORY / "random-operations" / "MDT0000.bin").read_bytes()
-    indexes = decode_records(truncate_records(data, end_index))["index"]
-    assert indexes.to_list() == list(range(1, end_index + 1))
-    assert truncate_records(data, 1 << 40) == data
-    assert truncate_records(b"", end_index) == b""
+    expected = decode_records(data).head(end_index).with_columns(pl.col("index") + 10**14)
+    assert decode_records(convert_records(data, end_index, 10**14)).equals(expected)
+    assert convert_records(data, 1 << 40, 0) == data
+    assert convert_records(b"", end_index, 0) == b""
 
 
 def test_send_stream_names_written_and_truncated_files(send_stream):

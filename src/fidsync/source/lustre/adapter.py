@@ -1,10 +1,10 @@
 """The source interface on Lustre, implemented by calls to agents."""
 
-import bisect
 import logging
 from contextlib import suppress
 
 import msgspec
+import numpy as np
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import unite_bitmaps
@@ -21,20 +21,28 @@ from fidsync.source.lustre.snapshot import LustreSnapshot
 
 logger = logging.getLogger(__name__)
 
+# An MDT that starts without a change log user restarts its indexes and user IDs. Indexes must
+# never decrease, so each registration has its own range.
+_INDEXES_PER_REGISTRATION = 10**14
+
 
 class _Cursor(msgspec.Struct, frozen=True):
     snapshot_name: str
     storage_targets: list[str]  # The OSTs that have a bookmark of the snapshot.
 
 
-def truncate_records(data: bytes, end_index: int) -> bytes:
-    """Return the `changelog_rec` structures of `data` whose index is at most `end_index`."""
+def convert_records(data: bytes, end_index: int, origin_index: int) -> bytes:
+    """Drop the `changelog_rec` structures past `end_index`, and add `origin_index` to the rest."""
     bounds = find_record_bounds(data)
+    records = np.frombuffer(data, np.uint8).copy()
+    index_offsets = bounds[:-1, None] + np.arange(8, 16)  # The bytes of each cr_index.
+    indexes = records[index_offsets].view("<u8")
+    records[index_offsets] = (indexes + origin_index).view(np.uint8)
+    return records[: bounds[np.count_nonzero(indexes <= end_index)]].tobytes()
 
-    def read_index(start: int) -> int:
-        return int.from_bytes(data[start + 8 : start + 16], "little")
 
-    return data[: bounds[bisect.bisect(bounds[:-1].tolist(), end_index, key=read_index)]]
+def _get_origin_index(state: ChangelogState) -> int:
+    return max(state.registration_count - 1, 0) * _INDEXES_PER_REGISTRATION
 
 
 class LustreStateStore:
@@ -57,8 +65,9 @@ class LustreStateStore:
 
 
 class LustreShard:
-    def __init__(self, router: Router, target: str) -> None:
+    def __init__(self, router: Router, target: str, consumer: str) -> None:
         self.state_store = LustreStateStore(router, target)
+        self._consumer = consumer
         self._router = router
         self._target = target
 
@@ -70,30 +79,37 @@ class LustreShard:
 
     def get_log_state(self, consumer: str) -> LogState:
         state = self._get_changelog_state(consumer)
-        if state.user is None:
-            return LogState(state.current_index, None)
-        registration_id = state.registration_count << 32 | state.user.user_id
-        return LogState(state.current_index, Consumer(registration_id, state.user.position))
+        origin_index, consumer_state = _get_origin_index(state), None
+        if user := state.user:
+            registration_id, position = origin_index + user.user_id, origin_index + user.position
+            consumer_state = Consumer(registration_id, position, origin_index)
+        return LogState(origin_index + state.current_index, consumer_state)
 
     def read_records(self, start_index: int, end_index: int) -> Buffer:
+        origin_index = _get_origin_index(self._get_changelog_state(self._consumer))
+        start_index, end_index = (max(i - origin_index, 0) for i in (start_index, end_index))
         data = self._router.call_client(messages.ReadRecords(self._target, start_index, end_index))
-        return truncate_records(data, end_index)
+        return convert_records(data, end_index, origin_index)
 
     def clear_records(self, consumer: str, end_index: int) -> None:
-        user = self._require_user(consumer)
+        user, origin_index = self._require_user(consumer)
+        if 0 < end_index <= origin_index:
+            return
+        end_index = max(end_index - origin_index, 0)
         if self._router.call_client(messages.ClearRecords(self._target, user.user_id, end_index)):
             return
         # Lustre uses the same error numbers for a missing user and for an index out of range.
-        if self._require_user(consumer).position <= end_index:
+        if self._require_user(consumer)[0].position <= end_index:
             raise FidsyncError(f"{self._target} refused to clear records up to index {end_index}")
 
     def _get_changelog_state(self, consumer: str) -> ChangelogState:
         request = messages.GetChangelogState(self._target, consumer)
         return self._router.call_target(self._target, request)
 
-    def _require_user(self, consumer: str) -> ChangelogUser:
-        if user := self._get_changelog_state(consumer).user:
-            return user
+    def _require_user(self, consumer: str) -> tuple[ChangelogUser, int]:
+        state = self._get_changelog_state(consumer)
+        if state.user:
+            return state.user, _get_origin_index(state)
         raise ConsumerMissingError(f"consumer {consumer!r} is not registered on {self._target}")
 
 
@@ -102,7 +118,7 @@ class LustreSource:
         self._router = Router(config, tls)
         self._consumer = consumer
         self.shards: list[Shard] = [
-            LustreShard(self._router, target) for target in self._router.metadata_targets
+            LustreShard(self._router, target, consumer) for target in self._router.metadata_targets
         ]
 
     def get_identity(self) -> str:
@@ -198,7 +214,11 @@ class LustreSource:
         self._router.close()
 
     def _read_indexes(self) -> list[int]:
-        return self._router.call_targets(self._router.metadata_targets, messages.GetCurrentIndex)
+        states = self._router.call_targets(
+            self._router.metadata_targets,
+            lambda target: messages.PeekChangelogState(target, self._consumer),
+        )
+        return [_get_origin_index(state) + state.current_index for state in states]
 
     def _list_storage_targets(self) -> list[str]:
         return [target for target in self._router.list_targets() if target.startswith("OST")]

@@ -103,7 +103,7 @@ class ChangelogUser(msgspec.Struct, frozen=True):
 class ChangelogState(msgspec.Struct, frozen=True):
     current_index: int
     user: ChangelogUser | None
-    registration_count: int  # Lustre reuses the ID of a deregistered user after a restart.
+    registration_count: int
 
 
 class GetChangelogState(Request[ChangelogState]):
@@ -113,10 +113,11 @@ class GetChangelogState(Request[ChangelogState]):
     consumer: ConsumerName
 
 
-class GetCurrentIndex(Request[int]):
+class PeekChangelogState(Request[ChangelogState]):
     """Includes uncommitted records, unless a barrier is active."""
 
     target: Target
+    consumer: ConsumerName
 
 
 class ListOpenFiles(Request[BitMap64]):

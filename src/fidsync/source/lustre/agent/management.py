@@ -1,5 +1,6 @@
 """Operations on the management server: the write barrier and the configuration logs."""
 
+import logging
 import math
 import re
 import secrets
@@ -10,6 +11,10 @@ from fidsync.source.errors import BarrierError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import CommandError, Node, read_parameter, run_tool
 from fidsync.source.lustre.messages import MGS
+
+logger = logging.getLogger(__name__)
+
+_BARRIER_POLL_SECONDS = 5.0
 
 
 def parse_registered_targets(text: str) -> list[str]:
@@ -24,6 +29,7 @@ class ManagementService:
         self._barrier_lock = threading.Lock()
         self._generation: int | None = None
         self._deadline = 0.0
+        threading.Thread(target=self._poll_barrier, daemon=True).start()
 
     def list_targets(self, _request: messages.ListRegisteredTargets) -> list[str]:
         return parse_registered_targets(read_parameter(f"mgs/MGS/live/{self._node.file_system}"))
@@ -46,7 +52,7 @@ class ManagementService:
             if request.generation != self._generation or time.monotonic() >= self._deadline:
                 return False
             self._generation = None
-            state = run_tool("lctl", "barrier_stat", "--state", self._node.file_system).strip()
+            state = self._read_barrier_state()
             if state == "frozen":
                 run_tool("lctl", "barrier_thaw", self._node.file_system)
             return state == "frozen"
@@ -66,6 +72,19 @@ class ManagementService:
                 # After erasing, lctl 2.18 fails if the MGS has no persistent parameters.
                 if _has_configuration(name):
                     raise
+
+    def _read_barrier_state(self) -> str:
+        return run_tool("lctl", "barrier_stat", "--state", self._node.file_system).strip()
+
+    def _poll_barrier(self) -> None:
+        """The MGS notices an expiry only when queried, and until then lets no MDT mount."""
+        while True:
+            time.sleep(_BARRIER_POLL_SECONDS)
+            if MGS in self._node.list_targets():
+                try:
+                    self._read_barrier_state()
+                except CommandError as error:
+                    logger.warning("cannot query the barrier", extra={"error": str(error)})
 
 
 def _has_configuration(file_system: str) -> bool:

@@ -70,7 +70,11 @@ class MetadataService:
                 key = f"{_get_registration_prefix(consumer)}{state.registration_count}"
                 self._state.create_value(messages.CreateState(target, key, b""))
                 mask = ",".join(sorted(REQUIRED_MASK))
-                self._change_users(target, "changelog_register", "--user", consumer, "--mask", mask)
+                try:
+                    self._change_users(target, "changelog_register", "-u", consumer, "-m", mask)
+                finally:
+                    if self._read_state(target, consumer).user is None:
+                        self._state.delete_value(messages.DeleteState(target, key))
 
     def deregister_consumer(self, request: messages.DeregisterConsumer) -> None:
         with self._locks[request.target, request.consumer]:
@@ -88,8 +92,8 @@ class MetadataService:
             self._committed_states[key] = state
         return state
 
-    def get_current_index(self, request: messages.GetCurrentIndex) -> int:
-        return read_changelog_users(self._node.get_device_name(request.target))[0]
+    def peek_changelog_state(self, request: messages.PeekChangelogState) -> ChangelogState:
+        return self._read_state(request.target, request.consumer)
 
     def list_open_files(self, request: messages.ListOpenFiles) -> BitMap64:
         exports = f"mdt/{self._node.get_device_name(request.target)}/exports"

@@ -56,7 +56,7 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.RegisterConsumer: metadata.register_consumer,
         messages.DeregisterConsumer: metadata.deregister_consumer,
         messages.GetChangelogState: metadata.get_changelog_state,
-        messages.GetCurrentIndex: metadata.get_current_index,
+        messages.PeekChangelogState: metadata.peek_changelog_state,
         messages.ListOpenFiles: metadata.list_open_files,
         messages.CreateSnapshot: snapshots.create_snapshot,
         messages.ListSnapshots: snapshots.list_snapshots,
