@@ -25,6 +25,7 @@ T = TypeVar("T")
 
 _INTERVAL_MARGIN = 1.15  # Covers the delivery of the thaw, and the clipped durations.
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
+_FAILED_BARRIER_BACKOFF_FACTOR = 3
 _MAX_CLOCK_SKEW_NS = 10 * 10**9
 
 
@@ -49,6 +50,7 @@ class SourceController:
         self._consumer = settings.consumer
         self._snapshot_prefix = f"{settings.consumer}-"
         self._barrier_durations = deque([0.0], maxlen=9)
+        self._max_barrier_seconds = 0.0  # Includes failed barriers.
         self._executor = ThreadPoolExecutor(len(source.shards))
 
     def register_consumer(self) -> None:
@@ -146,7 +148,7 @@ class SourceController:
         settings = self._settings
         timeout_seconds = max(
             settings.barrier_timeout_seconds,
-            min(3 * max(self._barrier_durations), settings.max_barrier_timeout_seconds),
+            min(3 * self._max_barrier_seconds, settings.max_barrier_timeout_seconds),
         )
         start_time = time.monotonic()
         barrier = None
@@ -154,19 +156,22 @@ class SourceController:
             barrier = self._source.freeze(timeout_seconds)
             self._source.create_snapshot(name, barrier)
         finally:
-            self._schedule_next_cut(start_time)  # A thaw releases clients long before it returns.
+            duration = time.monotonic() - start_time  # A thaw releases clients before it returns.
+            self._max_barrier_seconds = max(self._max_barrier_seconds, duration)
+            self.next_cut_time = start_time + _FAILED_BARRIER_BACKOFF_FACTOR * duration
             has_held = barrier is not None and self._source.thaw(barrier)
         if not has_held:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
+        self._barrier_durations.append(duration)
+        self.next_cut_time = start_time + self._compute_cut_interval()
         return barrier.indexes
 
-    def _schedule_next_cut(self, start_time: float) -> None:
-        self._barrier_durations.append(time.monotonic() - start_time)
+    def _compute_cut_interval(self) -> float:
         intervals = [d / self._settings.max_frozen_fraction for d in self._barrier_durations]
-        # Unclipped, one expired barrier would mean minutes without a recovery point.
+        # Unclipped, one slow barrier would mean minutes without a recovery point.
         limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
         interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
-        self.next_cut_time = start_time + max(interval, self._settings.min_interval_seconds)
+        return max(interval, self._settings.min_interval_seconds)
 
     def _map_shards(self, function: Callable[[int, Shard], T]) -> list[T]:
         shards = self._source.shards
