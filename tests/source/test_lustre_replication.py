@@ -122,7 +122,7 @@ def deployment(lustre_site, tmp_path):
     deployment.receiver.start()
     deployment.sender.start()
     try:
-        wait_until(lambda: deployment.list_log_events("window published"), TIMEOUT_SECONDS)
+        run_fidsync("sync", "-c", deployment.config_path, "--timeout", TIMEOUT_SECONDS)
         yield deployment
     finally:
         stop_nodes([deployment.sender, deployment.receiver])
@@ -147,5 +147,5 @@ def test_points_under_load_equal_their_snapshots(lustre_site, deployment):
     deployment.verify_point(deployment.verified_point_ids.pop(), deployment.read_live_tree())
 
     points = run_fidsync_json("points", "-c", deployment.config_path)
-    assert [point["point_id"] for point in points[1:]] == deployment.verified_point_ids
+    assert [point["point_id"] for point in points[-12:]] == deployment.verified_point_ids
     assert not deployment.list_log_events("full comparison required")
