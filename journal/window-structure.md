@@ -31,7 +31,8 @@ The first rule was 1.25 times the median of the last nine barrier durations, div
 The median was meant to ignore an expired barrier (2 s, which is 200 s of budget). It also ignored
 the long tail and lagged behind a rising load: clients were frozen for 1.3 to 1.8% of 15 to 20 s
 runs. The rule is now the mean, with each duration clipped at three times the median or 10 s of
-budget, whichever is larger.
+budget, whichever is larger. Failed barriers are not samples: two timeouts just after a failover
+would have been the median.
 
 ## Cut time
 

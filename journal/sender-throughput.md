@@ -1,0 +1,58 @@
+# Where a sender's time goes
+
+Unless noted, figures are single exploratory runs on a 32-core virtual machine: initial sync of
+1 million files of 1 KiB, with 4 senders and 4 receivers. Runs varied by about 10%, and did not end
+with a verification.
+
+## Cost of the work itself
+
+One task on one thread, without the upload: 1.1 µs per record to read, decode, sum and encode, and
+6.4 µs per file of 1 KiB, of which hashing is about 3 µs and is mostly call overhead. The first
+cluster run needed 58 µs of sender CPU per file.
+
+## Changes
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| One Polars thread per node instead of 32 | 105,000 files/s | 151,000 | Yes |
+| `malloc` thresholds raised, one arena | 151,000 | 161,000 | No: near the noise, and specific to glibc |
+| Three Polars threads | 161,000 | 153,000 | No |
+| One task per sender instead of three | 159,000 | 144,000, with 28% less CPU | No |
+| GIL switch interval of 50 ms instead of 0.2 ms | 159,000 | 162,000 | No |
+| Packs of 12 MiB instead of 32 (4 MB files, 8 senders, no link emulator) | 8.1 Gb/s, 625 MiB | 10.0 Gb/s, 347 MiB | Yes |
+
+Three further changes were measured only together with changes to the simulator, so their own gain is
+unknown: `TCP_CORK` around large frames, the reduce step running beside the inode step (it had taken
+0.8 of 9.8 s of a catch-up), and inode tasks of 25,000 FIDs instead of 50,000.
+
+## Wrong guesses
+
+Going from 4 to 8 senders gained nothing, and the cause took four guesses.
+
+1. *The disk*, which writes 229 MB/s, almost exactly the observed rate. tmpfs gave the same result.
+2. *Page faults of a cold virtual machine.* Eight parallel writers reached 9 GB/s, so no.
+3. *The link emulator*, dismissed at first because its own benchmark showed 16 Gb/s. That benchmark
+   used 1 MiB writes; TLS makes 16 KiB ones. Bypassing the emulator took 4 GB from 5.7 s to 3.6 s.
+   It was rewritten ([local cluster](local-cluster.md)).
+4. *Cost per byte, not per file.* With 64-byte files and 6 senders, the rate is over 400,000 files/s.
+   A sender spends 6 to 7 ns per byte: TLS twice, two hashes, zstd and about five copies.
+
+## What remains
+
+Python's `ssl` returns one 16 KiB record per call and gives up the GIL each time, so a connection
+drops from 700 to 73 MB/s beside a thread that runs Python code
+([transport comparison](transport-comparison.md)). `blake3` releases the GIL for larger inputs,
+which doubles the cost of hashing small files on three threads (2.9 to 6.0 µs). More sender
+processes avoid both.
+
+In catch-up the senders use about a third of a core each and wait for the simulator, whose servers
+are single Python processes that the running load already keeps 85% busy.
+
+## Appends to open files
+
+A ten-minute run filled its 23 GB disk after eight minutes. Data per window had grown from 23 to
+111 MB at a constant rate of changes. The load's held-open logs keep growing, and every window
+resends the last chunk of each. That is the specified cost of an append, one chunk, but a 20-second
+run hides it. Storing an append as a separate piece of its chunk would remove it. That changes the
+format and every reader, and is not built; a longer `min_interval_seconds` reduces the cost in
+proportion.
