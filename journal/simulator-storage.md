@@ -42,7 +42,8 @@ The cleaner could delete a segment only after a checkpoint, whose interval grows
 files. With 10 million files the data directories grew from 1.4 to 18 GB in 100 s of load. Cleaning
 sooner would move the same small files again and again, because they land in segments that the hot
 file fills with garbage. Large dead extents are now punched out in place, which needs no checkpoint
-and moves nothing, and a snapshot pins only data written before it.
+and moves nothing, and a snapshot pins only data written before it. In an 8-minute run at 40,000
+changes/s with 10 million files, the directories then stayed between 5 and 8.4 GB.
 
 ## Data versions
 
