@@ -108,6 +108,7 @@ def test_missing_path_is_an_error(model, tmp_path):
     model.publish()
     with pytest.raises(PathNotFoundError, match="/file/child"):
         restore_point(model.repository, tmp_path / "output", path=b"/file/child")
+    assert not (tmp_path / "output").exists()
 
 
 def test_excluded_file_is_reported_and_not_filled_with_zeros(model, tmp_path):

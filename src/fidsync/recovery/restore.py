@@ -42,6 +42,9 @@ def restore_point(
     An interrupted restore resumes. A `point_id` of None selects its point, or else the newest.
     """
     path = normalize_path(path)
+    if not destination_path.exists():  # A wrong selection must not create it.
+        with repository.open_point(point_id) as view:
+            resolve_path(view, path)
     with (
         repository.pin_manifest() as manifest,
         lock_destination(destination_path) as destination,
