@@ -32,8 +32,8 @@ divide the steps among themselves.
 |---|---|---|
 | 8 of the first 21 trials | `restore` left a file too short if its size was a multiple of 4 KiB and its last chunk ended in zeros. The points were right, and `verify` passed. | An empty write no longer counts as reaching the end. |
 | 1 of 3 trials on S3 | A point was pruned after 10.5 s with a retention of 20 s. A restarted receiver's repository clock was behind its peer's by the time without commits. After a long outage, that would prune a new point at once. | The clock follows each new manifest, also backward. |
-| 3 of 24 trials | `sync --hold` returned point 2, the hold then moved to point 5, and point 2 was pruned. A former coordinator still had the request, and applied it again. | See `sender/sync_requests.py`. |
-| 2 of the first 21 trials | A sender's task failed with a `TypeError` from Polars, and was retried. | |
+| 3 of 24 trials | `sync --hold` returned point 2, the hold then moved to point 5, and point 2 was pruned. A former coordinator still had the request, and applied it again. | `sync` adds the hold itself, after the reply. |
+| 2 of the first 21 trials | A sender's task failed with a `TypeError` from Polars, and was retried. | Fixed in the sender; it has not recurred. |
 | Reading | Readers could use a manifest before its directory was synced. | Every reader syncs it. |
 | Reading | A receiver that started on an unreadable repository exited, so `status` did not name the cause. | It serves the error. |
 | Reading | Cut times were forced to increase, so one forward clock jump put all later points in the future. | Only small steps backward are hidden. |
@@ -51,3 +51,15 @@ divide the steps among themselves.
 - **Faults on a node that was already dead** were counted.
 - With proxies between metadata servers and ext4 volumes, the load reached 26,000 of 40,000
   changes/s. `--spare-source` omits both.
+
+## Runs after these fixes
+
+On 32 cores, with the seeds that had failed:
+
+| Run | Faults | Points checked | Clears checked | Maximum point age | Violations |
+|---|---|---|---|---|---|
+| 24 clusters, seeds 100 to 123 | 1,019 | 2,384 of 2,384 | 21,016 | 41.1 s | 0 |
+| 39,952 changes/s, `--spare-source`, seed 200 | 21 | 31 of 31 | 683 | 17.4 s | 0 |
+
+The first run had a fault at 171 of 226 steps. Most of the others are rare, such as those of a resumed
+plan, and did not recur within the 3 s for which the injector waits.

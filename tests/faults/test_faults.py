@@ -1,5 +1,7 @@
 """A short, seeded subset of the campaign and of the outage run."""
 
+import pytest
+
 from tests.faults.disks import can_mount_volumes
 from tests.faults.history import FaultInjected
 from tests.faults.outage import run_outage
@@ -10,6 +12,7 @@ SEED = 1
 FAULTS_PER_ROUND = 2
 
 
+@pytest.mark.timeout(600)
 def test_every_fault_type_keeps_the_promises(tmp_path):
     settings = {"backlog_cap_records": 100, "clear_above_cap": True, "walk_inodes_per_window": 200}
     options = TrialOptions(SEED, uses_volumes=can_mount_volumes(), replication_settings=settings)
