@@ -53,13 +53,14 @@ def test_damaged_and_excluded_data_is_an_io_error(model, repository_arguments, t
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="an overlay requires root")
-def test_overlay_keeps_writes_and_its_point(model, repository_arguments, tmp_path):
+def test_overlay_keeps_writes_and_its_point(model, repository_arguments, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     model.add_sample_tree()
     names = [f"file-{index}" for index in range(20)]
     for name in names:
         model.add_file(name, name.encode())
     point_id, mountpoint = model.publish(), tmp_path / "mount"
-    arguments = [*repository_arguments, "--writable", tmp_path / "over,lay:1"]
+    arguments = [*repository_arguments, "--writable", "over,lay:1"]
     with mount_point(mountpoint, *arguments) as process:
         for name in names[:10]:
             (mountpoint / name).write_text(name)

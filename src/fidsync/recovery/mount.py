@@ -4,6 +4,7 @@ import functools
 import logging
 import os
 import secrets
+import signal
 import subprocess
 import sys
 import threading
@@ -105,9 +106,11 @@ def serve_overlay(
 ) -> None:
     """Like `serve_point`, with all changes written to `directory`."""
     _create_layers(view, directory)
-    mountpoint, lower = mountpoint.resolve(), directory.resolve() / "lower"
+    # libfuse changes the working directory to the root.
+    mountpoint, directory = mountpoint.resolve(), directory.resolve()
     original_device = mountpoint.stat().st_dev
     errors: list[str] = []
+    serving_thread_id = threading.get_ident()
 
     def mount_overlay() -> None:
         run = functools.partial(subprocess.run, cwd=directory, capture_output=True, text=True)
@@ -120,13 +123,15 @@ def serve_overlay(
             on_mounted()
         except subprocess.CalledProcessError as error:
             errors.append(" ".join(error.stderr.split()))
-        finally:
-            # The overlay then has the only references, so unmounting it ends the FUSE session.
-            run(["umount", "--lazy", "empty", "lower"])
+        except OSError as error:
+            errors.append(str(error))
+            signal.pthread_kill(serving_thread_id, signal.SIGTERM)  # Ends the FUSE session.
+        # The overlay then has the only references, so unmounting it ends the FUSE session.
+        run(["umount", "--lazy", "empty", "lower"])
 
     thread = threading.Thread(target=mount_overlay)
     try:
-        serve_point(store, view, lower, thread.start)
+        serve_point(store, view, directory / "lower", thread.start)
     finally:
         if thread.is_alive():
             thread.join()
