@@ -20,6 +20,7 @@ from fidsync.repository.store import (
 
 _PROBE_KEY = "create-if-absent-probe"
 _WRITE_ID_ATTRIBUTE = "fidsync-write-id"
+_MAX_CREATE_ATTEMPTS = 5
 
 
 class S3Store(Store):
@@ -51,12 +52,20 @@ class S3Store(Store):
         write_id = secrets.token_hex(16)
         attributes = {_WRITE_ID_ATTRIBUTE: write_id}
         with self._translate_errors("write", validate_key(key)):
+            failure_count = 0
             while True:
-                with contextlib.suppress(AlreadyExistsError):
+                try:
                     self._client.put(key, bytes(data), mode="create", attributes=attributes)
                     return True
-                # The client raises this error too when its retry after a lost reply meets its own
-                # object, and for status 409, where a concurrent request left no object.
+                except AlreadyExistsError:
+                    pass
+                except GenericError:
+                    # The client does not repeat a conditional write whose connection was closed.
+                    failure_count += 1
+                    if failure_count == _MAX_CREATE_ATTEMPTS:
+                        raise
+                # An attempt whose reply was lost may have created the object, and after status
+                # 409 a concurrent request may have left none.
                 with contextlib.suppress(FileNotFoundError):
                     existing = self._client.get(key, options={"head": True})
                     return existing.attributes.get(_WRITE_ID_ATTRIBUTE) == write_id
