@@ -37,5 +37,10 @@ itself. The roll-up splits from the top while the result has at most 100 entries
 that exclude idle paths first. A directory with more than 100 changed children is still listed whole:
 the default load of 1,000 jobs gives `/jobs`.
 
+That was not enough for `resync_subtrees`, which has paths only: a trial that ran `mkdir /hot` during an
+outage got `/`. The creation of a directory now counts for the new directory. Its parent is taken from
+the live path, so a later rename that is not yet folded can hide one change of the new parent. After a
+removal or a rename the parent is still listed, because flags do not keep the old name.
+
 Flags are resolved on demand and under a timeout. The senders could keep a roll-up current, but that
 would add one path lookup per rewritten file to the metadata servers throughout an outage.

@@ -37,6 +37,8 @@ def cluster(create_module_cluster):
         cluster.run("sync", "--hold", HOLD_LABEL)
         cluster.run("pause")
         client.write_file("/project/checkpoint", b"new")
+        client.mkdir("/new", shard_index=0)
+        client.mknod("/new/file")
         paths = [b"%s/%d" % (path, index) for path in HOSTILE_PATHS for index in range(2 * CAP)]
         for path in paths:
             client.mknod(path)
@@ -57,10 +59,10 @@ def test_subtrees_cover_the_folded_changes_and_no_idle_directory(cluster):
 
     assert status["state"] == "resync_required"
     paths = set(map(os.fsencode, status["resync_subtrees"]))
-    assert paths == {*HOSTILE_PATHS, b"/project/checkpoint"}
+    assert paths == {*HOSTILE_PATHS, b"/project/checkpoint", b"/new"}
     folded_count = sum(subtree["change_count"] for subtree in status["flagged_subtrees"])
     logged_count = sum(shard["log_records"] for shard in status["shards"])
-    assert folded_count + logged_count == len(HOSTILE_PATHS) * 2 * CAP + 1
+    assert folded_count + logged_count == len(HOSTILE_PATHS) * 2 * CAP + 3
 
 
 def test_root_covers_the_flags_that_the_timeout_leaves_unresolved(cluster):
@@ -93,7 +95,7 @@ def test_page_shows_names_as_text_and_notices_a_lost_server(dashboard):
 
         expect(page.locator("#state")).to_have_text("resync_required", timeout=30_000)
         paths = page.locator("#subtrees td:first-child").all_text_contents()
-        assert set(paths) == {*HOSTILE_PATHS.values(), "/project/checkpoint"}
+        assert set(paths) == {*HOSTILE_PATHS.values(), "/project/checkpoint", "/new"}
         expect(page.locator("#points")).to_contain_text(HOLD_LABEL)
         expect(page.locator("#nodes td:nth-child(2)")).to_have_text(["coordinator", "receiver"])
         expect(page.locator(f"#shards meter[max='{CAP}']")).to_have_count(2)

@@ -27,19 +27,22 @@ def find_flagged_subtrees(
     start_time = time.monotonic()
     is_complete = True
     entry_change_counts: Counter[int] = Counter()
-    changed_fids, covered_fids = BitMap64(), BitMap64()
+    changed_fids, created_fids, removed_fids = BitMap64(), BitMap64(), BitMap64()
     for flag in _read_flags(source, consumer):
         entry_change_counts.update(
             dict(zip(flag.dirty.directories, flag.change_counts, strict=True))
         )
         changed_fids |= flag.dirty.fids
-        covered_fids |= flag.dirty.created | flag.dirty.removed  # Their parents are flagged.
+        created_fids |= flag.dirty.created
+        removed_fids |= flag.dirty.removed
         if time.monotonic() - start_time > timeout_seconds / 2:
             is_complete = False
             break
 
     directories = BitMap64(entry_change_counts)
-    fids = itertools.chain(directories, changed_fids - covered_fids - directories)
+    # The parents of created and removed inodes are flagged.
+    fids = itertools.chain(directories, changed_fids - created_fids - removed_fids - directories)
+    new_directory_paths = []
     change_counts: Counter[bytes] = Counter()
     while batch := BitMap64(itertools.islice(fids, _RESOLVE_BATCH_FIDS)):
         if time.monotonic() - start_time > timeout_seconds:
@@ -47,10 +50,17 @@ def find_flagged_subtrees(
             break
         for fid, path in source.resolve_fids(batch & directories).items():
             change_counts[path] += entry_change_counts[fid]
+            if fid in created_fids:
+                new_directory_paths.append(path)
         for path in source.resolve_fids(batch - directories).values():
             # An unflagged parent may contain idle subtrees, so it does not stand for its child.
-            parent = path.rpartition(b"/")[0] or b"/"
+            parent = posixpath.dirname(path)
             change_counts[parent if parent in change_counts else path] += 1
+    # Counted in its parent, one mkdir would put the idle siblings of a new subtree in the cover.
+    for path in new_directory_paths:
+        if change_counts[parent := posixpath.dirname(path)]:
+            change_counts.update({parent: -1, path: +1})
+    change_counts = +change_counts  # Drops the counts of 0.
     if is_complete:
         return roll_up_paths(change_counts, max_count)
     subtrees = roll_up_paths(change_counts, max_count - 1)
