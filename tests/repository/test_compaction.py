@@ -173,3 +173,12 @@ def test_stopped_compaction_releases_its_claim(repository):
     execute_job(claim_runs(repository, expected[:1]), stop)
     assert list_runs(repository) == expected
     assert repository.read_manifest().compactions == []
+
+
+def test_previous_manifest_stays_complete(repository, small_limits):
+    history, tasks = History(repository), create_maintenance(repository)
+    history.publish_windows(12)
+    assert tasks.compact_once()
+    assert tasks.collect_garbage().deleted_count
+    repository.store.delete(repository.store.list_keys("manifests/")[-1])
+    history.check_points(Repository.open(repository.store.url))

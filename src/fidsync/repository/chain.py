@@ -1,6 +1,7 @@
 """The chain of manifests. Creating the next one with create-if-absent is the only way to commit."""
 
 import contextlib
+import operator
 import secrets
 import time
 from collections.abc import Callable
@@ -122,6 +123,20 @@ class ManifestChain:
             lead_ns = min(max(self._clock_offset_ns - offset_ns, 0), MAX_CLOCK_LEAD_NS)
             self._clock_offset_ns = offset_ns + lead_ns
             self.last_read_sequence = newest.sequence
+
+    def duplicate_newest(self) -> None:
+        """Append a copy of the newest manifest, unless its predecessor has the same objects."""
+        newest, previous = self.apply_to_newest(self.read_previous)
+        fields = operator.attrgetter("inline_runs", "run_pages", "point_pages")
+        if fields(newest) != fields(previous):
+            self._append_manifest(replace(newest, sequence=newest.sequence + 1))
+
+    def read_previous(self, manifest: Manifest) -> Manifest:
+        """Return the predecessor of `manifest`, or `manifest` if none is intact."""
+        with contextlib.suppress(ObjectMissingError, CorruptDataError):
+            key = get_manifest_key(manifest.sequence - 1)
+            return decode_manifest(key, self._store.get(key))
+        return manifest
 
     def _append_manifest(self, manifest: Manifest) -> bool:
         data = encode_manifest(manifest)

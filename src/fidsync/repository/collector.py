@@ -1,6 +1,6 @@
 """Garbage collection by mark and sweep.
 
-The roots are the newest manifest, the manifests that opened its plan and its compactions, and the
+The roots are the two newest manifests, those that opened the open plan and compactions, and the
 pinned manifests. A later manifest can refer only to what the roots refer to, and to outputs of
 plans and compactions that are open or not yet opened. Everything else is garbage forever, so
 collectors need no lock, and one that pauses for any time deletes nothing that is needed.
@@ -23,7 +23,7 @@ from fidsync.repository.pins import PinMonitor
 from fidsync.repository.repack import Repacker, RepackGoal
 from fidsync.repository.repository import Repository
 from fidsync.repository.runs import Run
-from fidsync.repository.store import ObjectMissingError
+from fidsync.repository.store import ObjectMissingError, StoreError
 
 KEYS_PER_BATCH = 200_000  # Bounds memory: marking covers only the key range of one batch.
 MAX_REPACKED_PACK_COUNT = 1_000_000  # Per pass.
@@ -70,6 +70,8 @@ class Collector:
     def delete_unreferenced_data(self, repacker: Repacker, stop: threading.Event) -> Collection:
         """Make one pass over all data objects, and set the goal of `repacker`."""
         result, goal = Collection(), RepackGoal()
+        with contextlib.suppress(StoreError):  # A full disk must not prevent collection.
+            self._repository.chain.duplicate_newest()
         all_keys = self._store.scan_keys(DATA_PREFIX)
         while not stop.is_set() and (keys := list(itertools.islice(all_keys, KEYS_PER_BATCH))):
             _, roots = self._repository.chain.apply_to_newest(self._read_roots)
@@ -102,6 +104,8 @@ class Collector:
 
         add_root(newest)
         roots.live_run_keys.update(roots.runs)
+        with contextlib.suppress(ObjectMissingError):
+            add_root(chain.read_previous(newest))  # The substitute if the newest is damaged.
         for sequence in newest.open_ids:
             add_root(chain.read_manifest(sequence))
         for sequence in pinned_sequences:
