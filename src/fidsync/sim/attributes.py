@@ -68,12 +68,12 @@ def create_inode(operation: Create, parent: Inode, time_ns: int) -> Inode:
 
 def set_attributes(inode: Inode, operation: SetAttributes, time_ns: int) -> Inode:
     times_ns = operation.atime_ns or 0, operation.mtime_ns or 0
-    if ((operation.uid or 0) | (operation.gid or 0)) >> 32 or max(map(abs, times_ns)) >> 63:
+    uid = inode.uid if operation.uid is None or operation.uid == -1 else operation.uid
+    gid = inode.gid if operation.gid is None or operation.gid == -1 else operation.gid
+    if (uid | gid) >> 32 or max(map(abs, times_ns)) >> 63:
         raise create_os_error(errno.EINVAL)
-    if operation.uid is not None:
-        inode = replace(_remove_privileges(inode), uid=operation.uid)
-    if operation.gid is not None:
-        inode = replace(_remove_privileges(inode), gid=operation.gid)
+    if operation.uid is not None or operation.gid is not None:
+        inode = replace(_remove_privileges(inode), uid=uid, gid=gid)
     if operation.mode is not None:
         if stat.S_ISLNK(inode.mode):
             raise create_os_error(errno.EOPNOTSUPP)

@@ -199,7 +199,6 @@ class FidApi:
         mtime_ns: int | None = None,
     ) -> Task[None]:
         """Change the attributes that are not None. A `uid` or `gid` of -1 also means no change."""
-        uid, gid = (None if value == -1 else value for value in (uid, gid))
         operation = operations.SetAttributes(fid, mode, uid, gid, atime_ns, mtime_ns)
         yield get_shard_index(fid), operation
 
