@@ -16,7 +16,7 @@ No check found lost data or a wrong recovery point. This table gives the behavio
 |---|---|
 | `mount --writable ov live`, with a relative overlay directory | A traceback. The command neither mounted the overlay nor exited. After a fix, it mounted. |
 | `failback --from live` after that failed mount | It began an epoch from 1 entry, where the promoted point had 3,309, with no warning or entry count. |
-| `failback --from` a writable mount of 3,310 entries, repeated after an interruption | It printed nothing and was stopped after 65 s. The cause was not determined, so only the failback of 1 entry was verified. |
+| `failback --from` a writable mount of 3,310 entries, repeated after an interruption | It printed nothing and was stopped after 65 s. In another run, the new source was still growing after 32 s, so it appears slow rather than hung. Only the failback of 1 entry was verified. |
 | `verify --against-source` on a promoted repository | It printed nothing and was stopped after 40 s. |
 | Flip one bit in the newest manifest | `points --repository` failed although seven older manifests remained. Moving the damaged one away made the backup pass `verify`; neither the error nor the runbook said so. |
 | Exceed the backlog cap with a change to an entry of `/` | `resync_subtrees` listed `/` beside its descendants, which reads as the whole tree. The resync read only 153 inodes for 948 entries. |
