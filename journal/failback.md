@@ -29,7 +29,9 @@ leads to a refusal and not to a removal.
 Review found three ways to lose work without an error. Each now has a check:
 
 - A job still writes to the tree. A second walk compares the names, sizes and times.
-- The mount has died, so `--from` names an empty directory.
+- The mount has died, so `--from` names an empty directory. Testing for emptiness was not enough: a
+  trial wrote one file to the bare mountpoint, and began an epoch with 1 entry in place of 3,309.
+  The tree is now measured against the last point with the mass deletion threshold.
 - `--no-copy` is given for a source that was never filled, or only partly.
 
 ## Cost that remains

@@ -1,12 +1,13 @@
 import contextlib
 import os
 import random
+from types import SimpleNamespace
 
 import pytest
 
 from fidsync.errors import FidsyncError
 from fidsync.recovery.export import read_directory
-from fidsync.recovery.failback import FailbackError, fill_source
+from fidsync.recovery.failback import FailbackError, check_entry_count, fill_source
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.manifest import Manifest
@@ -51,6 +52,12 @@ def fill_cluster(cluster, entries):
         fill_source(manifest, source, SimulatorWriter(client), entries, ignore_progress)
 
 
+def test_a_tree_far_smaller_than_the_last_point_is_refused(tree):
+    check_entry_count(read_directory(tree), SimpleNamespace(point_id=7, entry_count=20))
+    with pytest.raises(FailbackError, match="16 entries, but point 7 has 3,000"):
+        check_entry_count(read_directory(tree), SimpleNamespace(point_id=7, entry_count=3000))
+
+
 def test_only_an_interrupted_copy_is_replaced(create_cluster, tree):
     def read_while_deleting():
         for entry in read_directory(tree):
@@ -87,9 +94,10 @@ def test_failback_from_a_point_fences_the_old_primary(create_cluster, tree, tmp_
     wait_until(lambda: "promoted" in old.read_log("sender0"))
 
     assert "top-level" in new.run("failback", "--no-copy", expected_exit_code=1).stderr
-    result = new.run("failback", "--from", tree / "run/empty", expected_exit_code=2)
+    result = new.run("failback", "--from", tree / "run/empty", expected_exit_code=1)
     assert "still mounted" in result.stderr
-    assert new.run_json("failback", "--point", point_id)["epoch"] == 2
+    report = new.run_json("failback", "--point", point_id)
+    assert (report["epoch"], report["copied_entry_count"]) == (2, 16)
     assert "already complete" in new.run("failback").stderr
     assert_trees_equal(read_source_tree(new.config), tree)
 

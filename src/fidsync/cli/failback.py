@@ -10,7 +10,7 @@ from fidsync.cli.recovery_options import PointOption, TimeOption, select_point, 
 from fidsync.config import Config, SimulatorConfig, load_config
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.export import read_directory, read_point
-from fidsync.recovery.failback import check_filled, fill_source, needs_failback
+from fidsync.recovery.failback import check_entry_count, check_filled, fill_source, needs_failback
 from fidsync.repository.repository import Repository
 from fidsync.repository.view import View
 from fidsync.sim.client import SimulatorClient
@@ -39,6 +39,9 @@ def run_command(
     point_id: PointOption = None,
     time_text: TimeOption = None,
     is_filled: NoCopyOption = False,
+    allow_smaller: Annotated[
+        bool, typer.Option("--allow-smaller", help="Accept a tree far smaller than the last point.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """After `promote`, fill the configured source and replicate it as a new epoch.
@@ -48,30 +51,33 @@ def run_command(
     """
     if sum([directory is not None, point_id is not None, time_text is not None, is_filled]) > 1:
         raise ConfigurationError("only one of --from, --point, --at and --no-copy can be given")
-    if directory and not any(directory.iterdir()):
-        raise ConfigurationError(f"--from {directory} is empty; check that it is still mounted")
     config = load_config(config_path)
     repository = Repository.open(config.repository)
+    entry_count = 0
     with closing(open_source(config)) as source:
         identity = source.get_identity()
         if needs_failback(repository.read_manifest(), identity):
             with repository.open_point(select_point(repository, point_id, time_text)) as view:
+                if directory and not allow_smaller:
+                    check_entry_count(read_directory(directory), view.point)
                 if is_filled:
                     check_filled(source, view)
                 else:
-                    _copy_tree(config, source, repository, view, directory)
+                    entry_count = _copy_tree(config, source, repository, view, directory)
         else:
             print_warning("the failback to this source is already complete; nothing was copied")
     epoch = repository.begin_epoch(identity, config.replication.consumer).epoch
     if as_json:
-        print_json({"epoch": epoch, "source_identity": identity})
+        print_json({"epoch": epoch, "source_identity": identity, "copied_entry_count": entry_count})
     else:
-        print_line(f"Source {identity} is the primary of epoch {epoch}.")
+        print_line(
+            f"Source {identity} is the primary of epoch {epoch} (entries copied: {entry_count:,})."
+        )
 
 
 def _copy_tree(
     config: Config, source: Source, repository: Repository, view: View, directory: Path | None
-) -> None:
+) -> int:
     if not isinstance(config.source, SimulatorConfig):
         raise ConfigurationError(
             "fill a Lustre file system through a client mount, with `fidsync restore` or rsync, "
@@ -81,4 +87,4 @@ def _copy_tree(
         print_warning(f"excluded files are empty and have mode 000 (count: {excluded_count:,})")
     entries = read_directory(directory) if directory else read_point(repository.store, view)
     with SimulatorClient(config) as client, show_progress() as report_progress:
-        fill_source(view.manifest, source, SimulatorWriter(client), entries, report_progress)
+        return fill_source(view.manifest, source, SimulatorWriter(client), entries, report_progress)

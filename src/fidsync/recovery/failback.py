@@ -9,6 +9,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import FidsyncError
 from fidsync.recovery.progress import ReportProgress
+from fidsync.repository.holds import is_mass_deletion
 from fidsync.repository.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
 from fidsync.repository.view import View
@@ -58,8 +59,8 @@ def fill_source(
     writer: SourceWriter,
     entries: Iterable[TreeEntry],
     report_progress: ReportProgress,
-) -> None:
-    """Copy `entries` to a source that is empty, or holds only an interrupted copy.
+) -> int:
+    """Copy `entries` to a source that is empty or holds an interrupted copy. Return their count.
 
     A marker in the state store identifies an interrupted copy. Only the root's owner can access
     the source while the marker exists, so removing that copy removes no user's work.
@@ -74,10 +75,13 @@ def fill_source(
     state_store.delete(marker_key)
     state_store.create(marker_key, attempt_id)
 
+    entry_count = 0  # Excludes the root.
+
     def count_entries() -> Iterator[TreeEntry]:
-        for index, entry in enumerate(entries):
-            if index % _PROGRESS_INTERVAL_ENTRIES == 0:
-                report_progress("Copying files", index, manifest.entry_count)
+        nonlocal entry_count
+        for entry_count, entry in enumerate(entries):
+            if entry_count % _PROGRESS_INTERVAL_ENTRIES == 0:
+                report_progress("Copying files", entry_count, manifest.entry_count)
             yield entry
 
     writer.remove_tree()
@@ -86,6 +90,19 @@ def fill_source(
         raise FailbackError("another failback is filling the same source")
     state_store.delete(marker_key)
     writer.write_root_attributes()
+    return entry_count
+
+
+def check_entry_count(entries: Iterable[TreeEntry], point: Point) -> None:
+    """Refuse a tree that is far smaller than `point`, such as a mountpoint without its mount."""
+    entry_count = 0
+    for entry_count, _ in enumerate(entries):
+        if entry_count and not is_mass_deletion(point.entry_count, entry_count):
+            return
+    raise FailbackError(
+        f"the tree has {entry_count:,} entries, but point {point.point_id} has "
+        f"{point.entry_count:,}; check that it is still mounted, or pass --allow-smaller"
+    )
 
 
 def check_filled(source: Source, view: View) -> None:
