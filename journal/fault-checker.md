@@ -48,6 +48,8 @@ divide the steps among themselves.
   exactly one node stop. The check and its timeout are unchanged.
 - **Trials that never ended.** The first guesses were a replication stall and a port collision. A
   stack dump showed the set-up loop of the idle subtree, which had run out of names.
+- **A snapshot count of 2 with one sender.** The count unites the servers' replies, which can span
+  two windows. The regression test now stops the sender between windows and requires 0.
 - **Faults on a node that was already dead** were counted.
 - With proxies between metadata servers and ext4 volumes, the load reached 26,000 of 40,000
   changes/s. `--spare-source` omits both.

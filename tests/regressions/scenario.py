@@ -39,7 +39,8 @@ class Scenario(Trial):
     def assert_replicated(self):
         """Wait for a new point, and check the whole history."""
         request_sync(self.config, RECOVERY_TIMEOUT_SECONDS)
-        assert not self.find_violations()
+        violations = self.find_violations()
+        assert not violations, violations
 
     def assert_no_orphans(self):
         """Assert that every row of the newest point belongs to a file that has a name."""

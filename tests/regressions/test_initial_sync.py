@@ -33,7 +33,8 @@ def test_restarts_and_directory_changes_during_initial_sync(scenario):
     assert len({walk.start_point_id for walk in walks}) == 1
     visited_counts = [walk.visited_inode_count for walk in walks]
     assert visited_counts == sorted(set(visited_counts))
-    assert read_stats(scenario.config).snapshot_count <= 1
+    scenario.pause_at_step("sender", "send ListOpenFiles")  # Between two windows.
+    assert read_stats(scenario.config).snapshot_count == 0
 
 
 def test_stop_before_first_publication_replays_no_deletion(scenario):
