@@ -12,6 +12,7 @@ from fidsync.errors import CorruptDataError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.llapi import is_reserved_fid
 from fidsync.source.lustre.agent.node import (
+    CommandError,
     Node,
     find_parameter,
     find_parameters,
@@ -77,9 +78,15 @@ class MetadataService:
                         self._state.delete_value(messages.DeleteState(target, key))
 
     def deregister_consumer(self, request: messages.DeregisterConsumer) -> None:
-        with self._locks[request.target, request.consumer]:
-            if user := self._read_state(request.target, request.consumer).user:
-                self._change_users(request.target, "changelog_deregister", f"cl{user.user_id}")
+        target, consumer = request.target, request.consumer
+        with self._locks[target, consumer]:
+            if user := self._read_state(target, consumer).user:
+                try:
+                    self._change_users(target, "changelog_deregister", f"cl{user.user_id}")
+                except CommandError:
+                    # lctl can report ENOENT although it has removed the user.
+                    if self._read_state(target, consumer).user:
+                        raise
 
     def get_changelog_state(self, request: messages.GetChangelogState) -> ChangelogState:
         key = request.target, request.consumer

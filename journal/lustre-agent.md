@@ -1,0 +1,40 @@
+# The Lustre agent
+
+## Problem
+
+Barriers, snapshots, registration and open files exist only on Lustre's servers, and records and
+file data only on its clients. All figures below are from one emulated CPU.
+
+## Decisions
+
+**Clients have agents too.** Senders then need neither root nor Lustre modules. File data takes one
+more TLS hop, which stays on one host if a sender runs beside the agent.
+
+**Agents run the steps of `lctl snapshot_create` themselves.** That command needs a remote root
+shell on every server, and inside the barrier it copies the configuration logs and queries each
+dataset. The agent defers everything but `zfs snapshot` until after the thaw: 2.8 s from freeze to
+thaw when idle. I meant to time both, but `lctl snapshot_create` failed in my guest and I did not
+find the cause, so there is no comparison.
+
+**The state store is a dataset in the MDT's pool.** Files in Lustre would be logged and frozen, and
+a local directory would not follow a failover.
+
+**FIDs in listings come from `d_ino`.** `name_to_handle_at` would cost a lookup per entry. The
+mapping is exact below sequence 2^40; `check` and every inode read verify it.
+
+**The current index is committed before it is reported.** With transaction groups held open, the
+adapter reported 917, three more operations raised Lustre's index to 920, and the guest lost power.
+It came back at 917, and different operations received 918 and 919.
+
+## What running it showed
+
+| Observation | Consequence |
+|---|---|
+| A script of mine died inside a barrier. After the timeout an MDT still could not mount: the MGS notices an expiry only when queried. A dead coordinator would have blocked a failover. | The MGS agent queries the barrier every 5 s. |
+| An MDT remounted without a change log user went from index 891 to 0, and numbered its next user `cl1`. Publication would have been refused for good, and a reused ID can hide the gap. | The agent counts registrations, and each gets its own index range. |
+| `umount --force` of a client takes 10 s, in a sleep loop. | The agent deactivates the imports and unmounts normally. |
+| `lctl erase_lcfg` erases the logs and then exits with 2 if the MGS has no persistent parameters. `changelog_deregister` once reported ENOENT for a user that was then gone. | The agent checks the result, not the exit code. |
+
+A restarted server mounts no snapshot, and a client would wait for it indefinitely while its agent
+keeps sending heartbeats. So a read repeats the idempotent mount every 30 s. With two targets
+unmounted, a read completed in 34 s.
