@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import logging
 import math
 import time
 import uuid
@@ -21,8 +22,12 @@ from fidsync.sender.messages import (
     Sync,
     SyncReply,
 )
+from fidsync.text import escape_text
+
+logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_SECONDS = 0.02
+_WARNING_INTERVAL_SECONDS = 15.0
 _RENEWAL_INTERVAL_SECONDS = 2.0
 
 
@@ -79,7 +84,11 @@ class _CoordinatorClient:
 
     def call(self, request: Request[ReplyT | None]) -> ReplyT:
         """Repeat `request` until its reply is not None."""
+        warning_time = time.monotonic()
         while time.monotonic() < self._deadline:
+            if time.monotonic() - warning_time > _WARNING_INTERVAL_SECONDS:
+                logger.warning("waiting for a point: %s", escape_text(self._explain_delay()))
+                warning_time = time.monotonic()
             try:
                 if (reply := self.sender.call(request)) is not None:
                     return reply
