@@ -35,8 +35,12 @@ class SyncRequests:
             self._entries.pop(request.request_id, None)
 
     def wait_for_request(self, timeout_seconds: float) -> None:
+        """Each request advances one cut only; failing windows must not freeze the source anew."""
         with self._condition:
-            self._condition.wait_for(self._list_unanswered, timeout_seconds)
+            self._condition.wait_for(
+                lambda: any(not entry.snapshot_name for entry in self._list_entries()),
+                timeout_seconds,
+            )
 
     def assign_cut(self, snapshot_name: str) -> None:
         """Call before the cut begins."""
