@@ -17,7 +17,7 @@ Lustre adapter, the simulator's servers or `verify`.
 | A metadata server restored from a backup stopped replication only until its reused indexes passed the published ones. | Read | A lower index forces a full comparison. |
 | Truncating a file of many terabytes asked for all its chunk rows in one reply, above the message limit. | Read | Holes are split over tasks. |
 | A file that was open at the cut and had only a metadata record could get a new data version without its data. Only OPEN records and the access log prevented it. | Read | Files open at the cut are compared. |
-| After an accepted rollback, a mirror that was ahead can keep a chunk that later reverted. | Read | Not detected in every case; the manual says to start a new mirror. |
+| After an accepted rollback, a mirror that was ahead can keep a chunk that later reverted. | Read | The manifest lists the abandoned points, and such a mirror is refused. |
 
 The restore defect had survived a randomized crash test, because that test crashed before modifying
 system calls and never between two checkpoints.

@@ -50,3 +50,25 @@ def test_rolled_back_shard_causes_full_comparison(create_cluster, tmp_path):
     wait_until(lambda: "were rolled back" in str(cluster.get_status()))
     create_directories("new", 10)
     cluster.run("verify", "--against-source")
+
+
+def test_mirror_of_abandoned_point_is_refused(cluster, tmp_path):
+    def publish_file(data):
+        with SimulatorClient(cluster.config) as client:
+            client.write_file("/file", data)
+        request_sync(cluster.config, timeout_seconds=60)
+
+    publish_file(b"kept")
+    cluster.kill_node("receiver0")
+    shutil.copytree(cluster.config.repository, tmp_path / "older")
+    cluster.start_nodes()
+    publish_file(b"abandoned")
+    cluster.run("mirror", "--once", tmp_path / "mirror")
+    cluster.kill_node("receiver0")
+    shutil.rmtree(cluster.config.repository)
+    shutil.copytree(tmp_path / "older", cluster.config.repository)
+    cluster.start_nodes()
+    cluster.run("resync", "/", "--accept-rollback")
+    publish_file(b"kept")
+    result = cluster.run("mirror", "--once", tmp_path / "mirror", expected_exit_code=1)
+    assert "rolled back" in result.stderr

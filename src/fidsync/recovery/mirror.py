@@ -67,6 +67,7 @@ class Mirror:
         """Finish an interrupted update, if there is one, and update to the newest point."""
         with self._repository.pin_manifest() as manifest:
             newest = self._repository.open_view(manifest, None)
+            self._check_rollback(manifest)
             target = self._state.target
             if target and target.point_id not in get_point_ids(manifest):
                 self._abandon_update(manifest, report_progress)
@@ -78,16 +79,20 @@ class Mirror:
                 self._plan_update(newest)
             return self._run_update(newest, report_progress)
 
+    def _check_rollback(self, manifest: Manifest) -> None:
+        for tree in filter(None, (self._state.base, self._state.target)):
+            point_id = tree.point_id
+            if point_id > manifest.last_point_id or point_id in manifest.abandoned_point_ids:
+                raise DestinationError(
+                    f"the mirror has data of point {point_id}, but the repository was rolled back "
+                    "to an earlier point; start a new mirror in an empty directory"
+                )
+
     def _plan_update(self, view: View) -> None:
         state, base = self._state, self._state.base
         root = resolve_path(view, state.path)
         if not stat.S_ISDIR(root.mode):
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
-        if base and base.point_id > view.point_id:
-            raise DestinationError(
-                f"the mirror is at point {base.point_id}, but the repository was rolled back to "
-                f"point {view.point_id}; start a new mirror in an empty directory"
-            )
         target = Tree(view.point_id, view.point.epoch, root.fid)
         if base is None:
             plan.plan_copy(self._index, view, target)

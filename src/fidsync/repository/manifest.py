@@ -110,6 +110,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     plan_id: int | None = None  # The sequence number of the manifest that opened `plan`.
 
     last_point_id: UInt63 = 0
+    abandoned_point_ids: BitMap64 = msgspec.field(default_factory=BitMap64)  # Lost in a rollback.
     newest_point: Point | None = None
     inline_points: list[Point] = []  # Between the points of `point_pages` and `newest_point`.
     point_pages: list[PointPage] = []

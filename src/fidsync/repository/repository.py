@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import Self
 
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
@@ -134,6 +135,8 @@ class Repository:
                 plan=None,
                 plan_id=None,
                 last_point_id=position.point_id,
+                abandoned_point_ids=manifest.abandoned_point_ids
+                | BitMap64(range(manifest.last_point_id + 1, position.point_id)),
                 entry_count=_count_entries(manifest, stats),
             )
 
