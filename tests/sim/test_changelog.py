@@ -11,6 +11,7 @@ from fidsync.changelog.records import RecordType
 from fidsync.sim import database, metadata_service, segments
 from fidsync.sim.messages import ClientEvictedError
 from fidsync.source.errors import ConsumerMissingError
+from fidsync.source.interface import Consumer
 from tests.sim.file_system import CONSUMER, read_records
 from tests.support.waiting import wait_until
 
@@ -116,7 +117,7 @@ def test_consumer_is_deregistered_above_the_emergency_limit(create_file_system):
     with pytest.raises(ConsumerMissingError):
         shard.clear_records(CONSUMER, 1)
     shard.register_consumer(CONSUMER)
-    assert msgspec.structs.astuple(shard.get_log_state(CONSUMER).consumer) == (2, 3)
+    assert shard.get_log_state(CONSUMER).consumer == Consumer(registration_id=2, position=3)
 
 
 def test_purge_frees_disk_space(create_file_system, monkeypatch):
