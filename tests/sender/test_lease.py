@@ -1,7 +1,10 @@
-import time
+from types import SimpleNamespace
 
+import pytest
+
+from fidsync.sender import lease as lease_module
 from fidsync.sender.lease import Lease
-from fidsync.sender.state import Register
+from fidsync.sender.state import LeaseClaim, Register
 
 
 class MemoryStateStore(dict):
@@ -28,20 +31,43 @@ def test_stale_writer_cannot_replace_newer_value():
     assert len(store) == 1
 
 
-def test_lease_moves_only_when_renewals_stop(monkeypatch):
-    register = Register(MemoryStateStore(), "lease/", str)
-    first, second = (Lease(register, name, timeout_seconds=4) for name in ("first", "second"))
+def create_leases(connected_names):
+    register = Register(MemoryStateStore(), "lease/", LeaseClaim)
 
-    def poll_leases(now, *leases):
-        monkeypatch.setattr(time, "monotonic", lambda: now)
+    def create_lease(name):
+        def is_connected():
+            return name in connected_names
+
+        return Lease(register, name, 4, is_connected, is_connected)
+
+    return create_lease("first"), create_lease("second")
+
+
+@pytest.fixture
+def poll_leases(monkeypatch):
+    def poll_at_time(now, *leases):
+        monkeypatch.setattr(lease_module, "time", SimpleNamespace(monotonic=lambda: now))
         for lease in leases:
             lease.renew_or_acquire()
-        return first.is_held, second.is_held
+        return [lease.is_held for lease in leases]
 
-    assert poll_leases(100, first, second) == (True, False)
-    assert poll_leases(110, first, second) == (True, False)
-    assert poll_leases(113, second) == (True, False)
-    assert poll_leases(115, second) == (True, True)
-    assert poll_leases(116, first) == (False, True)
-    second.transfer_to("first")
-    assert poll_leases(117, first, second) == (True, False)
+    return poll_at_time
+
+
+def test_lease_moves_when_renewals_stop(poll_leases):
+    first, second = create_leases({"first", "second"})
+    assert poll_leases(100, first, second) == [True, False]
+    assert poll_leases(110, first, second) == [True, False]
+    assert poll_leases(113, second) == [False]
+    assert poll_leases(115, second, first) == [True, False]
+
+
+def test_disconnected_holder_loses_lease_only_to_connected_peer(poll_leases):
+    connected_names = set()
+    first, second = create_leases(connected_names)
+    assert poll_leases(100, first, second) == [True, False]
+    assert poll_leases(110, first, second) == [True, False]
+    connected_names.add("second")
+    assert poll_leases(111, first, second) == [True, False]
+    assert poll_leases(114, second, first) == [True, False]
+    assert poll_leases(120, second, first) == [True, False]

@@ -1,22 +1,35 @@
 """Elects the coordinator. The lease serves liveness only; two coordinators at once are safe."""
 
+import math
 import threading
 import time
+from collections.abc import Callable
 
-from fidsync.sender.state import Register
+from fidsync.sender.state import LeaseClaim, Register
 
 
 class Lease:
     """The holder keeps writing new versions. The others take over when the version stalls.
 
-    Each node measures the stall on its own monotonic clock, so clock skew has no effect.
+    Each node measures the stall on its own monotonic clock, so clock skew has no effect. A node
+    that reaches both sites also takes over from a holder that reports that it does not.
     """
 
-    def __init__(self, register: Register[str], node_name: str, timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        register: Register[LeaseClaim],
+        node_name: str,
+        timeout_seconds: float,
+        is_connected: Callable[[], bool],
+        probe_sites: Callable[[], bool],
+    ) -> None:
         self._held = threading.Event()
         self._register = register
         self._node_name = node_name
         self._timeout_seconds = timeout_seconds
+        self._is_connected = is_connected  # Must not block, or the lease would expire.
+        self._probe_sites = probe_sites
+        self._preemption_time = math.inf
         self._observed_version = 0
         self._observation_time = 0.0
 
@@ -28,16 +41,27 @@ class Lease:
         self._held.wait()
 
     def renew_or_acquire(self) -> None:
-        version, holder = self._register.read_version()
+        version, claim = self._register.read_version()
         if version != self._observed_version:
             self._observed_version, self._observation_time = version, time.monotonic()
-        is_expired = time.monotonic() - self._observation_time > self._timeout_seconds
-        is_available = holder in (None, self._node_name) or is_expired
-        if is_available and self._register.swap_value(version, self._node_name):
+        is_available = (
+            claim is None
+            or claim.holder == self._node_name
+            or time.monotonic() - self._observation_time > self._timeout_seconds
+            or self._is_better_connected(claim)
+        )
+        own_claim = LeaseClaim(self._node_name, self._is_connected())
+        if is_available and self._register.swap_value(version, own_claim):
+            self._preemption_time = math.inf
             self._held.set()
         else:
             self._held.clear()
 
-    def transfer_to(self, node_name: str) -> None:
-        self._register.update_value(lambda _holder: node_name)
-        self._held.clear()
+    def _is_better_connected(self, claim: LeaseClaim) -> bool:
+        if claim.is_connected or not self._probe_sites():
+            self._preemption_time = math.inf
+            return False
+        # Wait, because this node may only be the first to notice the end of an outage.
+        now = time.monotonic()
+        self._preemption_time = min(self._preemption_time, now + self._timeout_seconds / 2)
+        return now >= self._preemption_time

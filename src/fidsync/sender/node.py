@@ -43,7 +43,13 @@ class Sender:
         self._node = node
         self._source = source
         self._state = SourceState(source, config.replication.consumer)
-        self._lease = Lease(self._state.lease, node.name, config.replication.lease_timeout_seconds)
+        self._lease = Lease(
+            self._state.lease,
+            node.name,
+            config.replication.lease_timeout_seconds,
+            self._is_connected,
+            self._can_reach_sites,
+        )
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
         self._senders = ServerPool(list(self._clients.values()), messages.ProbeSites())
         self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
@@ -54,6 +60,7 @@ class Sender:
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
         self._cycle_error_time = 0.0
+        self._has_network_error = False
         self._background_errors: dict[str, str] = {}
 
     def run(self) -> NoReturn:
@@ -117,6 +124,7 @@ class Sender:
             self._recover_from_failure()
         except Exception as error:
             self._cycle_error, self._cycle_error_time = _log_error("cycle", error), time.monotonic()
+            self._has_network_error = isinstance(error, UnreachableError)
             self._recover_from_failure()
         else:
             self._cycle_error = None
@@ -124,20 +132,22 @@ class Sender:
 
     def _recover_from_failure(self) -> None:
         with contextlib.suppress(FidsyncError):
-            if self._lease.is_held and (peer_name := self._find_successor()):
-                logger.warning("lease transferred", extra={"holder": peer_name})
-                self._lease.transfer_to(peer_name)
             stall_seconds = time.monotonic() - self._progress.completion_time
             if self._lease.is_held and stall_seconds > _STALLED_SNAPSHOT_SECONDS:
                 self._coordinator.release_snapshots()
         time.sleep(_POLL_INTERVAL_SECONDS)
 
-    def _find_successor(self) -> str | None:
-        try:
+    def _is_connected(self) -> bool:
+        return (
+            not (self._cycle_error and self._has_network_error)
+            and self._uplink.receivers.count_available_servers() > 0
+        )
+
+    def _can_reach_sites(self) -> bool:
+        with contextlib.suppress(FidsyncError):
             self._probe_sites()
-        except UnreachableError:
-            return self._find_connected_peer()
-        return None
+            return True
+        return False
 
     def _find_connected_peer(self) -> str | None:
         for name in self._clients.keys() - {self._node.name}:

@@ -67,6 +67,11 @@ class Controls(msgspec.Struct, frozen=True, kw_only=True):
     abandoned_point_id: int | None = None
 
 
+class LeaseClaim(msgspec.Struct, frozen=True):
+    holder: str
+    is_connected: bool  # To both sites, as far as the holder knows.
+
+
 class Register(Generic[T]):
     """A mutable value with compare-and-swap, built from immutable numbered versions."""
 
@@ -109,7 +114,7 @@ class Register(Generic[T]):
 class SourceState:
     def __init__(self, source: Source, consumer: str) -> None:
         store = source.shards[0].state_store
-        self.lease = Register(store, f"{consumer}/lease/", str)
+        self.lease = Register(store, f"{consumer}/lease/", LeaseClaim)
         self.publication = Register(store, f"{consumer}/publication/", Publication)
         self._controls = Register(store, f"{consumer}/controls/", Controls)
 
