@@ -14,7 +14,6 @@ def plot_timeline(output_path: Path):
     (line,) = (line for line in sys.stdin if line.startswith("timeline:"))
     timeline = json.loads(line.removeprefix("timeline:"))
     indexes, ages = zip(*timeline["ages"], strict=True)
-    plt.rcParams["svg.fonttype"] = "none"
     figure, axes = plt.subplots(figsize=(8, 3), layout="constrained")
     axes.plot([index * SAMPLE_INTERVAL_SECONDS for index in indexes], ages)
     for name, index in timeline["events"].items():
