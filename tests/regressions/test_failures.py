@@ -16,6 +16,7 @@ from fidsync.repository.repository import Repository
 from fidsync.sender.control import request_sync
 from fidsync.sim.stats import read_stats
 from tests.faults.history import IdleSubtreeRead
+from tests.faults.trial import Trial, TrialOptions
 from tests.regressions.scenario import Scenario
 from tests.support.waiting import wait_until
 
@@ -176,3 +177,13 @@ def test_two_backups_have_separate_positions(scenario, create_cluster):
     request_sync(second.config, 60)
     assert scenario.history.read_events(IdleSubtreeRead) == idle_reads
     second.run("verify", "--against-source")
+
+
+def test_coordinator_that_reaches_only_the_source_is_replaced(tmp_path):
+    options = TrialOptions(seed=1, shards=2, storage_nodes=1, senders=2, receivers=1)
+    with Trial(tmp_path, options) as trial:
+        trial.cluster.start_nodes("link", "receiver0", "sender0")
+        assert trial.wait_for_point()
+        trial.cluster.start_nodes()
+        trial.cluster.block_traffic(["sender0"], ["sender1", "receiver0"])
+        wait_until(lambda: "window published" in trial.cluster.read_log("sender1"))

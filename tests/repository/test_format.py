@@ -2,7 +2,7 @@
 
 import ast
 import re
-import tarfile
+import subprocess
 from pathlib import Path
 
 import duckdb
@@ -15,8 +15,9 @@ from tests.support.trees import assert_trees_equal
 
 @pytest.fixture
 def expected_trees(tmp_path):
-    with tarfile.open(FIXTURE_DIRECTORY / "repository-v1.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    subprocess.run(
+        ["tar", "xf", FIXTURE_DIRECTORY / "repository-v1.tar.xz"], cwd=tmp_path, check=True
+    )
     return ast.literal_eval((tmp_path / "expected-trees").read_text())
 
 

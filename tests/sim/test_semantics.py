@@ -87,6 +87,7 @@ def draw_call(generator):
     )
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="the simulator has the semantics of root")
 @pytest.mark.parametrize("seed", range(2))
 def test_random_calls_match_kernel(file_system, tmp_path, monkeypatch, request, seed):
     monkeypatch.chdir(tmp_path)

@@ -60,6 +60,8 @@ def assert_trees_equal(actual, expected, ignored_fields=()):
     actual, expected = (
         tree if isinstance(tree, dict) else read_tree(tree) for tree in (actual, expected)
     )
+    if os.geteuid() != 0:  # Only root can restore owners.
+        ignored_fields = (*ignored_fields, "uid", "gid")
     differences = [
         *(f"missing: {path!r}" for path in sorted(expected.keys() - actual.keys())),
         *(f"unexpected: {path!r}" for path in sorted(actual.keys() - expected.keys())),
