@@ -1,6 +1,7 @@
 """Walks that span many windows, on a tree that keeps changing."""
 
 import contextlib
+import os
 import random
 import stat
 
@@ -14,6 +15,7 @@ from fidsync.sender.state import SourceState
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.factory import open_source
+from tests.support.waiting import wait_until
 
 SETTINGS = {
     "min_interval_seconds": 0.01,
@@ -118,3 +120,30 @@ def test_walks_converge_to_source(create_cluster, seed, backlog_cap):
         apply_random_operations(client, directories, generator, 200)
         assert_tables_equal_source(cluster, client)
         assert not state.read_controls().resync_requests
+
+
+def test_inode_without_entry_is_deleted_after_records_are_lost(create_cluster):
+    settings = SETTINGS | {"walk_inodes_per_window": 2}
+    cluster = create_cluster({"replication": settings}, start=False, shards=1, storage_nodes=1)
+    cluster.start([node for node in cluster.list_nodes() if node.role != "sender"])
+    source, consumer = open_source(cluster.config), cluster.config.replication.consumer
+    state = SourceState(source, consumer)
+    with SimulatorClient(cluster.config) as client:
+        client.run_tasks(client.paths.mknod(f"/{index}") for index in range(60))
+        client.mkdir("/unlisted")
+        # The first window copies an open file, long before the walk lists its directory.
+        handle = client.open("/unlisted/log", os.O_CREAT | os.O_WRONLY)
+        cluster.start_nodes()
+        wait_until(state.read_publication, interval_seconds=0.01)
+        cluster.kill_node("sender0")
+        assert state.read_publication().walk.listed_directory_count < 2
+        source.shards[0].deregister_consumer(consumer)
+        client.close_file(handle)
+        cluster.start_nodes()
+        first_loss = wait_until(lambda: state.read_publication().record_loss, interval_seconds=0.01)
+        cluster.kill_node("sender0")
+        source.shards[0].deregister_consumer(consumer)
+        client.unlink("/unlisted/log")
+        cluster.start_nodes()
+        assert_tables_equal_source(cluster, client)
+        assert state.read_publication().record_loss != first_loss

@@ -76,6 +76,12 @@ class LookupInodes(Request[bytes]):
     fids: BitMap64
 
 
+class ListWalkedInodes(Request[BitMap64]):
+    """Return the inodes of the plan's base that were written after the epoch's newest point."""
+
+    plan_id: int
+
+
 class LookupChunks(Request[bytes]):
     """Return the `chunks` rows in `ranges`, at the plan's base or at an earlier `point_id`."""
 

@@ -9,7 +9,9 @@ from typing import Any
 
 import polars as pl
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap, unite_bitmaps
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver import messages
@@ -19,6 +21,7 @@ from fidsync.repository.maintenance import run_maintenance
 from fidsync.repository.manifest import DATA_PREFIX, Manifest, get_plan_prefix
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import ObjectMissingError, StoreError, open_store, verify_checksum
+from fidsync.repository.tables import INODES
 from fidsync.repository.view import View
 from fidsync.rpc.server import Handlers, Server
 
@@ -123,6 +126,13 @@ def _lookup_inodes(repository: Repository, request: messages.LookupInodes) -> by
     return messages.encode_frame(inodes.with_columns(pl.col("xattrs").hash()))
 
 
+def _list_walked_inodes(repository: Repository, request: messages.ListWalkedInodes) -> BitMap64:
+    view = repository.open_plan_view(request.plan_id)
+    point = view.manifest.newest_point
+    pages = view.scan_changes(INODES, point.point_id if point else 0)
+    return unite_bitmaps(to_bitmap(page.filter(~pl.col("deleted"))["fid"]) for page in pages)
+
+
 def _lookup_chunks(repository: Repository, request: messages.LookupChunks) -> bytes:
     view = repository.open_plan_view(request.plan_id)
     if request.point_id is not None:
@@ -147,6 +157,7 @@ _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.GetObject: lambda repository, request: repository.store.get(request.key),
     messages.ListKeys: lambda repository, request: repository.store.list_keys(request.prefix),
     messages.LookupInodes: _lookup_inodes,
+    messages.ListWalkedInodes: _list_walked_inodes,
     messages.LookupChunks: _lookup_chunks,
     messages.FindPredecessors: find_predecessors,
     messages.ReduceTask: reduce_weights,

@@ -18,6 +18,7 @@ from fidsync.changelog.dirty import DirtySet
 from fidsync.receiver.messages import (
     EntryKey,
     FindPredecessors,
+    ListWalkedInodes,
     Predecessor,
     ReduceTask,
     decode_frame,
@@ -159,6 +160,9 @@ class WindowSteps:
             unite_bitmaps(result.unlisted_directories for result in results),
             unite_bitmaps(result.deferred_fids for result in results),
         )
+
+    def list_walked_inodes(self) -> BitMap64:
+        return self._dispatcher.uplink.call(ListWalkedInodes(self._window.plan_id))
 
     def list_replaced_files(self) -> dict[int, Predecessor]:
         """Return the files whose names the files in `spans` took over in this window."""

@@ -10,22 +10,25 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import DirtySet
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import ReplicationConfig
-from fidsync.repository.window import Plan, Position, Walk
+from fidsync.repository.window import Position, Walk
 from fidsync.sender.spans import count_data_bytes
 from fidsync.sender.steps import WindowSteps
 
 _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
 
 
-def get_walk(plan: Plan, base: Position | None) -> Walk | None:
-    walk = base.walk if base else None
+def get_walk(steps: WindowSteps, base: Position | None) -> Walk | None:
+    plan, walk = steps.plan, base.walk if base else None
     if not plan.starts_full_walk and not plan.resync_requests:
         return walk
-    # What an interrupted walk left pending may be deleted, and then unreachable from the root.
-    root_fids = BitMap64([ROOT_FID] if plan.starts_full_walk else plan.resync_requests.values())
+    pending_fids = BitMap64([ROOT_FID] if plan.starts_full_walk else plan.resync_requests.values())
+    if walk:
+        # An interrupted walk has pending inodes, and copied ones that have no entry yet. If the
+        # lost records deleted them, no listing leads to them.
+        pending_fids |= walk.pending_fids | steps.list_walked_inodes()
     return Walk(
         start_point_id=plan.point_id if plan.starts_full_walk else None,
-        pending_fids=root_fids | walk.pending_fids if walk else root_fids,
+        pending_fids=pending_fids,
         pending_directories=walk.pending_directories if walk else BitMap64(),
         start_time_ns=plan.cut.time_ns,
         reason=plan.walk_reason,

@@ -46,7 +46,7 @@ def replicate_window(
             listed_directories, [scan], ignored_directories, migration.original_fids
         )
 
-    if walk := get_walk(plan, base):
+    if walk := get_walk(steps, base):
         walk, walked_directories = advance_walk(steps, walk, fids, dirty, settings)
         update_entries(walked_directories)
     else:
