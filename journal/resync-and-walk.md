@@ -38,7 +38,10 @@ Working through lost-record histories on paper gave three further rules:
   stale entry, and the stale inode is never found again and never deleted.
 - A deleted directory is listed too, as empty, and the children that it loses become pending.
   Otherwise its subtree stays in the tables, unreachable.
-- A second loss of records keeps the first walk's pending set, for the same reason.
+- A second loss of records keeps the first walk's pending set, for the same reason. That was not
+  enough, as the [fault campaign](fault-checker.md) showed: an inode that was copied before its
+  directory was listed is neither pending nor reachable. The new walk now also compares every inode
+  written since the last recovery point.
 
 `tests/sender/test_walk.py` compares the tables, not a restored tree, because a restore cannot see
 unreachable rows.
