@@ -1,5 +1,6 @@
 """The behavior that `fidsync.source.interface` requires of every adapter."""
 
+import contextlib
 import os
 import stat
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -15,6 +16,7 @@ from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import compute_weights, merge_weights
 from fidsync.source.errors import BarrierError, ConsumerMissingError, SnapshotMissingError
+from tests.support.waiting import wait_until
 
 MEBIBYTE = 1 << 20
 UNUSUAL_NAME = b"line\nbreak \xff s=["
@@ -142,9 +144,13 @@ def test_barrier_is_exclusive_and_blocks_modifications(site):
 
 
 def test_barrier_expires_and_its_late_thaw_does_not_end_the_next(site):
+    def try_freeze():
+        with contextlib.suppress(BarrierError):
+            return site.source.freeze(60)
+
     expired_barrier = site.source.freeze(5)
-    site.create_directory()  # Returns once the barrier has expired.
-    barrier = site.source.freeze(60)
+    site.create_directory()  # Returns once the barrier has expired on the servers involved.
+    barrier = wait_until(try_freeze, timeout_seconds=5)  # Each server has its own timer.
     assert not site.source.thaw(expired_barrier)
     assert site.source.thaw(barrier)
 
