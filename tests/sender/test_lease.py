@@ -71,3 +71,16 @@ def test_disconnected_holder_loses_lease_only_to_connected_peer(poll_leases):
     assert poll_leases(111, first, second) == [True, False]
     assert poll_leases(114, second, first) == [True, False]
     assert poll_leases(120, second, first) == [True, False]
+
+
+def test_renewal_during_probe_does_not_prevent_takeover(poll_leases):
+    register = Register(MemoryStateStore(), "lease/", LeaseClaim)
+    first = Lease(register, "first", 4, lambda: False, lambda: False)
+
+    def probe_slowly():
+        first.renew_or_acquire()
+        return True
+
+    second = Lease(register, "second", 4, lambda: True, probe_slowly)
+    assert poll_leases(100, first, second) == [True, False]
+    assert poll_leases(103, second, first) == [True, False]

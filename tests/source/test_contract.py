@@ -150,7 +150,7 @@ def test_barrier_expires_and_its_late_thaw_does_not_end_the_next(site):
 
     expired_barrier = site.source.freeze(5)
     site.create_directory()  # Returns once the barrier has expired on the servers involved.
-    barrier = wait_until(try_freeze, timeout_seconds=5)  # Each server has its own timer.
+    barrier = wait_until(try_freeze, timeout_seconds=1)  # Each server has its own timer.
     assert not site.source.thaw(expired_barrier)
     assert site.source.thaw(barrier)
 

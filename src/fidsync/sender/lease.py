@@ -42,13 +42,17 @@ class Lease:
 
     def renew_or_acquire(self) -> None:
         version, claim = self._register.read_version()
+        if may_preempt := claim is not None and self._is_better_connected(claim):
+            # The holder may have renewed during the probe.
+            version, newest_claim = self._register.read_version()
+            may_preempt = newest_claim == claim
         if version != self._observed_version:
             self._observed_version, self._observation_time = version, time.monotonic()
         is_available = (
             claim is None
             or claim.holder == self._node_name
             or time.monotonic() - self._observation_time > self._timeout_seconds
-            or self._is_better_connected(claim)
+            or may_preempt
         )
         own_claim = LeaseClaim(self._node_name, self._is_connected())
         if is_available and self._register.swap_value(version, own_claim):
@@ -58,7 +62,7 @@ class Lease:
             self._held.clear()
 
     def _is_better_connected(self, claim: LeaseClaim) -> bool:
-        if claim.is_connected or not self._probe_sites():
+        if claim.is_connected or claim.holder == self._node_name or not self._probe_sites():
             self._preemption_time = math.inf
             return False
         # Wait, because this node may only be the first to notice the end of an outage.
