@@ -65,3 +65,28 @@ On 32 cores, with the seeds that had failed:
 
 The first run had a fault at 171 of 226 steps. Most of the others are rare, such as those of a resumed
 plan, and did not recur within the 3 s for which the injector waits.
+
+## Runs with new seeds
+
+Each of the first two campaigns with new seeds found a defect that the earlier seeds had not.
+
+| Run | Commit | Faults | Points checked | Result |
+|---|---|---|---|---|
+| Seeds 7100 to 7123 | 2b9667a | 999 | 2,226 | Seed 7114: no point for 120 s |
+| Seeds 7114 to 7137 | fd23d94 | 1,017 | 2,302 | Seed 7124: four inodes without an entry |
+| Seeds 7124 to 7147 | b03fcd9 | 1,020 | 2,530 | No violation |
+| 39,926 changes/s, `--spare-source`, seed 7200 | b03fcd9 | 20 | 32 | No violation; maximum point age 22 s |
+| MinIO with one of 4 nodes destroyed, seeds 7300 to 7303 | b03fcd9 | 81 | 176 | No violation |
+| Outage of 10 times the cap, 1 million files | b03fcd9 | | | Longest log 13,884 records at a cap of 10,000; the resync read 40,675 inodes |
+
+**Seed 7114.** A partition left the coordinator with the first shard, where the lease is, but with no
+receiver and no other sender. It would hand over the lease only to a peer that it could probe, so it
+kept it. The lease now says whether its holder is connected, and a connected peer takes it. A review
+of that fix found that a slow probe always lost the compare-and-swap to the holder's renewals.
+
+**Seed 7124.** Records were lost during a full comparison. A walk copies a dirty inode even if its
+directory is not listed yet. If the lost records delete that inode, no listing leads to it. The tree
+was right, but the rows stayed and `verify` reported them. A regression test fails on the old code.
+
+A test of the source contract assumed that a barrier expires on all servers at the same instant. It
+now allows them one second; its assertions are unchanged.
