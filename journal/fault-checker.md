@@ -78,6 +78,7 @@ Each of the first two campaigns with new seeds found a defect that the earlier s
 | 39,926 changes/s, `--spare-source`, seed 7200 | b03fcd9 | 20 | 32 | No violation; maximum point age 22 s |
 | MinIO with one of 4 nodes destroyed, seeds 7300 to 7303 | b03fcd9 | 81 | 176 | No violation |
 | Outage of 10 times the cap, 1 million files | b03fcd9 | | | Longest log 13,884 records at a cap of 10,000; the resync read 40,675 inodes |
+| Seeds 8000 to 8023 | 07d6948 | 1,017 | 2,209 | No violation; maximum point age 55 s |
 
 **Seed 7114.** A partition left the coordinator with the first shard, where the lease is, but with no
 receiver and no other sender. It would hand over the lease only to a peer that it could probe, so it
