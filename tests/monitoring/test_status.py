@@ -126,6 +126,18 @@ def test_either_site_supplies_the_point():
     assert (without_backup.backlog_records, without_primary.backlog_records) == (10, None)
 
 
+@pytest.mark.parametrize("publication", [PUBLICATION, None])
+def test_backlog_omits_the_indexes_that_a_new_registration_skips(publication):
+    origin_index = 10**14
+    log = LogState(origin_index + 530, Consumer(2, origin_index + 520, origin_index))
+    flag_ranges = [IndexRange(100, 250), IndexRange(origin_index + 500, origin_index + 520)]
+    status = build_status(
+        source=SourceObservation(publication, Controls()),
+        shards=[ShardObservation(log, flag_ranges)],
+    )
+    assert status.backlog_records == 30
+
+
 def test_warning_before_the_cap_has_the_time_left():
     [alert] = build_status(shards=create_shards(700)).alerts  # 600 records in 60 seconds.
     assert alert.name == "backlog_near_cap"

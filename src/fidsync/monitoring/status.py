@@ -67,12 +67,15 @@ def _evaluate_shard(
 ) -> ShardStatus:
     log, publication = shard.log, observation.publication
     cleared_index = log.consumer.position if log.consumer else log.current_index
-    if publication:
-        published_index = publication.indexes[index]
-    else:
-        published_index = shard.flag_ranges[0].start if shard.flag_ranges else cleared_index
+    published_index = publication.indexes[index] if publication else 0
+    # Indexes that neither the log nor a flag holds are no backlog: their records are lost, or a
+    # new registration skipped them.
+    start_index = cleared_index
+    for flag_range in reversed(shard.flag_ranges):
+        if flag_range.start < start_index <= flag_range.end:
+            start_index = flag_range.start
     # The publication may have been read after the log.
-    backlog_records = max(0, log.current_index - published_index)
+    backlog_records = max(0, log.current_index - max(start_index, published_index))
     log_records = log.current_index - cleared_index
     seconds_until_cap = None
     if publication and backlog_records and observation.time_ns > publication.cut_time_ns:
