@@ -4,6 +4,7 @@ import os
 import random
 from contextlib import closing
 
+import polars as pl
 import pytest
 
 from fidsync.recovery.handle import ViewHandle
@@ -14,6 +15,7 @@ from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.packs import CHUNK_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.sender.control import hold_snapshot, request_sync
+from fidsync.sim.client_fid import Handle
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs
 
@@ -31,11 +33,14 @@ def compare_point(repository, point_id, snapshot):
         return compare_with_snapshot(handle, lambda: snapshot, WorkerPool(1), ignore_progress)
 
 
-def test_comparison_finds_each_kind_of_difference(cluster, client):
-    names = ["same", "data", "hole", "tail", "mode", "xattrs", "size", "deleted"]
+def test_comparison_finds_each_kind_of_difference(cluster, client, monkeypatch):
+    names = ["same", "data", "hole", "tail", "mode", "xattrs", "size", "deleted", "owner", "link"]
     fids = {name: client.write_file(name, b"data") for name in names}
     fids["directory"] = client.mkdir("directory")
     client.write_file("directory/old-name", b"")
+    fids["time"], fids["swap"] = client.mknod("time"), client.mkdir("swap")
+    for name in "ab":
+        client.mknod(f"swap/{name}")
     for name in ("same", "hole", "tail"):
         client.truncate(name, 3 * CHUNK_BYTES)
     client.write_file("same", bytes(100), CHUNK_BYTES + 5)
@@ -48,6 +53,11 @@ def test_comparison_finds_each_kind_of_difference(cluster, client):
     client.truncate("size", 2)
     client.unlink("deleted")
     client.rename("directory/old-name", "directory/new-name")
+    for old_name, new_name in ("ac", "ba", "cb"):
+        client.rename(f"swap/{old_name}", f"swap/{new_name}")
+    client.chown("owner", 1, 2)
+    client.link("link", "directory/link")
+    client.utime("time", 1)
 
     repository = Repository.open(cluster.config.repository)
     with (
@@ -57,18 +67,47 @@ def test_comparison_finds_each_kind_of_difference(cluster, client):
         snapshot = source.open_snapshot(reply.snapshot_name)
         assert compare_point(repository, reply.point_id, snapshot) == {}
         problems = compare_point(repository, old_id, snapshot)
+
+        # No operation changes these two attributes of an existing inode.
+        read_inodes, columns = snapshot.read_inodes, {"device": 1, "symlink_target": pl.lit(b"a")}
+        monkeypatch.setattr(
+            snapshot, "read_inodes", lambda fids: read_inodes(fids).with_columns(**columns)
+        )
+        descriptions = compare_point(repository, reply.point_id, snapshot)
+        assert {description.split()[0] for description in descriptions} == columns.keys()
+    for name in ("mtime_ns", "ctime_ns"):
+        different_fids = problems.pop(f"{name} differs from the source")
+        assert fids["time"] in different_fids and fids["same"] not in different_fids
     assert {
         description.split()[0]: [name for name, fid in fids.items() if fid in different_fids]
         for description, different_fids in problems.items()
-        if "time_ns" not in description
     } == {
         "data": ["data", "hole", "tail"],
         "mode": ["mode"],
         "xattrs": ["xattrs"],
         "size": ["size"],
         "existence": ["deleted"],
-        "listing": ["directory"],
+        "listing": ["directory", "swap"],
+        "uid": ["owner"],
+        "gid": ["owner"],
+        "link_count": ["link"],
     }
+
+
+def test_command_reports_an_unlogged_write_and_an_excluded_file(cluster, client):
+    fid = client.write_file("unlogged", b"data")
+    for _ in range(2):  # The second window reads the FIDs that the first one carried over.
+        request_sync(cluster.config, 120)
+    client.write(Handle(fid, handle_id=0, is_writable=True), 0, b"x")
+    problems = cluster.run_json("verify", "--against-source", expected_exit_code=3)["problems"]
+    paths = {problem["description"]: problem["paths"] for problem in problems}
+    assert paths["data differs from the source"] == ["/unlogged"]
+
+    cluster.run("exclude", "/unlogged")
+    result = cluster.run("verify", "--against-source")
+    cluster.run("exclude", "--remove", "/unlogged")
+    assert "excluded from replication, so without data: /unlogged" in result.stderr
+    assert "equals the source, except for the data of excluded files" in result.stdout
 
 
 def test_repair_heals_old_points_with_data_that_the_source_still_has(cluster, client, tmp_path):

@@ -1,10 +1,22 @@
-import pytest
+import stat
 
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError
 from fidsync.recovery.progress import ignore_progress
+from fidsync.recovery.tree import read_inode
 from fidsync.recovery.verification import scrub
 from fidsync.recovery.verification.verify import Verifier
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository import catalog
+from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.repository import Repository
+from fidsync.repository.tables import INODES
+from fidsync.repository.window import Walk
 from tests.recovery.model import corrupt_packs
+from tests.repository.model import Window
 from tests.support.cli import run_fidsync
 
 
@@ -111,6 +123,9 @@ def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
         (lambda model: model.add_file(".."), "invalid entry"),
         (lambda model: model.add_file("file", uid=None), "invalid attributes"),
         (lambda model: model.add_file("file", size=3, chunks={0: b"data"}), "chunk is outside"),
+        (lambda model: model.add_file("file", size=9, chunks={1: b"data"}), "chunk is outside"),
+        (lambda model: model["sparse"].write_chunk(0, bytes(CHUNK_BYTES + 1)), "chunk is outside"),
+        (lambda model: model["run"].write_chunk(0, b"data"), "chunk is outside"),
     ],
 )
 def test_structure_check_finds(model, corrupt_model, description):
@@ -121,3 +136,78 @@ def test_structure_check_finds(model, corrupt_model, description):
     [problem] = verify_backup(model).problems
     assert description in problem.description
     assert verify_backup(model, point_id).is_intact
+
+
+@pytest.mark.parametrize(
+    ("fields", "description"),
+    [
+        ({"mode": 0o644}, "invalid attributes"),
+        ({"mode": stat.S_IFLNK, "symlink_target": b""}, "invalid attributes"),
+        ({"xattrs": b"\xc1"}, "invalid attributes"),
+        ({"data_version": None}, "no data version"),
+    ],
+)
+def test_inode_that_cannot_be_restored_is_found(model, fields, description):
+    fid = model.add_file("file")
+    model.publish()
+    window = Window(model.repository)
+    inode = read_inode(model.repository.open_plan_view(window.plan_id), fid)
+    window.add_row(INODES, (fid,), deleted=False, **inode._asdict() | fields)
+    window.publish()
+    [problem] = verify_backup(model).problems
+    assert description in problem.description
+
+
+def test_root_must_be_a_directory(model):
+    model.nodes[ROOT_FID].mode = stat.S_IFREG
+    model.publish()
+    [problem] = verify_backup(model).problems
+    assert problem.paths == [b"/"]
+
+
+def test_scrub_resumes_between_two_versions_of_one_chunk(model, tmp_path, monkeypatch):
+    model.add_file("file")
+    for _ in range(3):
+        model["file"].write_chunk(0, model.random.randbytes(100))
+        point_id = model.publish()
+    corrupt_packs(tmp_path, model["file"].chunks[0])
+    monkeypatch.setattr(scrub, "BATCH_BYTES", 100)
+
+    def interrupt_scrub(step, _completed, _total):
+        if step == "Checking data":
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        verify_backup(model, checkpoint=tmp_path / "checkpoint", progress=interrupt_scrub)
+    verification = verify_backup(model, checkpoint=tmp_path / "checkpoint")
+    assert [damage.point_ids for damage in verification.damaged_objects] == [[point_id]]
+    assert verification.chunk_count == 3
+
+
+def test_damage_that_a_walk_will_publish_is_reported(model, tmp_path):
+    old_data, new_data = model.random.randbytes(100), model.random.randbytes(100)
+    model.add_file("unchanged", old_data)
+    fid = model.add_file("rewritten", size=100)
+    point_id = model.publish()
+    window = Window(model.repository)
+    window.set_chunk(fid, 0, new_data)
+    pending = {"pending_fids": BitMap64([fid]), "pending_directories": BitMap64()}
+    window.publish(walk=Walk(start_point_id=None, start_time_ns=0, **pending))
+    for data in (old_data, new_data):
+        corrupt_packs(tmp_path, data)
+    assert [
+        (damage.point_ids, damage.paths) for damage in verify_backup(model).damaged_objects
+    ] == [([point_id], [b"/unchanged"]), ([], [b"/rewritten"])]
+
+
+@pytest.mark.parametrize("pattern", ["*.points.json", "*.runs.json", "manifests/*"])
+def test_damaged_page_or_manifest_is_an_error(model, tmp_path, monkeypatch, pattern):
+    for name in ("POINTS_PER_PAGE", "RUNS_PER_PAGE"):
+        monkeypatch.setattr(catalog, name, 1)
+    model.publish()
+    model.publish()
+    path = max(tmp_path.rglob(pattern))
+    path.write_bytes(path.read_bytes().replace(b'"epoch":1', b'"epoch":2'))
+    model.repository = Repository(model.repository.store)  # Without cached pages.
+    with pytest.raises(CorruptDataError, match=path.name):
+        verify_backup(model)

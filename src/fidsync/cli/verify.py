@@ -19,6 +19,7 @@ from fidsync.cli.recovery_options import (
     open_repository,
     select_point,
     show_progress,
+    warn_of_paths,
 )
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
@@ -93,6 +94,7 @@ def run_command(
         if is_repair and verification.damaged_objects:
             open_snapshot = open_snapshot or hold_new_snapshot()[1]
             verifier.repair_chunks(verification, open_snapshot())
+    warn_of_paths("excluded from replication, so without data", verification.excluded_files)
     (print_json if as_json else _print_verification)(verification)
     if checkpoint_path:
         checkpoint_path.unlink(missing_ok=True)
@@ -100,6 +102,8 @@ def run_command(
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
     if not as_json:
         result = "equals the source" if is_against_source else "is a valid tree"
+        if is_against_source and verification.excluded_files:
+            result += ", except for the data of excluded files"
         print_line(f"No damage found. Point {verification.point_id} {result}.")
 
 

@@ -163,6 +163,10 @@ def get_directory_fids(inodes: pl.DataFrame) -> BitMap64:
     return to_bitmap(inodes.filter(has_file_type(stat.S_IFDIR))["fid"])
 
 
+def get_excluded_fids(inodes: pl.DataFrame) -> BitMap64:
+    return to_bitmap(inodes.filter(pl.col("data_version").is_null())["fid"])
+
+
 def walk_directories(
     view: View,
     directory_fids: BitMap64,

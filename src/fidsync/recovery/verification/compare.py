@@ -22,7 +22,7 @@ from fidsync.changelog.columns import (
 )
 from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.tree import get_directory_fids
+from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
 from fidsync.recovery.verification.scrub import split_by_length
 from fidsync.recovery.verification.structure import Problems
 from fidsync.recovery.workers import WorkerPool
@@ -91,7 +91,7 @@ def _compare_inodes(
     differences["listing"] = BitMap64(fid for fid, _ in digests ^ source_digests)
 
     files = pairs.filter(
-        has_file_type(stat.S_IFREG, "mode_source") & ~is_in_bitmap(view.point.excluded_fids)
+        has_file_type(stat.S_IFREG, "mode_source") & ~is_in_bitmap(get_excluded_fids(pairs))
     )
     differences["data"] = BitMap64()
     for holes in _list_holes(view, snapshot, files.select("fid", size="size_source")):

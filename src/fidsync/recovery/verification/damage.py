@@ -57,15 +57,14 @@ def read_damaged_rows(
 ) -> pl.DataFrame:
     """Check these packs and files again, and return the damaged rows that a point contains.
 
-    A row is in the retained points from its `point_id` to its `last_point_id`.
+    A row is in the retained points from its `point_id` to its `last_point_id`. The last window of
+    a walk counts as a point, because the next point inherits its rows.
     """
     fids = unite_bitmaps(damaged_fids.values())
     is_selected = is_in_bitmap(fids)
-    points = pl.DataFrame(
-        [(point.epoch, point.point_id) for point in repository.catalog.list_points(manifest)],
-        ["epoch", "last_point_id"],
-        orient="row",
-    )
+    states = {(point.epoch, point.point_id) for point in repository.catalog.list_points(manifest)}
+    states.add((manifest.epoch, manifest.last_point_id))
+    points = pl.DataFrame(sorted(states), ["epoch", "last_point_id"], orient="row")
     frames = [CHUNKS.schema.to_frame().with_columns(last_point_id=pl.col("point_id"))]
     for (epoch,), epoch_points in points.group_by("epoch"):
         resets = CHUNKS.schema.to_frame()  # They precede the other rows of their file.
@@ -92,7 +91,7 @@ def describe_damaged_packs(
     for index, rows in enumerate(by_point):
         names = {}
         if index < _MAX_SEARCHED_POINT_COUNT:
-            view = repository.open_view(manifest, rows["last_point_id"][0])
+            view = _open_point_or_walk(repository, manifest, rows["last_point_id"][0])
             names = name_files(view, to_bitmap(rows["fid"]))
         for pack_key, fid in rows.select("pack_key", "fid").unique().iter_rows():
             paths[pack_key].update(names.get(fid, [_name_fid(fid)]))
@@ -119,6 +118,12 @@ def name_files(view: View, fids: BitMap64) -> dict[int, list[bytes]]:
     with suppress(CorruptDataError, StoreError):  # Reported as a damaged run or structure.
         names |= {fid: list(paths.values()) for fid, paths in find_paths(view, fids).items()}
     return names
+
+
+def _open_point_or_walk(repository: Repository, manifest: Manifest, point_id: int) -> View:
+    if point_id in get_point_ids(manifest):
+        return repository.open_view(manifest, point_id)
+    return View(repository.catalog, repository.scanner, manifest, manifest.epoch, point_id)
 
 
 def _name_fid(fid: int) -> bytes:

@@ -34,7 +34,8 @@ CHECKPOINT_INTERVAL_SECONDS = 10.0
 class Checkpoint(msgspec.Struct, kw_only=True):
     repository_id: str
     point_id: int | None  # None for all retained points.
-    next_key: tuple[int, int, int] = (0, 0, 0)  # Epoch, FID and offset.
+    # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
+    next_key: tuple[int, int, int, int] = (0, 0, 0, 0)
     chunk_count: int = 0
     data_bytes: int = 0
     damaged_fids: dict[str, BitMap64] = {}  # By pack key.
@@ -76,21 +77,24 @@ class Scrubber:
         total_count = sum(run.row_count for run in runs)
         check_batch = functools.partial(_check_batch, self._repository.store.url)
         for epoch in sorted({run.epoch for run in runs if run.epoch >= checkpoint.next_key[0]}):
-            start = max(checkpoint.next_key, (epoch, 0, 0))[1:]
+            start = max(checkpoint.next_key, (epoch, 0, 0, 0))[1:]
             batches = self._list_batches([run for run in runs if run.epoch == epoch], view, start)
             for batch, damaged in pool.run_tasks(check_batch, batches):
                 for (pack_key,), rows in damaged.group_by("pack_key"):
                     fids = checkpoint.damaged_fids.setdefault(str(pack_key), BitMap64())
                     fids |= to_bitmap(rows["fid"])
-                checkpoint.next_key = epoch, batch["fid"][-1], batch["offset"][-1] + 1
+                fid, offset, point_id = batch.select("fid", "offset", "point_id").row(-1)
+                checkpoint.next_key = epoch, fid, offset, point_id + 1
                 checkpoint.chunk_count += batch.height
                 checkpoint.data_bytes += int(batch["length"].sum())
                 self._save_checkpoint()
                 self._report_progress("Checking data", checkpoint.chunk_count, total_count)
 
     def _list_batches(
-        self, runs: list[Run], view: View | None, start: tuple[int, int]
+        self, runs: list[Run], view: View | None, first_version: tuple[int, int, int]
     ) -> Iterator[pl.DataFrame]:
+        fid, offset, point_id = first_version
+        start = fid, offset
         if view:
             pages = view.scan_table(CHUNKS, start)
         else:
@@ -103,7 +107,8 @@ class Scrubber:
             )
         batch_bytes = min(BATCH_BYTES, int(self._bytes_per_second or BATCH_BYTES))
         for page in pages:
-            for batch in split_by_length(page, batch_bytes):
+            unchecked = page.remove(pl.col("point_id") < point_id, fid=fid, offset=offset)
+            for batch in split_by_length(unchecked, batch_bytes):
                 self._limit_rate(int(batch["length"].sum()))
                 yield batch
 

@@ -9,12 +9,15 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError
 from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.tree import (
     batch_pages,
     get_directory_fids,
+    get_excluded_fids,
     is_invalid_entry,
     is_invalid_inode,
+    iterate_inodes,
 )
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.packs import CHUNK_BYTES
@@ -22,6 +25,10 @@ from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.view import View
 
 _MIN_BACKGROUND_ENTRY_COUNT = 100_000  # A smaller tree is checked before a worker has started.
+_FILE_TYPES = (
+    stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK,
+    stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR, stat.S_IFBLK,
+)  # fmt: skip
 
 # A description of each problem, and the inodes that have it.
 Problems = dict[str, BitMap64]
@@ -44,14 +51,15 @@ def _check_tree(handle: ViewHandle) -> Problems:
     # The rows of each file sum to its links in the inode table minus those in the entry table.
     link_balances = [pl.DataFrame(schema={"fid": pl.UInt64, "count": pl.Int64})]
     for inodes in view.scan_table(INODES):
-        invalid = inodes.filter(is_invalid_inode())
-        problems["inode has invalid attributes"] |= to_bitmap(invalid["fid"])
+        problems["inode has invalid attributes"] |= _find_invalid_inodes(inodes)
+        unversioned_fids = get_excluded_fids(inodes) - view.point.excluded_fids
+        problems["inode has no data version, but is not excluded"] |= unversioned_fids
         inode_fids |= to_bitmap(inodes["fid"])
         directory_fids |= get_directory_fids(inodes)
         linked = inodes.filter(~has_file_type(stat.S_IFDIR) & (pl.col("link_count") != 1))
         link_balances.append(linked.select("fid", count=pl.col("link_count").cast(pl.Int64) - 1))
 
-    named_fids, parent_fids = BitMap64([ROOT_FID]), BitMap64()
+    named_fids, parent_fids = BitMap64([ROOT_FID]), BitMap64([ROOT_FID])
     for entries in batch_pages(view.scan_table(ENTRIES)):
         invalid = entries.filter(is_invalid_entry())
         problems["directory has an invalid entry"] |= to_bitmap(invalid["parent_fid"])
@@ -70,6 +78,18 @@ def _check_tree(handle: ViewHandle) -> Problems:
     unreachable_fids = parent_fids - _find_reachable_directories(view, directory_fids)
     problems["parent of an entry is not a reachable directory"] = unreachable_fids
     return {description: fids for description, fids in problems.items() if fids}
+
+
+def _find_invalid_inodes(inodes: pl.DataFrame) -> BitMap64:
+    has_known_type = pl.any_horizontal(map(has_file_type, _FILE_TYPES))
+    is_invalid = is_invalid_inode() | ~has_known_type | (pl.col("symlink_target") == b"")
+    fids = to_bitmap(inodes.filter(is_invalid)["fid"])
+    for inode in iterate_inodes(inodes.drop_nulls("xattrs")):
+        try:
+            inode.decode_xattrs()
+        except CorruptDataError:
+            fids.add(inode.fid)
+    return fids
 
 
 def _find_reachable_directories(view: View, directory_fids: BitMap64) -> BitMap64:

@@ -10,6 +10,7 @@ import polars as pl
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap, unite_bitmaps
 from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.tree import get_excluded_fids
 from fidsync.recovery.verification.compare import OpenSnapshot, compare_with_snapshot
 from fidsync.recovery.verification.damage import (
     Damage,
@@ -46,7 +47,8 @@ class Verification(msgspec.Struct, kw_only=True):
     chunk_count: int
     data_bytes: int
     damaged_objects: list[Damage]
-    problems: list[Problem] = []
+    problems: list[Problem]
+    excluded_files: list[bytes]
     repaired_chunk_count: int = 0
 
     @property
@@ -103,6 +105,7 @@ class Verifier:
                     view.manifest, self._read_damaged_rows(view.manifest)
                 ),
                 problems=_describe_problems(view, problems),
+                excluded_files=_list_excluded_files(view) if is_readable else [],
             )
 
     def repair_chunks(self, verification: Verification, snapshot: Snapshot) -> None:
@@ -149,6 +152,11 @@ class Verifier:
             *describe_damaged_runs(self._repository, manifest, self._run_errors),
             *describe_damaged_packs(self._repository, manifest, damaged_rows),
         ]
+
+
+def _list_excluded_files(view: View) -> list[bytes]:
+    fids = get_excluded_fids(view.read_inodes(view.point.excluded_fids))
+    return sorted(path for paths in name_files(view, fids).values() for path in paths)
 
 
 def _describe_problems(view: View, problems: Problems) -> list[Problem]:
