@@ -2,6 +2,7 @@
 
 import itertools
 import stat
+from types import SimpleNamespace
 
 import polars as pl
 import pytest
@@ -11,10 +12,16 @@ from fidsync.changelog.columns import is_in_bitmap
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.dirty import compute_dirty_set
 from fidsync.changelog.fid import ROOT_FID, parse_fid
-from fidsync.changelog.merge import compute_weights, merge_weights, substitute_fids
+from fidsync.changelog.merge import (
+    MissingRecordsError,
+    compute_weights,
+    merge_weights,
+    substitute_fids,
+)
 from fidsync.changelog.records import RecordType, encode_record
 from fidsync.sender.migration import find_migration_effects
 from tests.changelog.capture import apply_changes, load_cut, load_entries, load_window_records
+from tests.sender.migration_model import MigrationModel
 
 
 class ListingSnapshot:
@@ -41,6 +48,16 @@ class ListingSnapshot:
         absent = {fid: 0 for fid in fids if fid not in self._fids}
         return absent | {fid: self._migrating[fid] for fid in fids if fid in self._migrating}
 
+    def list_changed_inodes(self, base_entries):
+        changes = self.entries.items() ^ base_entries.items()
+        new_fids = self._fids - {ROOT_FID, *base_entries.values()}
+        return BitMap64(new_fids | {parent for (parent, _), _ in changes} & self._fids)
+
+
+def create_position(entries, aliases):
+    cut = SimpleNamespace(unlogged_cursor=entries)
+    return SimpleNamespace(cut=cut, directory_aliases=aliases)
+
 
 def load_snapshot(cut_name):
     rows = load_cut("migration", cut_name)["entries"]
@@ -54,7 +71,8 @@ def load_snapshot(cut_name):
 
 def replicate_entries(base_entries, records, snapshot, aliases):
     """Return the entries and the aliases after one window."""
-    effects = find_migration_effects(snapshot, compute_dirty_set(records), aliases)
+    base = create_position(base_entries, aliases)
+    effects = find_migration_effects(snapshot, compute_dirty_set(records), base)
     weights = compute_weights(records).filter(~is_in_bitmap(effects.directories, "parent_fid"))
     changes = merge_weights(substitute_fids(weights, effects.original_fids))
     retained = {key: fid for key, fid in base_entries.items() if key[0] not in effects.directories}
@@ -85,7 +103,8 @@ def test_alias_is_kept_only_while_the_directory_migrates():
     aliases, alias_counts = {}, []
     for start, end in ("EF", "FG", "GH"):
         dirty = compute_dirty_set(load_window_records("migration", start, end))
-        aliases = find_migration_effects(load_snapshot(end), dirty, aliases).aliases
+        base = create_position(load_entries("migration", start), aliases)
+        aliases = find_migration_effects(load_snapshot(end), dirty, base).aliases
         alias_counts.append(len(aliases))
     assert alias_counts == [0, 1, 0]
 
@@ -101,6 +120,37 @@ def test_old_parent_without_an_alias_is_resolved_in_the_snapshot():
     records = build_records((RecordType.UNLINK, 20, old, b"file"))
     snapshot = ListingSnapshot({}, [new], migrating={old: new, new: new})
     assert replicate_entries({(new, b"file"): 20}, records, snapshot, {})[0] == {}
+
+
+def test_striped_directory_that_was_migrating_at_the_first_cut():
+    old, new = 10, 11  # Unlike that of a plain directory, the old FID is not a stripe of the new.
+    records = build_records((RecordType.UNLINK, 20, old, b"file"))
+    snapshot = ListingSnapshot({}, [new], migrating={new: new})
+    assert replicate_entries({(new, b"file"): 20}, records, snapshot, {})[0] == {}
+
+    snapshot.list_changed_inodes = lambda _cursor: None
+    with pytest.raises(MissingRecordsError, match="0x0:0xa:0x0"):
+        replicate_entries({(new, b"file"): 20}, records, snapshot, {})
+
+
+def test_directory_that_is_replaced_with_its_stripe():
+    directory, stripe = 10, 11
+    records = build_records((RecordType.LAYOUT, directory, 0, b""))
+    snapshot = ListingSnapshot({(ROOT_FID, b"a"): stripe, (stripe, b"file"): 20}, [stripe])
+    base_entries = {(ROOT_FID, b"a"): directory, (directory, b"file"): 20}
+    assert replicate_entries(base_entries, records, snapshot, {})[0] == snapshot.entries
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_migrations_from_any_first_cut(seed):
+    model = MigrationModel(seed)
+    model.apply_operations(40)
+    entries, aliases = model.list_entries(), {}
+    for operation_count in (1, 2, 5, 10, 3, 30, 1, 8):
+        records = model.apply_operations(operation_count)
+        snapshot = ListingSnapshot(model.list_entries(), model.directories, model.list_migrating())
+        entries, aliases = replicate_entries(entries, records, snapshot, aliases)
+        assert entries == snapshot.entries
 
 
 def test_surviving_hard_link_follows_a_migrated_file():

@@ -9,7 +9,6 @@ import pytest
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import parse_fid
 from fidsync.errors import CorruptDataError
-from fidsync.source.lustre.adapter import convert_records
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.management import parse_registered_targets
 from fidsync.source.lustre.agent.metadata import (
@@ -20,6 +19,7 @@ from fidsync.source.lustre.agent.metadata import (
 from fidsync.source.lustre.agent.node import parse_mounts
 from fidsync.source.lustre.agent.send_stream import list_stream_files
 from fidsync.source.lustre.messages import ChangelogUser
+from fidsync.source.lustre.records import RecordBlock
 from tests.changelog.capture import CAPTURE_DIRECTORY
 
 
@@ -78,9 +78,9 @@ def test_extended_attributes():
 def test_records_are_truncated_and_renumbered(end_index):
     data = (CAPTURE_DIRECTORY / "random-operations" / "MDT0000.bin").read_bytes()
     expected = decode_records(data).head(end_index).with_columns(pl.col("index") + 10**14)
-    assert decode_records(convert_records(data, end_index, 10**14)).equals(expected)
-    assert convert_records(data, 1 << 40, 0) == data
-    assert convert_records(b"", end_index, 0) == b""
+    assert decode_records(RecordBlock(data, end_index).encode_records(10**14)).equals(expected)
+    assert RecordBlock(data, 1 << 40).encode_records(0) == data
+    assert RecordBlock(b"", end_index).encode_records(0) == b""
 
 
 def test_send_stream_names_written_and_truncated_files(send_stream):

@@ -30,9 +30,7 @@ def replicate_window(
     if plan.starts_full_walk:
         scan = unite_scan_results([])  # Without the earlier records, these have no valid sum.
     dirty = scan.dirty
-    migration = find_migration_effects(
-        source.open_snapshot(plan.cut.snapshot_name), dirty, base.directory_aliases if base else {}
-    )
+    migration = find_migration_effects(source.open_snapshot(plan.cut.snapshot_name), dirty, base)
     flagged_directories = scan.flagged_directories | migration.directories
 
     compared_fids = dirty.touched | migration.directories | plan.unlogged_fids | plan.excluded_fids

@@ -99,6 +99,13 @@ class Snapshot(Protocol):
         An absent FID maps to 0 if it could be the old FID of a directory.
         """
 
+    def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
+        """Return at least the inodes that are new, or have other entries or attributes.
+
+        `cursor` is that of `Source.list_unlogged_changes` for an earlier snapshot. The result does
+        not depend on records, and is None if unknown.
+        """
+
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         """Return `RANGE_SCHEMA` rows that cover all data of regular files; the rest is holes."""
 

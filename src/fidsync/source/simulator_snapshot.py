@@ -89,6 +89,9 @@ class SimulatorSnapshot:
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         return {}  # The simulator never migrates a directory.
 
+    def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
+        return None
+
     def list_parents(self, fids: BitMap64) -> BitMap64:
         replies = execute_calls(
             (server, messages.ListParents(self._name, part))

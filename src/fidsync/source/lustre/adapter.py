@@ -3,19 +3,18 @@
 import logging
 from contextlib import suppress
 
-import msgspec
-import numpy as np
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import unite_bitmaps
-from fidsync.changelog.decoder import find_record_bounds
 from fidsync.config import LustreConfig, TlsConfig
-from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
+from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, UnloggedChanges
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, ChangelogState, ChangelogUser
+from fidsync.source.lustre.records import RecordBlock
 from fidsync.source.lustre.routing import Router
 from fidsync.source.lustre.snapshot import LustreSnapshot
 
@@ -24,21 +23,7 @@ logger = logging.getLogger(__name__)
 # An MDT that starts without a change log user restarts its indexes and user IDs. Indexes must
 # never decrease, so each registration has its own range.
 _INDEXES_PER_REGISTRATION = 10**14
-
-
-class _Cursor(msgspec.Struct, frozen=True):
-    snapshot_name: str
-    storage_targets: list[str]  # The OSTs that have a bookmark of the snapshot.
-
-
-def convert_records(data: bytes, end_index: int, origin_index: int) -> bytes:
-    """Drop the `changelog_rec` structures past `end_index`, and add `origin_index` to the rest."""
-    bounds = find_record_bounds(data)
-    records = np.frombuffer(data, np.uint8).copy()
-    index_offsets = bounds[:-1, None] + np.arange(8, 16)  # The bytes of each cr_index.
-    indexes = records[index_offsets].view("<u8")
-    records[index_offsets] = (indexes + origin_index).view(np.uint8)
-    return records[: bounds[np.count_nonzero(indexes <= end_index)]].tobytes()
+_READ_ATTEMPT_COUNT = 2  # Lustre's reader takes some I/O errors for the end of a log file.
 
 
 def _get_origin_index(state: ChangelogState) -> int:
@@ -86,10 +71,23 @@ class LustreShard:
         return LogState(origin_index + state.current_index, consumer_state)
 
     def read_records(self, start_index: int, end_index: int) -> Buffer:
-        origin_index = _get_origin_index(self._get_changelog_state(self._consumer))
+        state = self._get_changelog_state(self._consumer)
+        origin_index = _get_origin_index(state)
         start_index, end_index = (max(i - origin_index, 0) for i in (start_index, end_index))
-        data = self._router.call_client(messages.ReadRecords(self._target, start_index, end_index))
-        return convert_records(data, end_index, origin_index)
+        end_index = min(end_index, state.current_index)
+        request = messages.ReadRecords(self._target, start_index, end_index)
+        for _ in range(_READ_ATTEMPT_COUNT):
+            block = RecordBlock(self._router.call_client(request), end_index)
+            if not (unusable_index := block.find_unusable_index(start_index)):
+                return block.encode_records(origin_index)
+            consumer = self.get_log_state(self._consumer).consumer
+            if not consumer or origin_index + unusable_index <= consumer.position:  # Purged.
+                return block.encode_records(origin_index)
+        logger.warning(
+            "record is missing or has no FID",
+            extra={"target": self._target, "index": unusable_index},
+        )
+        return block.encode_records(origin_index, unusable_index)
 
     def clear_records(self, consumer: str, end_index: int) -> None:
         user, origin_index = self._require_user(consumer)
@@ -117,6 +115,7 @@ class LustreSource:
     def __init__(self, config: LustreConfig, tls: TlsConfig, consumer: str) -> None:
         self._router = Router(config, tls)
         self._consumer = consumer
+        self._changes = ChangeTracker(self._router, consumer)
         self.shards: list[Shard] = [
             LustreShard(self._router, target, consumer) for target in self._router.metadata_targets
         ]
@@ -151,58 +150,40 @@ class LustreSource:
         self._router.call_targets(targets, lambda target: messages.CreateSnapshot(target, name))
 
     def list_snapshots(self) -> list[str]:
-        replies = self._router.call_targets(self._router.list_targets(), messages.ListSnapshots)
-        replies += self._router.call_reachable_clients(messages.ListClientMounts())
+        """Skip nodes that are down, so that the others release their part of a snapshot.
+
+        MDT0000 has every complete snapshot. Another node reports its part when it returns.
+        """
+        router = self._router
+        replies = [router.call_target(ROOT_TARGET, messages.ListSnapshots(ROOT_TARGET))]
+        replies += router.call_reachable_targets(self._list_other_targets(), messages.ListSnapshots)
+        replies += router.call_reachable_clients(messages.ListClientMounts())
         return sorted({name for names in replies for name in names})
 
     def destroy_snapshot(self, name: str) -> None:
         router = self._router
-        # A client that is down now reports its mount in `list_snapshots` when it returns.
         router.call_reachable_clients(messages.UnmountClient(name))
-        other_targets = [target for target in router.list_targets() if target != ROOT_TARGET]
-        router.call_targets(other_targets, lambda target: messages.DestroySnapshot(target, name))
+        router.call_reachable_targets(
+            self._list_other_targets(), lambda target: messages.DestroySnapshot(target, name)
+        )
         # The name stays listed, and so the caller retries, until the configuration is erased.
         router.call_target(MGS, messages.EraseConfiguration(name))
         router.call_target(ROOT_TARGET, messages.DestroySnapshot(ROOT_TARGET, name))
 
     def open_snapshot(self, name: str) -> LustreSnapshot:
-        return LustreSnapshot(self._router, name)
+        return LustreSnapshot(self._router, self._changes, name)
 
     def list_open_files(self) -> BitMap64:
         router = self._router
         return unite_bitmaps(router.call_targets(router.metadata_targets, messages.ListOpenFiles))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
-        """Compare each OST's snapshot with the bookmark of the previous one."""
-        consumer, targets = self._consumer, self._list_storage_targets()
-        self._router.call_targets(
-            targets, lambda target: messages.CreateBookmark(target, consumer, snapshot_name)
-        )
-        next_cursor = encode_msgpack(_Cursor(snapshot_name, targets))
-        if cursor is None:
-            return UnloggedChanges(BitMap64(), next_cursor)
-        base = decode_msgpack(cursor, _Cursor, "change cursor")
-
-        def create_request(target: str) -> messages.ListChangedFiles:
-            base_name = base.snapshot_name if target in base.storage_targets else None
-            return messages.ListChangedFiles(target, consumer, base_name, snapshot_name)
-
-        fids = BitMap64()
-        for target, target_fids in zip(
-            targets, self._router.call_targets(targets, create_request), strict=True
-        ):
-            if target_fids is None:
-                logger.error("changes on an OST are unknown", extra={"target": target})
-                return UnloggedChanges(None, next_cursor)
-            fids |= target_fids
+        next_cursor = self._changes.create_cursor(snapshot_name)
+        fids = self._changes.list_storage_changes(cursor, next_cursor) if cursor else BitMap64()
         return UnloggedChanges(fids, next_cursor)
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:
-        name = decode_msgpack(cursor, _Cursor, "change cursor").snapshot_name if cursor else None
-        self._router.call_targets(
-            self._list_storage_targets(),
-            lambda target: messages.DestroyBookmarks(target, self._consumer, name),
-        )
+        self._changes.release_cursors(cursor)
 
     def resolve_fids(self, fids: BitMap64) -> dict[int, bytes]:
         return self._router.call_client(messages.ResolveFids(fids))
@@ -220,5 +201,5 @@ class LustreSource:
         )
         return [_get_origin_index(state) + state.current_index for state in states]
 
-    def _list_storage_targets(self) -> list[str]:
-        return [target for target in self._router.list_targets() if target.startswith("OST")]
+    def _list_other_targets(self) -> list[str]:
+        return [target for target in self._router.list_targets() if target != ROOT_TARGET]

@@ -171,12 +171,12 @@ class DestroySnapshot(Request[None]):
     snapshot_name: SnapshotName
 
 
-class ListChangedFiles(Request[BitMap64 | None]):
+class ListChangedInodes(Request[BitMap64 | None]):
     """Returns None if the changes are unknown."""
 
     target: Target
     consumer: ConsumerName
-    base_snapshot_name: SnapshotName | None  # A bookmarked snapshot, or None to list every file.
+    base_snapshot_name: SnapshotName | None  # A bookmarked snapshot, or None to list every inode.
     snapshot_name: SnapshotName
 
 

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, as_completed, wait
+from contextlib import suppress
 from typing import TypeVar
 
 from fidsync.config import LustreConfig, TlsConfig
@@ -55,48 +56,64 @@ class Router:
     def call_target(self, target: str, request: Request[ReplyT]) -> ReplyT:
         agent, *_ = self._find_agents(lambda roles: target in roles.targets, target)
         try:
-            return agent.call(request)
+            return self._call_agent(agent, request)
         except UnreachableError as error:
-            self._roles.pop(agent, None)
             raise UnreachableError(f"{target}: {error}") from error
 
     def call_targets(
         self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
     ) -> list[ReplyT]:
         """Call `targets` in parallel. An error is raised only after every call has ended."""
-        calls = [
-            self.executor.submit(self.call_target, target, create_request(target))
-            for target in targets
-        ]
-        wait(calls)
-        return [call.result() for call in calls]
+        return [call.result() for call in self._execute_calls(targets, create_request)]
+
+    def call_reachable_targets(
+        self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
+    ) -> list[ReplyT]:
+        return _list_reachable_replies(self._execute_calls(targets, create_request))
 
     def run_on_client(self, function: Callable[[Client], T]) -> T:
         """Call the idempotent `function` with a random client agent, and fail over to others."""
-        agents = self._find_agents(lambda roles: roles.is_client, "a client")
+        agents = self._find_clients()
         random.shuffle(agents)
-        while True:
-            agent = agents.pop()
-            try:
-                return function(agent)
-            except UnreachableError:
-                self._roles.pop(agent, None)
-                if not agents:
-                    raise
+        for agent in agents[1:]:
+            with suppress(UnreachableError):
+                return self._run_on_agent(agent, function)
+        return self._run_on_agent(agents[0], function)
 
     def call_client(self, request: Request[ReplyT]) -> ReplyT:
         return self.run_on_client(lambda agent: agent.call(request))
 
     def call_reachable_clients(self, request: Request[ReplyT]) -> list[ReplyT]:
-        agents = self._find_agents(lambda roles: roles.is_client, "a client")
-        calls = {agent: self.executor.submit(agent.call, request) for agent in agents}
-        replies = []
-        for agent, call in calls.items():
-            try:
-                replies.append(call.result())
-            except UnreachableError:
-                self._roles.pop(agent, None)
-        return replies
+        try:
+            agents = self._find_clients()
+        except UnreachableError:
+            return []
+        return _list_reachable_replies(
+            [self.executor.submit(self._call_agent, agent, request) for agent in agents]
+        )
+
+    def _execute_calls(
+        self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
+    ) -> list[Future[ReplyT]]:
+        calls = [
+            self.executor.submit(self.call_target, target, create_request(target))
+            for target in targets
+        ]
+        wait(calls)
+        return calls
+
+    def _call_agent(self, agent: Client, request: Request[ReplyT]) -> ReplyT:
+        return self._run_on_agent(agent, lambda agent: agent.call(request))
+
+    def _run_on_agent(self, agent: Client, function: Callable[[Client], T]) -> T:
+        try:
+            return function(agent)
+        except UnreachableError:
+            self._roles.pop(agent, None)
+            raise
+
+    def _find_clients(self) -> list[Client]:
+        return self._find_agents(lambda roles: roles.is_client, "a client")
 
     def _find_agents(self, has_role: Callable[[NodeRoles], bool], role_name: str) -> list[Client]:
         """Return as soon as one agent has the role, without waiting for those that are down."""
@@ -131,3 +148,7 @@ class Router:
 
     def _probe_agent(self, agent: Client) -> None:
         self._roles[agent] = agent.call(messages.GetRoles(self._config.file_system))
+
+
+def _list_reachable_replies(calls: list[Future[T]]) -> list[T]:
+    return [call.result() for call in calls if not isinstance(call.exception(), UnreachableError)]

@@ -1,7 +1,7 @@
 """The snapshot interface on Lustre. A snapshot is mounted when it is first read."""
 
 from collections.abc import Iterator
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 
 import polars as pl
 from pyroaring import BitMap64
@@ -12,6 +12,7 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SnapshotNotMountedError
 from fidsync.source.lustre.routing import Router
 
@@ -19,8 +20,9 @@ _REMOUNT_INTERVAL_SECONDS = 30.0
 
 
 class LustreSnapshot:
-    def __init__(self, router: Router, name: str) -> None:
+    def __init__(self, router: Router, changes: ChangeTracker, name: str) -> None:
         self._router = router
+        self._changes = changes
         self._name = name
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
@@ -35,13 +37,17 @@ class LustreSnapshot:
             yield pl.DataFrame(page.entries, ENTRY_SCHEMA, orient="row")
             if page.cursor is None:
                 return
-            page = agent.call(messages.ContinueListing(self._name, page.cursor))
+            request = messages.ContinueListing(self._name, page.cursor)
+            page = self._wait_for_read(self._router.executor.submit(agent.call, request))
 
     def list_parents(self, fids: BitMap64) -> BitMap64:
         return self._call_client(messages.ListParents(self._name, fids))[1] if fids else BitMap64()
 
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         return self._call_client(messages.ResolveMigrations(self._name, fids))[1] if fids else {}
+
+    def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
+        return self._changes.list_metadata_changes(cursor, self._name)
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         rows = self._call_client(messages.ListExtents(self._name, fids))[1] if fids else []
@@ -63,7 +69,10 @@ class LustreSnapshot:
                 agent.call(messages.MountClient(self._name))
                 return agent, agent.call(request)
 
-        call = self._router.executor.submit(self._router.run_on_client, call_agent)
+        router = self._router
+        return self._wait_for_read(router.executor.submit(router.run_on_client, call_agent))
+
+    def _wait_for_read(self, call: Future[ReplyT]) -> ReplyT:
         while wait([call], _REMOUNT_INTERVAL_SECONDS).not_done:
             # A client waits forever for a target, and a restarted server mounts no snapshot.
             self._mount_targets()

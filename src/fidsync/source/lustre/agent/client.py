@@ -1,6 +1,7 @@
 """Operations on a client node: the change log devices, paths, and snapshot mounts."""
 
 import errno
+import itertools
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -61,7 +62,7 @@ class ClientService:
 
     def resolve_fids(self, request: messages.ResolveFids) -> dict[int, bytes]:
         mount_path, paths = self._node.get_client_mount().path, {}
-        for fid in request.fids:
+        for fid in itertools.filterfalse(llapi.is_reserved_fid, request.fids):
             try:
                 paths[fid] = llapi.resolve_fid(mount_path, fid)
             except OSError as error:

@@ -1,9 +1,10 @@
-"""Bindings for liblustreapi, and the binary formats of Lustre's extended attributes."""
+"""Bindings for liblustreapi and libc, and the binary formats of Lustre's extended attributes."""
 
 import ctypes
 import functools
 import os
 import struct
+from collections.abc import Generator
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,10 @@ from fidsync.changelog.fid import ROOT_FID, pack_fid, unpack_fid
 
 _FID = struct.Struct("<QI4x")
 _PATH_MAX = 4096
+
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_DIRECTORY_ENTRY = struct.Struct("=Q8xHx")  # Inode number, entry length. The name follows.
+_DIRECTORY_BUFFER_BYTES = 64 << 10
 
 _LINK_HEADER = struct.Struct("<4xI16x")  # Entry count.
 _LINK_ENTRY = struct.Struct(">HQI4x")  # Entry length, parent FID. The name follows.
@@ -21,6 +26,7 @@ _COMPONENT_ENTRY = struct.Struct("<24xI20x")  # Offset of the component's layout
 _LAYOUT_PATTERN = struct.Struct("<4xI")
 _PATTERN_MDT = 0x100
 _HASH_FLAG_MIGRATION = 0x80000000
+_STRIPE_LAYOUT_MAGIC = 0x0CD40CD0
 
 # Up to this sequence, an inode number is `sequence << 24 | object_id`. Above, it is a hash.
 MAX_INVERTIBLE_SEQUENCE = (1 << 40) - 1
@@ -52,6 +58,11 @@ def is_migrating(directory_layout: bytes) -> bool:
     return bool(int.from_bytes(directory_layout[12:16], "little") & _HASH_FLAG_MIGRATION)
 
 
+def is_stripe(directory_layout: bytes) -> bool:
+    """Return whether the attribute `trusted.lmv` is that of one stripe of a directory."""
+    return int.from_bytes(directory_layout[:4], "little") == _STRIPE_LAYOUT_MAGIC
+
+
 def has_data_on_mdt(layout: bytes) -> bool:
     """Return whether the attribute `lustre.lov` has a Data-on-MDT component."""
     if len(layout) < _COMPOSITE_HEADER.size:
@@ -62,6 +73,31 @@ def has_data_on_mdt(layout: bytes) -> bool:
         _LAYOUT_PATTERN.unpack_from(layout, offset)[0] & _PATTERN_MDT
         for (offset,) in _COMPONENT_ENTRY.iter_unpack(entries)
     )
+
+
+def read_directory(path: str) -> Generator[tuple[bytes, int]]:
+    """Yield the name and the inode number of each entry.
+
+    Lustre omits the rest of a stripe that it cannot read, and reports that error only to `close`,
+    whose result `os.scandir` discards.
+    """
+    buffer = ctypes.create_string_buffer(_DIRECTORY_BUFFER_BYTES)
+    arguments = buffer, ctypes.c_size_t(len(buffer)), ctypes.byref(ctypes.c_int64())
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        while length := _LIBC.getdirentries64(descriptor, *arguments):
+            if length < 0:
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), path)
+            data, offset = ctypes.string_at(buffer, length), 0
+            while offset < length:
+                inode_number, entry_length = _DIRECTORY_ENTRY.unpack_from(data, offset)
+                name_offset = offset + _DIRECTORY_ENTRY.size
+                name = data[name_offset : data.index(0, name_offset)]
+                if name not in (b".", b".."):
+                    yield name, inode_number
+                offset += entry_length
+    finally:
+        os.close(descriptor)
 
 
 def get_data_version(descriptor: int) -> int:

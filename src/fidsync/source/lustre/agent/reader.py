@@ -8,7 +8,7 @@ import secrets
 import stat
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -42,7 +42,8 @@ class SnapshotReader:
         """Close every descriptor, so that the snapshot can be unmounted."""
         self._executor.shutdown(cancel_futures=True)
         while self._listings:
-            self._listings.popitem()[1].close()
+            with suppress(UnreadableFileError):
+                self._listings.popitem()[1].close()
 
     def read_inodes(self, request: messages.ReadInodes) -> list[Inode]:
         return [inode for inode in self._executor.map(self._read_inode, request.fids) if inode]
@@ -78,6 +79,8 @@ class SnapshotReader:
 
     def _find_visible_fid(self, fid: int) -> int:
         """Return 0 if `fid` is absent, its directory if it is a stripe, and otherwise `fid`."""
+        if llapi.is_reserved_fid(fid):
+            return 0
         try:
             os.close(os.open(self._get_path(fid), os.O_PATH | os.O_NOFOLLOW))
         except FileNotFoundError:
@@ -151,9 +154,9 @@ class SnapshotReader:
             with _report_unreadable(fid):
                 status = self._stat_inode(fid)
                 if status and stat.S_ISDIR(status.st_mode):
-                    with os.scandir(os.fsencode(self._get_path(fid))) as entries:
-                        for entry in entries:
-                            yield fid, entry.name, llapi.convert_inode_number(entry.inode())
+                    with closing(llapi.read_directory(self._get_path(fid))) as entries:
+                        for name, inode_number in entries:
+                            yield fid, name, llapi.convert_inode_number(inode_number)
 
     def _read_page(self, entries: Generator[Entry]) -> EntryPage:
         page = list(itertools.islice(entries, _PAGE_ENTRY_COUNT))

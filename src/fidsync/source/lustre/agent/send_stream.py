@@ -1,12 +1,11 @@
-"""Finds the Lustre files whose objects appear in the `zfs send` stream of an OST.
+"""Finds the Lustre inodes whose objects appear in the `zfs send` stream of an OST or an MDT.
 
 An incremental stream has an OBJECT record for every object in a changed block of dnodes. That
-covers each write, truncation, hole punch and time change, and up to 31 unchanged objects with it.
+covers each change of data, entries or attributes, and up to 31 unchanged objects with it.
 The record layout is `dmu_replay_record_t` in OpenZFS's `zfs_ioctl.h`.
 """
 
 import enum
-import re
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -14,9 +13,9 @@ from typing import IO
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import pack_fid
+from fidsync.changelog.fid import ROOT_FID, pack_fid, unpack_fid
 from fidsync.errors import CorruptDataError
-from fidsync.source.lustre.agent.llapi import FIRST_NORMAL_SEQUENCE
+from fidsync.source.lustre.agent import llapi
 
 
 class _RecordType(enum.IntEnum):
@@ -32,6 +31,7 @@ class _RecordType(enum.IntEnum):
 _RECORD_BYTES = 312
 _STREAM_MAGIC = 0x2F5BACBAC
 _PLAIN_FILE_TYPE = 19
+_DIRECTORY_TYPE = 20
 _HAS_SPILL_FLAG = 0x4
 
 _HEADER = struct.Struct("<IIQ")  # Type, payload length (BEGIN), object number or magic.
@@ -40,49 +40,81 @@ _WRITE = struct.Struct("<32xQ10xB45xQ")  # Logical size, compression, compressed
 _SPILL = struct.Struct("<16xQ")
 _FID = struct.Struct("<QI")
 
+# With xattr=sa, the extended attributes of an object are one name-value list in XDR encoding.
+_XATTR_LIST_HEADER = struct.pack(">BB2xII", 1, 1, 0, 1)
+_XATTR_HEADER = struct.Struct(">I4xI")  # Length of the pair, length of the name.
+
 _IDIF_SEQUENCES = range(0x100000000, 0x200000000)
-
-
-def _compile_xattr_pattern(name: bytes, fid_offset: int) -> re.Pattern[bytes]:
-    """Match an XDR name-value pair: name length, padded name, byte array type, value length."""
-    prefix = struct.pack(">I12sI", len(name), name, 10)
-    return re.compile(re.escape(prefix) + b".{%d}(.{12})" % (4 + fid_offset), re.DOTALL)
-
-
-# A search is unambiguous because users cannot set extended attributes on an OST object.
-_FILE_FID_PATTERN = _compile_xattr_pattern(b"trusted.fid", 0)
-_OBJECT_FID_PATTERN = _compile_xattr_pattern(b"trusted.lma", 8)
 
 
 @dataclass
 class _StreamObject:
     number: int
-    attributes: bytes
-    lacks_spill_block: bool
+    xattrs: dict[bytes, bytes]
+    has_spill_block: bool
+    is_spill_block_read: bool = False
     is_written: bool = False
 
+    def get_object_fid(self) -> tuple[int, int] | None:
+        """Return the sequence and the object ID, which on an OST can be too large to pack."""
+        value = self.xattrs.get(b"trusted.lma")
+        return _FID.unpack_from(value, 8) if value else None
+
     def is_internal(self) -> bool:
-        """Return whether this is certainly one of the OST's own files, such as `last_rcvd`."""
-        if not (match := _OBJECT_FID_PATTERN.search(self.attributes)):
+        """Return whether this is certainly one of the target's own files, such as `last_rcvd`."""
+        if not (fid := self.get_object_fid()) or fid == unpack_fid(ROOT_FID):
             return False
-        sequence, object_id = _FID.unpack(match[1])
-        holds_data = sequence >= FIRST_NORMAL_SEQUENCE or sequence in _IDIF_SEQUENCES
+        sequence, object_id = fid
+        holds_data = sequence >= llapi.FIRST_NORMAL_SEQUENCE or sequence in _IDIF_SEQUENCES
         return not (holds_data and object_id)
 
 
 def list_stream_files(stream: IO[bytes]) -> BitMap64 | None:
-    """Return the FIDs of the files, or None if the file of a changed object is unknown."""
+    """Return the files in an OST's stream, or None if the file of a changed object is unknown."""
     fids = BitMap64()
     is_complete = True
-    for item in _read_file_objects(stream):
-        if match := _FILE_FID_PATTERN.search(item.attributes):
-            fids.add(pack_fid(*_FID.unpack(match[1])))
-        elif (item.is_written or item.lacks_spill_block) and not item.is_internal():
+    for item in _read_objects(stream, _PLAIN_FILE_TYPE):
+        lacks_spill_block = item.has_spill_block and not item.is_spill_block_read
+        if value := item.xattrs.get(b"trusted.fid"):
+            fids.add(pack_fid(*_FID.unpack_from(value)))
+        elif (item.is_written or lacks_spill_block) and not item.is_internal():
             is_complete = False
     return fids if is_complete else None
 
 
-def _read_file_objects(stream: IO[bytes]) -> Iterator[_StreamObject]:
+def list_stream_inodes(stream: IO[bytes]) -> BitMap64 | None:
+    """Return the inodes in an MDT's stream, or None if the FID of one is unknown."""
+    fids = BitMap64()
+    is_complete = True
+    for item in _read_objects(stream, _PLAIN_FILE_TYPE, _DIRECTORY_TYPE):
+        fid, links = item.get_object_fid(), item.xattrs.get(b"trusted.link")
+        # Update logs have normal FIDs, but no link. Many attributes can displace that of an inode.
+        is_inode = links or item.has_spill_block or fid == unpack_fid(ROOT_FID)
+        if item.is_internal() or not is_inode:
+            continue
+        if links and llapi.is_stripe(item.xattrs.get(b"trusted.lmv", b"")):
+            fids.update(llapi.parse_parent_fids(links))
+        elif fid:
+            fids.add(pack_fid(*fid))
+        else:
+            is_complete = False
+    return fids if is_complete else None
+
+
+def _parse_xattrs(buffer: bytes) -> dict[bytes, bytes]:
+    """Parse a bonus buffer or a spill block. The former can end with part of an obsolete list."""
+    pairs, xattrs = buffer.partition(_XATTR_LIST_HEADER)[2], {}
+    while len(pairs) >= _XATTR_HEADER.size:
+        pair_length, name_length = _XATTR_HEADER.unpack_from(pairs)
+        if not 0 < pair_length <= len(pairs):
+            break
+        pair, pairs = pairs[_XATTR_HEADER.size : pair_length], pairs[pair_length:]
+        # The padded name is followed by the type and the length of the value.
+        xattrs[pair[:name_length]] = pair[name_length + -name_length % 4 + 8 :]
+    return xattrs
+
+
+def _read_objects(stream: IO[bytes], *object_types: int) -> Iterator[_StreamObject]:
     record_type, payload_length, magic = _HEADER.unpack_from(_read_bytes(stream, _RECORD_BYTES))
     if (record_type, magic) != (_RecordType.BEGIN, _STREAM_MAGIC):
         raise CorruptDataError(f"ZFS send stream starts with the unknown magic {magic:#x}")
@@ -97,13 +129,14 @@ def _read_file_objects(stream: IO[bytes]) -> Iterator[_StreamObject]:
         if record_type == _RecordType.OBJECT:
             object_type, bonus_length, flags = _OBJECT.unpack_from(record)
             bonus = _read_bytes(stream, bonus_length + -bonus_length % 8)
-            if object_type == _PLAIN_FILE_TYPE:
-                current = _StreamObject(object_number, bonus, bool(flags & _HAS_SPILL_FLAG))
+            if object_type in object_types:
+                has_spill_block = bool(flags & _HAS_SPILL_FLAG)
+                current = _StreamObject(object_number, _parse_xattrs(bonus), has_spill_block)
         elif record_type == _RecordType.SPILL:
             spill_block = _read_bytes(stream, *_SPILL.unpack_from(record))
             if current and current.number == object_number:
-                current.attributes += spill_block
-                current.lacks_spill_block = False
+                current.xattrs = _parse_xattrs(spill_block) or current.xattrs
+                current.is_spill_block_read = True
         elif record_type == _RecordType.WRITE:
             logical_size, compression, compressed_size = _WRITE.unpack_from(record)
             _read_bytes(stream, compressed_size if compression else logical_size)

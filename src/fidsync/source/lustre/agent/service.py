@@ -62,7 +62,7 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.ListSnapshots: snapshots.list_snapshots,
         messages.MountSnapshot: snapshots.mount_snapshot,
         messages.DestroySnapshot: snapshots.destroy_snapshot,
-        messages.ListChangedFiles: snapshots.list_changed_files,
+        messages.ListChangedInodes: snapshots.list_changed_inodes,
         messages.CreateBookmark: snapshots.create_bookmark,
         messages.DestroyBookmarks: snapshots.destroy_bookmarks,
         messages.ReadRecords: client.read_records,

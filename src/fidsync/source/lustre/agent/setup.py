@@ -28,10 +28,10 @@ def list_node_problems(node: Node, request: messages.ListSetupProblems) -> list[
         elif not find_parameters(f"osd-zfs/{node.get_device_name(target)}"):
             description = f"{target} is not on ZFS, so it has no snapshots"
             problems.append(SetupProblem(description, "format it with --backfstype=zfs"))
-        elif target.startswith("MDT"):
-            problems += _check_metadata_target(node, target, request.consumer)
         else:
-            problems += _check_storage_target(node, target)
+            problems += _check_dataset(node, target)
+            if target.startswith("MDT"):
+                problems += _check_metadata_target(node, target, request.consumer)
     return problems
 
 
@@ -64,7 +64,7 @@ def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[S
             )
 
 
-def _check_storage_target(node: Node, target: str) -> Iterator[SetupProblem]:
+def _check_dataset(node: Node, target: str) -> Iterator[SetupProblem]:
     dataset = node.get_dataset(target)
     effect = f"the changed objects of {target} cannot be mapped to files"
     setting = run_tool("zfs", "get", "-H", "-o", "value,source", "xattr", dataset).split()

@@ -20,7 +20,7 @@ from fidsync.source.lustre.agent.node import (
     run_tool,
     unmount_path,
 )
-from fidsync.source.lustre.agent.send_stream import list_stream_files
+from fidsync.source.lustre.agent.send_stream import list_stream_files, list_stream_inodes
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET
 
 # The agent neither lists nor destroys a snapshot or a bookmark without this prefix.
@@ -55,18 +55,19 @@ class SnapshotService:
             if request.snapshot_name in _list_names(prefix):
                 run_tool("zfs", "destroy", prefix + request.snapshot_name)
 
-    def list_changed_files(self, request: messages.ListChangedFiles) -> BitMap64 | None:
+    def list_changed_inodes(self, request: messages.ListChangedInodes) -> BitMap64 | None:
+        parse_stream = list_stream_files if request.target.startswith("OST") else list_stream_inodes
         arguments = ["zfs", "send", "--large-block", "--compressed"]
         if request.base_snapshot_name is not None:
             prefix = self._get_bookmark_prefix(request.target, request.consumer)
             if request.base_snapshot_name not in _list_names(prefix):
                 return None
             arguments += ["-i", prefix + request.base_snapshot_name]
-        arguments.append(self._get_snapshot_prefix(request.target) + request.snapshot_name)
+        arguments.append(self._require_snapshot(request.target, request.snapshot_name))
         with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
             assert process.stdout is not None and process.stderr is not None
             try:
-                fids = list_stream_files(process.stdout)
+                fids = parse_stream(process.stdout)
             except CorruptDataError as error:
                 process.stdout.close()
                 raise CommandError(

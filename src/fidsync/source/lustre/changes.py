@@ -1,0 +1,73 @@
+"""Finds the inodes that changed on the targets since an earlier snapshot, without any record."""
+
+import logging
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.routing import Router
+
+logger = logging.getLogger(__name__)
+
+
+class _Cursor(msgspec.Struct, frozen=True):
+    snapshot_name: str
+    storage_targets: list[str]  # The OSTs that have a bookmark of the snapshot.
+
+
+class ChangeTracker:
+    """A cursor stands for one ZFS bookmark on each target."""
+
+    def __init__(self, router: Router, consumer: str) -> None:
+        self._router = router
+        self._consumer = consumer
+
+    def create_cursor(self, snapshot_name: str) -> bytes:
+        targets = self._router.list_targets()
+        self._router.call_targets(
+            targets, lambda target: messages.CreateBookmark(target, self._consumer, snapshot_name)
+        )
+        storage_targets = [target for target in targets if target.startswith("OST")]
+        return encode_msgpack(_Cursor(snapshot_name, storage_targets))
+
+    def release_cursors(self, retained_cursor: bytes | None) -> None:
+        """Release the cursors that precede `retained_cursor`, or all if it is None."""
+        name = _decode_cursor(retained_cursor).snapshot_name if retained_cursor else None
+        self._router.call_targets(
+            self._router.list_targets(),
+            lambda target: messages.DestroyBookmarks(target, self._consumer, name),
+        )
+
+    def list_storage_changes(self, start_cursor: bytes, end_cursor: bytes) -> BitMap64 | None:
+        start, end = _decode_cursor(start_cursor), _decode_cursor(end_cursor)
+        base_names = {
+            target: start.snapshot_name if target in start.storage_targets else None
+            for target in end.storage_targets
+        }
+        return self._list_changes(base_names, end.snapshot_name)
+
+    def list_metadata_changes(self, start_cursor: bytes, snapshot_name: str) -> BitMap64 | None:
+        base_name = _decode_cursor(start_cursor).snapshot_name
+        targets = self._router.metadata_targets
+        return self._list_changes(dict.fromkeys(targets, base_name), snapshot_name)
+
+    def _list_changes(self, base_names: dict[str, str | None], name: str) -> BitMap64 | None:
+        replies = self._router.call_targets(
+            base_names,
+            lambda target: messages.ListChangedInodes(
+                target, self._consumer, base_names[target], name
+            ),
+        )
+        fids = BitMap64()
+        for target, target_fids in zip(base_names, replies, strict=True):
+            if target_fids is None:
+                logger.error("changes on a target are unknown", extra={"target": target})
+                return None
+            fids |= target_fids
+        return fids
+
+
+def _decode_cursor(cursor: bytes) -> _Cursor:
+    return decode_msgpack(cursor, _Cursor, "change cursor")
