@@ -6,7 +6,7 @@ import secrets
 import shlex
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -56,6 +56,17 @@ class LustreClient:
 
     def close_file(self, descriptor):
         self.call(os.close, descriptor)
+
+    @contextmanager
+    def inject_failure(self, location):
+        """Set Lustre's `fail_loc`, which affects only the servers on this client's node."""
+        if " mdt " not in self.run_command("lctl", "device_list"):
+            pytest.skip("the MDTs are not on the client's node")
+        self.run_command("lctl", "set_param", "fail_val=0", f"fail_loc={location}")
+        try:
+            yield
+        finally:
+            self.run_command("lctl", "set_param", "fail_loc=0")
 
     def _bind_path(self, function):
         return lambda path, *arguments, **options: self.call(

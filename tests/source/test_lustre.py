@@ -11,6 +11,8 @@ from fidsync.source.errors import UnreadableFileError
 from fidsync.source.lustre.checks import list_setup_problems
 from tests.source import client_node, workload
 
+OBD_FAIL_MDS_READPAGE_PACK = 0x105
+
 
 def list_unlogged_changes(site, cursor):
     name = site.create_snapshot()
@@ -56,6 +58,33 @@ def test_partly_migrated_directory_has_one_fid(lustre_site):
     assert sorted(entries.rows()) == sorted(expected)
     assert snapshot.list_parents(BitMap64(entries["fid"])) == BitMap64([new_fid])
     client.call(workload.complete_migration, client.get_path(directory), 1)
+
+
+def test_unreadable_stripe_is_not_listed_as_empty(lustre_site):
+    site, client, directory = lustre_site, lustre_site.client, f"{lustre_site.create_directory()}/a"
+    client.run_command("lfs", "mkdir", "-c", 2, client.get_path(directory))
+    client.write_file(f"{directory}/file", b"")
+    fids = BitMap64([site.get_fid(directory)])
+    snapshot = site.source.open_snapshot(site.create_snapshot())
+    snapshot.read_inodes(fids)  # Mounts it.
+    with client.inject_failure(OBD_FAIL_MDS_READPAGE_PACK), pytest.raises(UnreadableFileError):
+        list(snapshot.list_directories(fids))
+
+
+def test_writes_are_found_after_objects_move_to_another_file(lustre_site):
+    site, client, root = lustre_site, lustre_site.client, lustre_site.create_directory()
+    migrated, mirrored, split = (f"{root}/{name}" for name in ("migrated", "mirrored", "split"))
+    for path in (migrated, mirrored):
+        client.write_file(path, b"content")
+    client.run_command("lfs", "migrate", "-c", 1, client.get_path(migrated))
+    client.run_command("lfs", "mirror", "extend", "-N", client.get_path(mirrored))
+    paths = map(client.get_path, (split, mirrored))
+    client.run_command("lfs", "mirror", "split", "--mirror-id", 2, "-f", *paths)
+    cursor = list_unlogged_changes(site, None).cursor
+    for path in (migrated, split):
+        client.call(client_node.overwrite_data, client.get_path(path), b"C")
+    expected = BitMap64([site.get_fid(migrated), site.get_fid(split)])
+    assert expected <= list_unlogged_changes(site, cursor).fids
 
 
 def test_data_on_mdt_is_refused(lustre_site):

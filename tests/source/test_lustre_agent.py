@@ -1,20 +1,26 @@
 """Agents without Lustre: captured mount tables and parameters replace /proc and /sys."""
 
 import contextlib
+import errno
+import os
 from types import SimpleNamespace
 
 import pytest
 from pyroaring import BitMap64
 
+from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.records import RecordType, encode_record
 from fidsync.cluster.certificates import create_certificates, get_tls_config
 from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
 from fidsync.rpc.server import Server
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.agent import node, setup
+from fidsync.source.lustre.adapter import LustreSource
+from fidsync.source.lustre.agent import llapi, node, setup
 from fidsync.source.lustre.agent.service import create_handlers
 from fidsync.source.lustre.checks import list_setup_problems
+from fidsync.source.lustre.records import UNKNOWN_PARENT_FID
 from fidsync.source.lustre.routing import Router
 from tests.changelog.capture import CAPTURE_DIRECTORY
 
@@ -82,6 +88,10 @@ def captured_node(tmp_path, monkeypatch):
 
 def open_router(config):
     return contextlib.closing(Router(config.source, config.primary_tls))
+
+
+def open_source(config):
+    return contextlib.closing(LustreSource(config.source, config.primary_tls, CONSUMER))
 
 
 def test_check_accepts_a_correct_setup(start_agents, captured_node):
@@ -176,3 +186,67 @@ def test_requests_follow_a_failover(start_agents):
                 router.call_target("MDT0000", messages.GetIdentity())
         active_names.append("second")
         assert router.call_target("MDT0000", messages.GetIdentity()) == "second"
+
+
+@pytest.mark.parametrize(
+    ("reads", "position", "expected"),
+    [
+        pytest.param(["1234"], 0, "123", id="complete"),
+        pytest.param(["3"], 2, "3", id="purged"),
+        pytest.param(["1", "123"], 0, "123", id="short read"),
+        pytest.param(["13", "13"], 0, "1?3", id="gap"),
+        pytest.param(["14", "14"], 0, "1?", id="gap at the end"),
+        pytest.param(["3", "3"], 1, "?3", id="gap after a purge"),
+        pytest.param(["1x3", "1x3"], 0, "1?3", id="rm_entry"),
+    ],
+)
+def test_unusable_record_is_replaced_with_a_placeholder(start_agents, reads, position, expected):
+    records = {
+        str(index): encode_record(RecordType.UNLINK, index, 0, ROOT_FID + 1, ROOT_FID, b"name")
+        for index in range(1, 5)
+    }
+    records["x"] = encode_record(RecordType.UNLINK, 2, 0, 0, ROOT_FID, b"name")
+    replies = (b"".join(map(records.get, keys)) for keys in reads)
+    state = messages.ChangelogState(4, messages.ChangelogUser(1, position, None), 1)
+    handlers = {
+        messages.GetRoles: lambda _request: messages.NodeRoles(["MDT0000"], True),
+        messages.GetChangelogState: lambda _request: state,
+        messages.ReadRecords: lambda _request: next(replies),
+    }
+    with open_source(start_agents(handlers)) as source:
+        rows = decode_records(source.shards[0].read_records(0, 3))["index", "parent_fid"].rows()
+    assert rows == sorted(rows)
+    assert "".join("?" if fid == UNKNOWN_PARENT_FID else str(i) for i, fid in rows) == expected
+
+
+def test_snapshot_is_released_while_an_ost_and_every_client_are_down(start_agents):
+    snapshots = {target: ["name"] for target in ("MDT0000", "OST0000", "OST0001")}
+    mounted_targets = ["MGS", "MDT0000", "OST0000"]
+    handlers = {
+        messages.GetRoles: lambda _request: messages.NodeRoles(mounted_targets, False),
+        messages.ListRegisteredTargets: lambda _request: list(snapshots),
+        messages.ListSnapshots: lambda request: snapshots[request.target],
+        messages.DestroySnapshot: lambda request: snapshots[request.target].clear(),
+        messages.EraseConfiguration: lambda _request: None,
+    }
+    with open_source(start_agents(handlers, metadata_target_count=1)) as source:
+        source.destroy_snapshot(*source.list_snapshots())
+        assert snapshots == {"MDT0000": [], "OST0000": [], "OST0001": ["name"]}
+        mounted_targets.append("OST0001")
+        source.destroy_snapshot(*source.list_snapshots())
+        assert not snapshots["OST0001"]
+
+
+def test_listing_reports_the_error_of_close(tmp_path, monkeypatch):
+    for number in range(1000):  # More than one buffer.
+        (tmp_path / os.fsdecode(b"%d\n\xff" % number * 40)).touch()
+    expected = {(entry.name, entry.inode()) for entry in os.scandir(bytes(tmp_path))}
+    assert set(llapi.read_directory(str(tmp_path))) == expected
+
+    def close_with_error(descriptor, close=os.close):
+        close(descriptor)
+        raise OSError(errno.EIO, "a stripe was skipped")
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="a stripe was skipped"):
+        patch.setattr(os, "close", close_with_error)
+        list(llapi.read_directory(str(tmp_path)))

@@ -88,6 +88,7 @@ def read_directory(path: str) -> Generator[tuple[bytes, int]]:
         while length := _LIBC.getdirentries64(descriptor, *arguments):
             if length < 0:
                 raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), path)
+            os.close(os.dup(descriptor))  # Before a child process closes it and takes the error.
             data, offset = ctypes.string_at(buffer, length), 0
             while offset < length:
                 inode_number, entry_length = _DIRECTORY_ENTRY.unpack_from(data, offset)

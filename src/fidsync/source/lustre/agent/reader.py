@@ -8,7 +8,7 @@ import secrets
 import stat
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -42,8 +42,7 @@ class SnapshotReader:
         """Close every descriptor, so that the snapshot can be unmounted."""
         self._executor.shutdown(cancel_futures=True)
         while self._listings:
-            with suppress(UnreadableFileError):
-                self._listings.popitem()[1].close()
+            self._listings.popitem()[1].close()
 
     def read_inodes(self, request: messages.ReadInodes) -> list[Inode]:
         return [inode for inode in self._executor.map(self._read_inode, request.fids) if inode]
@@ -154,9 +153,8 @@ class SnapshotReader:
             with _report_unreadable(fid):
                 status = self._stat_inode(fid)
                 if status and stat.S_ISDIR(status.st_mode):
-                    with closing(llapi.read_directory(self._get_path(fid))) as entries:
-                        for name, inode_number in entries:
-                            yield fid, name, llapi.convert_inode_number(inode_number)
+                    for name, inode_number in llapi.read_directory(self._get_path(fid)):
+                        yield fid, name, llapi.convert_inode_number(inode_number)
 
     def _read_page(self, entries: Generator[Entry]) -> EntryPage:
         page = list(itertools.islice(entries, _PAGE_ENTRY_COUNT))
