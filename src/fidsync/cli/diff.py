@@ -30,10 +30,7 @@ def run_command(
     path: PathOption = "/",
     as_json: JsonOption = False,
 ) -> None:
-    """List what was added, deleted, renamed or modified between two recovery points.
-
-    The time is proportional to the number of entries below --path.
-    """
+    """List what was added, deleted, renamed or modified between two recovery points."""
     repository = open_repository(config_path, url)
     point_ids = [_parse_point(repository, text) for text in (old_point, new_point)]
     with repository.pin_manifest() as manifest:

@@ -9,14 +9,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.tree import (
-    Inode,
-    Link,
-    PathNotFoundError,
-    find_paths,
-    iterate_inodes,
-    resolve_path,
-)
+from fidsync.recovery.paths import PathFinder
+from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes, resolve_path
 from fidsync.repository.tables import ENTRIES, INODES
 from fidsync.repository.view import View
 from fidsync.text import escape_text
@@ -39,6 +33,7 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
     fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
     if not _has_directory(old, path) and not _has_directory(new, path):
         raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
+    find_paths = PathFinder().find_paths
     old_paths, new_paths = (
         find_paths(view, fids, path) if _has_directory(view, path) else {} for view in (old, new)
     )

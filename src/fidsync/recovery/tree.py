@@ -9,16 +9,10 @@ import stat
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
-import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import (
-    ENTRY_SCHEMA,
-    has_file_type,
-    is_in_bitmap,
-    to_bitmap,
-)
+from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import OBJECT_ID_BITS, ROOT_FID, SEQUENCE_BITS, format_fid
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError
@@ -189,33 +183,6 @@ def walk_directories(
             next_fids |= select_directories(fids)
             yield rows
         directory_fids = next_fids
-
-
-def find_paths(view: View, fids: BitMap64, path: bytes = b"/") -> dict[int, dict[Link, bytes]]:
-    """Return the links to `fids` below the directory `path`, each with its absolute path.
-
-    The repository has no index by child, so this walks the subtree.
-    """
-    root_fid = resolve_path(view, path).fid
-    is_selected = is_in_bitmap(fids)
-    frames = [
-        rows.filter(is_selected | has_file_type(stat.S_IFDIR)).select(ENTRY_SCHEMA.names())
-        for rows in walk_directories(view, BitMap64([root_fid] if fids else []))
-    ]
-    entries = pl.concat([ENTRY_SCHEMA.to_frame(), *frames]).sort("fid")
-    sorted_fids = entries["fid"].to_numpy()
-    prefixes = {root_fid: normalize_path(path).rstrip(b"/")}
-    paths: dict[int, dict[Link, bytes]] = {}
-    for parent_fid, name, fid in entries.filter(is_selected).iter_rows():
-        ancestors = []
-        ancestor_fid = parent_fid
-        while ancestor_fid not in prefixes:
-            ancestors.append(entries.row(int(sorted_fids.searchsorted(np.uint64(ancestor_fid)))))
-            ancestor_fid = ancestors[-1][0]
-        for ancestor_fid, directory_name, directory_fid in reversed(ancestors):
-            prefixes[directory_fid] = prefixes[ancestor_fid] + b"/" + directory_name
-        paths.setdefault(fid, {})[Link(parent_fid, name)] = prefixes[parent_fid] + b"/" + name
-    return paths
 
 
 def _reject_entries(entries: pl.DataFrame, reason: str) -> None:

@@ -206,11 +206,14 @@ class RunReader:
             raise CorruptDataError(f"run {self.run.key} lacks the schema of table {self.run.table}")
         return rows
 
-    def decode_fids(self, groups: Sequence[RowGroup], data: bytes) -> NDArray[np.uint64]:
-        """Decode only the first key column."""
+    def decode_fids(
+        self, groups: Sequence[RowGroup], data: bytes, name: str | None = None
+    ) -> NDArray[np.uint64]:
+        """Decode only the column `name`, by default the first key column. Nulls are omitted."""
+        name = name or self._table.key_columns[0]
         with self._translate_errors():
-            columns = self._decode_columns(groups, data, self._table.key_columns[:1])
-            return np.asarray(columns[self._table.key_columns[0]], np.uint64)
+            column = pl.Series(self._decode_columns(groups, data, [name])[name])
+            return np.asarray(column.drop_nulls(), np.uint64)
 
     def read_pack_usage(self) -> pl.DataFrame:
         """Return `pack_key`, `pack_data_bytes` and `live_bytes`. Requires `run.pack_key_range`."""

@@ -28,7 +28,7 @@ class View:
         self.manifest = manifest
         self.point_id = point_id
         self._catalog = catalog
-        self._scanner = scanner
+        self.scanner = scanner
         runs = catalog.list_runs(manifest)
         self._runs = [run for run in runs if run.epoch == epoch and run.min_point_id <= point_id]
         self._runs.sort(key=lambda run: run.max_point_id, reverse=True)
@@ -103,19 +103,18 @@ class View:
         """Return the entries that have the `parent_fid` and `name` of a row of `keys`."""
         keys = keys.select(ENTRIES.key_columns).sort(ENTRIES.key_columns)
         key_tuples = keys.rows()
-        fids = keys["parent_fid"].unique(maintain_order=True).to_numpy()
 
         def may_match(bounds: Bounds) -> bool:
             index = bisect.bisect_left(key_tuples, bounds.first_key)
             return index < len(key_tuples) and key_tuples[index] <= bounds.last_key
 
-        pages = self._scan_newest(ENTRIES, may_match, lambda rows: _select_fids(rows, fids))
-        return ENTRIES.concat_rows(
-            [
-                page.join(keys, on=ENTRIES.key_columns, how="semi", maintain_order="left")
-                for page in _drop_tombstones(pages)
-            ]
-        )
+        def select_keys(rows: pl.DataFrame) -> pl.DataFrame:
+            start = bisect.bisect_left(key_tuples, ENTRIES.get_key(rows, 0))
+            end = bisect.bisect_right(key_tuples, ENTRIES.get_key(rows, -1))
+            return rows.join(keys[start:end], ENTRIES.key_columns, "semi", maintain_order="left")
+
+        pages = self._scan_newest(ENTRIES, may_match, select_keys)
+        return ENTRIES.concat_rows(list(_drop_tombstones(pages)))
 
     def scan_table(
         self, table: Table, start: Key | None = None, end: Key | None = None
@@ -144,16 +143,16 @@ class View:
 
     def _find_versions(self, table: Table, run: Run, key: Key) -> Iterator[pl.DataFrame]:
         if run.first_key <= key <= run.last_key:
-            for group in self._scanner.open_run(run).groups:
+            for group in self.scanner.open_run(run).groups:
                 if group.first_key <= key <= group.last_key:
-                    rows = self._scanner.read_group(run, group).decode_rows()
+                    rows = self.scanner.read_group(run, group).decode_rows()
                     yield rows[table.find_key(rows, key)]
 
     def _scan_newest(
         self, table: Table, may_match: BoundsFilter, filter_rows: RowFilter
     ) -> Iterator[pl.DataFrame]:
         resolver = _VersionResolver(table, self.point_id)
-        batches = self._scanner.scan_versions(
+        batches = self.scanner.scan_versions(
             table,
             self.list_runs(table),
             lambda bounds: bounds.min_point_id <= self.point_id and may_match(bounds),
@@ -171,14 +170,14 @@ class View:
             run_fids = fids[span][final_point_ids[span] <= run.max_point_id]
             if not len(run_fids) or not may_match(run):
                 continue
-            reader = self._scanner.open_run(run)
+            reader = self.scanner.open_run(run)
             starts = np.searchsorted(run_fids, reader.first_fids, "left")
             ends = np.searchsorted(run_fids, reader.last_fids, "right")
             for group in itertools.compress(reader.groups, (starts < ends).tolist()):
                 if group.min_point_id > self.point_id or not may_match(group):
                     continue
                 group_fids = run_fids[starts[group.index] : ends[group.index]]
-                cached = self._scanner.read_group(run, group)
+                cached = self.scanner.read_group(run, group)
                 candidates = cached.fids.take(cached.fids.searchsorted(group_fids), mode="clip")
                 if not (candidates == group_fids).any():
                     continue

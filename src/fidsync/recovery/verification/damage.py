@@ -10,7 +10,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap, unite_bitmaps
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.tree import find_paths
+from fidsync.recovery.paths import PathFinder, overlaps_fids
 from fidsync.recovery.verification.scrub import find_damaged_chunks, split_by_length
 from fidsync.repository.catalog import get_point_ids
 from fidsync.repository.manifest import Manifest
@@ -71,7 +71,7 @@ def read_damaged_rows(
         for versions in repository.scanner.scan_versions(
             CHUNKS,
             [run for run in runs if (run.table, run.epoch) == (CHUNKS.name, epoch)],
-            lambda bounds: fids.range_cardinality(bounds.first_fid, bounds.last_fid + 1) > 0,
+            lambda bounds: overlaps_fids(bounds, fids),
             lambda rows: rows.filter(is_selected),
         ):
             resets = resets.filter(pl.col("fid") == versions["fid"][0])
@@ -116,7 +116,8 @@ def name_files(view: View, fids: BitMap64) -> dict[int, list[bytes]]:
     """Return the paths of each FID, or the FID in brackets if it has none."""
     names = {fid: [b"/" if fid == ROOT_FID else _name_fid(fid)] for fid in fids}
     with suppress(CorruptDataError, StoreError):  # Reported as a damaged run or structure.
-        names |= {fid: list(paths.values()) for fid, paths in find_paths(view, fids).items()}
+        for fid, paths in PathFinder().find_paths(view, fids).items():
+            names[fid] = list(paths.values())
     return names
 
 
