@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from fidsync.config import TlsConfig
 from fidsync.files import write_file_atomically
+from fidsync.rpc.protocol import get_common_name
 
 SITES = ("primary", "backup")
 DEFAULT_VALIDITY = timedelta(days=5 * 365)
@@ -54,7 +55,7 @@ def create_certificates(directory: Path, validity: timedelta = DEFAULT_VALIDITY)
     for site in SITES:
         tls = get_tls_config(directory, site)
         key = ec.generate_private_key(ec.SECP256R1())
-        subject = x509.Name.from_rfc4514_string(f"CN=fidsync {site} site")
+        subject = x509.Name.from_rfc4514_string(f"CN={get_common_name(site)}")
         key_data = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
         write_file_atomically(Path(tls.key_file), key_data)
         write_file_atomically(Path(tls.certificate_file), issue_certificate(subject, key))

@@ -10,8 +10,8 @@ import msgspec
 from fidsync.monitoring.model import PointSummary
 from fidsync.repository.manifest import Manifest, MassDeletion
 from fidsync.repository.repository import Repository
-from fidsync.rpc.protocol import Request
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.protocol import CrossSiteRequest
+from fidsync.rpc.router import Handlers
 from fidsync.sender.state import WalkProgress, summarize_walk
 
 
@@ -26,7 +26,7 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     mass_deletion: MassDeletion | None = None  # Until its hold is released.
 
 
-class GetBackupStatus(Request[BackupStatus]):
+class GetBackupStatus(CrossSiteRequest[BackupStatus]):
     point_count: int
 
 

@@ -8,7 +8,7 @@ from fidsync.receiver.tasks import TaskResult, WindowId
 from fidsync.repository.manifest import Manifest, WindowStats
 from fidsync.repository.runs import Run
 from fidsync.repository.window import Plan, Position
-from fidsync.rpc.protocol import Request
+from fidsync.rpc.protocol import CrossSiteRequest, Request
 
 EntryKey = tuple[int, bytes]  # Parent FID and name.
 
@@ -29,11 +29,11 @@ class ReduceResult(TaskResult, frozen=True):
     unlinked_fids: BitMap64  # Of the removed entries. Empty unless the task lists directories.
 
 
-class GetReceiverStatus(Request[ReceiverStatus]):
+class GetReceiverStatus(CrossSiteRequest[ReceiverStatus]):
     pass
 
 
-class GetManifest(Request[Manifest]):
+class GetManifest(CrossSiteRequest[Manifest]):
     """Return the newest manifest, without its lists of runs and older points."""
 
 
@@ -48,7 +48,7 @@ class Publish(Request[Manifest]):
     stats: WindowStats
 
 
-class AddHold(Request[int]):
+class AddHold(CrossSiteRequest[int]):
     label: str
     point_id: int
 

@@ -23,7 +23,8 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store import ObjectMissingError, StoreError, open_store, verify_checksum
 from fidsync.repository.tables import INODES
 from fidsync.repository.view import View
-from fidsync.rpc.server import Handlers, Server
+from fidsync.rpc.router import Handlers
+from fidsync.rpc.server import Server
 
 logger = logging.getLogger(__name__)
 

@@ -40,7 +40,11 @@ class Request(msgspec.Struct, Generic[ReplyT], tag=True):
     """Base class of requests. The type argument is the type of the reply."""
 
 
-class Ping(Request[None]):
+class CrossSiteRequest(Request[ReplyT]):
+    """A request that the backup site may make too. It must not modify files, logs or controls."""
+
+
+class Ping(CrossSiteRequest[None]):
     """Answered by every server."""
 
 
@@ -139,6 +143,10 @@ def _receive_bytes(
             send_frame(connection, FrameKind.HEARTBEAT)
             heartbeat_time = time.monotonic()
     return buffer
+
+
+def get_common_name(site: str) -> str:
+    return f"fidsync {site} site"
 
 
 @functools.cache

@@ -1,32 +1,26 @@
 """Server with one thread per connection."""
 
 import contextlib
-import functools
 import logging
-import operator
 import socket
 import sys
 import threading
-from collections.abc import Callable, Mapping
-from typing import Any
 
 from fidsync.config import TlsConfig, parse_address
-from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.rpc.protocol import (
     HEARTBEAT_INTERVAL_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
     FrameKind,
-    Ping,
     create_tls_context,
     encode_failure,
     receive_frame,
     send_frame,
 )
+from fidsync.rpc.router import Handlers, RequestRouter, is_primary_site
 
 logger = logging.getLogger(__name__)
-
-Handlers = Mapping[type, Callable[[Any], object]]
 
 _IDLE_TIMEOUT_SECONDS = 120.0
 # A TLS read reacquires the GIL every 16 KiB. At the default interval of 5 ms, one busy thread
@@ -39,8 +33,7 @@ class Server:
 
     def __init__(self, address: str, tls: TlsConfig, handlers: Handlers) -> None:
         self._context = create_tls_context(tls, is_server=True)
-        self._handlers: Handlers = {Ping: lambda _request: None, **handlers}
-        self._request_type: Any = functools.reduce(operator.or_, self._handlers)
+        self._router = RequestRouter(handlers)
         self._executing_connections: set[socket.socket] = set()
         self._heartbeat_lock = threading.Lock()
         self._closed = threading.Event()
@@ -77,6 +70,7 @@ class Server:
             plain.settimeout(INACTIVITY_TIMEOUT_SECONDS)
             with self._context.wrap_socket(plain, server_side=True) as connection:
                 connection.settimeout(_IDLE_TIMEOUT_SECONDS)
+                is_from_primary = is_primary_site(connection.getpeercert())
                 while True:
                     _, body = receive_frame(connection, sends_heartbeats=True)
                     if self._closed.is_set():
@@ -84,7 +78,7 @@ class Server:
                     with self._heartbeat_lock:
                         self._executing_connections.add(connection)
                     try:
-                        reply = self._execute_request(body)
+                        reply = self._execute_request(body, is_from_primary)
                     finally:
                         with self._heartbeat_lock:
                             self._executing_connections.remove(connection)
@@ -95,10 +89,10 @@ class Server:
         except OSError as error:
             logger.debug("connection closed: %s", error)
 
-    def _execute_request(self, body: bytearray) -> tuple[FrameKind, bytes]:
+    def _execute_request(self, body: bytearray, is_from_primary: bool) -> tuple[FrameKind, bytes]:
         try:
-            request = decode_msgpack(body, self._request_type, "request")
-            return FrameKind.MESSAGE, encode_msgpack(self._handlers[type(request)](request))
+            reply = self._router.call_handler(body, is_from_primary)
+            return FrameKind.MESSAGE, encode_msgpack(reply)
         except Exception as error:
             return FrameKind.FAILURE, encode_failure(error)
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from fidsync.errors import FidsyncError
-from fidsync.rpc.protocol import Request
+from fidsync.rpc.protocol import CrossSiteRequest, Request
 
 
 class NotCoordinatorError(FidsyncError):
@@ -24,7 +24,7 @@ class SenderStatus(msgspec.Struct, frozen=True):
     task_count: int
 
 
-class GetSenderStatus(Request[SenderStatus]):
+class GetSenderStatus(CrossSiteRequest[SenderStatus]):
     pass
 
 
@@ -41,7 +41,7 @@ class SyncReply(msgspec.Struct, frozen=True):
     snapshot_name: str
 
 
-class Sync(Request[SyncReply | None]):
+class Sync(CrossSiteRequest[SyncReply | None]):
     """Wait for a recovery point whose cut begins after the first request with this ID.
 
     The reply is None after about a second; the caller then repeats the request.
@@ -51,11 +51,11 @@ class Sync(Request[SyncReply | None]):
     keep_snapshot: bool  # For as long as the caller keeps repeating the request.
 
 
-class CancelSync(Request[None]):
+class CancelSync(CrossSiteRequest[None]):
     request_id: str
 
 
-class HoldPoint(Request[bool | None]):
+class HoldPoint(CrossSiteRequest[bool | None]):
     """Exempt a point from retention. False if it was pruned; None if the backup is failing."""
 
     label: str

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from fidsync.errors import FidsyncError
-from fidsync.rpc.protocol import Request
+from fidsync.rpc.protocol import CrossSiteRequest, Request
 from fidsync.sim.operations import AnyOperation, NamespaceOperation
 
 DIRECTORY_BYTES = 4096
@@ -66,7 +66,7 @@ class CreateSnapshot(Request[None]):
     decisions: Decisions
 
 
-class ListSnapshots(Request[list[str]]):
+class ListSnapshots(CrossSiteRequest[list[str]]):
     pass
 
 
@@ -85,7 +85,7 @@ class ServerStats(msgspec.Struct):
     inode_count: int = 0
 
 
-class GetStats(Request[ServerStats]):
+class GetStats(CrossSiteRequest[ServerStats]):
     pass
 
 
@@ -130,13 +130,13 @@ class DeregisterConsumer(Request[None]):
     consumer: str
 
 
-class GetLogState(Request[tuple[int, tuple[int, int] | None]]):
+class GetLogState(CrossSiteRequest[tuple[int, tuple[int, int] | None]]):
     """Returns the current index, and the consumer's registration ID and position."""
 
     consumer: str
 
 
-class ReadRecords(Request[memoryview]):
+class ReadRecords(CrossSiteRequest[memoryview]):
     start_index: int
     end_index: int
 
@@ -146,11 +146,11 @@ class ClearRecords(Request[None]):
     end_index: int
 
 
-class GetState(Request[bytes | None]):
+class GetState(CrossSiteRequest[bytes | None]):
     key: str
 
 
-class ListStateKeys(Request[list[str]]):
+class ListStateKeys(CrossSiteRequest[list[str]]):
     prefix: str
 
 
@@ -167,7 +167,7 @@ class ListOpenFiles(Request[list[int]]):
     pass
 
 
-class GetLinks(Request[dict[int, tuple[int, bytes]]]):
+class GetLinks(CrossSiteRequest[dict[int, tuple[int, bytes]]]):
     """Returns one live parent FID and name for each FID that has a link."""
 
     fids: bytes
@@ -178,7 +178,7 @@ class InodeRows(msgspec.Struct):
     variable_fields: list[tuple[int, bytes | None, bytes | None]]  # FID, symlink target, xattrs.
 
 
-class ReadInodes(Request[InodeRows]):
+class ReadInodes(CrossSiteRequest[InodeRows]):
     snapshot_name: str
     fids: bytes
 
@@ -190,12 +190,12 @@ class EntryPage(msgspec.Struct):
     cursor: int | None  # For `ContinueListing`. None on the last page.
 
 
-class ListEntries(Request[EntryPage]):
+class ListEntries(CrossSiteRequest[EntryPage]):
     snapshot_name: str
     fids: bytes
 
 
-class ContinueListing(Request[EntryPage]):
+class ContinueListing(CrossSiteRequest[EntryPage]):
     snapshot_name: str
     cursor: int
 
@@ -227,7 +227,7 @@ class DestroyObjects(Request[list[int]]):
     includes_striped: bool
 
 
-class ReadObjects(Request[memoryview]):
+class ReadObjects(CrossSiteRequest[memoryview]):
     """Returns OBJECT_COLUMNS."""
 
     snapshot_name: str
@@ -239,13 +239,13 @@ class Ranges(msgspec.Struct):
     striped_fids: list[int]
 
 
-class ListRanges(Request[Ranges]):
+class ListRanges(CrossSiteRequest[Ranges]):
     """Returns the ranges changed after each version or, for a version of -1, the data extents."""
 
     snapshot_name: str
     versions: bytes  # Pairs of FID and data version.
 
 
-class ReadData(Request[memoryview]):
+class ReadData(CrossSiteRequest[memoryview]):
     snapshot_name: str
     ranges: bytes

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from fidsync.config import SimulatorConfig
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
 from fidsync.sim.database import Database
 from fidsync.sim.layout import list_stripe_servers

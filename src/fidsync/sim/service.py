@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from fidsync.errors import FidsyncError
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
 from fidsync.sim.barrier import ServerBarrier
 from fidsync.sim.database import Database

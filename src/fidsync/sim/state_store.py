@@ -1,6 +1,6 @@
 """Small objects that a shard keeps for the replicator. They are neither logged nor frozen."""
 
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.router import Handlers
 from fidsync.sim.database import Database
 from fidsync.sim.messages import CreateState, DeleteState, GetState, ListStateKeys
 from fidsync.sim.tables import Table

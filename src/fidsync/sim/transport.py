@@ -6,15 +6,11 @@ connection, most of its CPU time would go into passing the GIL (journal/simulato
 
 import abc
 import asyncio
-import functools
 import inspect
-import operator
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
-from typing import Any, cast
-
-import msgspec
+from typing import cast
 
 from fidsync.config import TlsConfig, parse_address
 from fidsync.encoding import encode_msgpack
@@ -25,7 +21,6 @@ from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
     MAX_FRAME_BYTES,
     FrameKind,
-    Ping,
     ReplyT,
     Request,
     create_tls_context,
@@ -33,7 +28,7 @@ from fidsync.rpc.protocol import (
     encode_failure,
     get_reply_type,
 )
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.router import Handlers, RequestRouter, is_primary_site
 from fidsync.sim.slicing import TimeSlicer
 
 _BYTES_PER_SLICE = 512 << 10
@@ -77,21 +72,26 @@ class _FrameProtocol(asyncio.Protocol, abc.ABC):
 
 
 class _ServerConnection(_FrameProtocol):
-    def __init__(
-        self,
-        execute_request: Callable[[bytearray], Awaitable[tuple[FrameKind, bytes]]],
-        slicer: TimeSlicer,
-    ) -> None:
+    def __init__(self, router: RequestRouter, slicer: TimeSlicer) -> None:
         super().__init__()
-        self._execute_request = execute_request
+        self._router = router
         self._slicer = slicer
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._is_from_primary = is_primary_site(transport.get_extra_info("peercert"))
 
     def receive_frame(self, kind: int, body: bytearray) -> None:
         self._task = self._loop.create_task(self._answer_request(body))
 
     async def _answer_request(self, request_body: bytearray) -> None:
         self._schedule_heartbeat()
-        kind, body = await self._execute_request(request_body)
+        try:
+            reply = self._router.call_handler(request_body, self._is_from_primary)
+            reply = await reply if inspect.iscoroutine(reply) else reply
+            kind, body = FrameKind.MESSAGE, encode_msgpack(reply)
+        except Exception as error:
+            kind, body = FrameKind.FAILURE, encode_failure(error)
         self._heartbeat_timer.cancel()
         self._write_bytes(FRAME_HEADER.pack(kind, len(body)) + body[:_BYTES_PER_SLICE])
         for offset in range(_BYTES_PER_SLICE, len(body), _BYTES_PER_SLICE):
@@ -111,23 +111,11 @@ async def serve_requests(
     address: str, tls: TlsConfig, handlers: Handlers, slicer: TimeSlicer
 ) -> AsyncIterator[None]:
     """Serve `handlers`, which may be coroutine functions. They outlive a lost connection."""
-    handlers = {Ping: lambda _request: None, **handlers}
-    request_type: Any = functools.reduce(operator.or_, handlers)
-    decoder = msgspec.msgpack.Decoder(request_type)
+    router = RequestRouter(handlers)
     connections = weakref.WeakSet[_ServerConnection]()
 
-    async def execute_request(body: bytearray) -> tuple[FrameKind, bytes]:
-        try:
-            request = decoder.decode(body)
-            reply = handlers[type(request)](request)
-            if inspect.iscoroutine(reply):
-                reply = await reply
-            return FrameKind.MESSAGE, encode_msgpack(reply)
-        except Exception as error:
-            return FrameKind.FAILURE, encode_failure(error)
-
     def create_connection() -> _ServerConnection:
-        connections.add(connection := _ServerConnection(execute_request, slicer))
+        connections.add(connection := _ServerConnection(router, slicer))
         return connection
 
     context = create_tls_context(tls, is_server=True)

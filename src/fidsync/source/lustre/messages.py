@@ -9,7 +9,7 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.errors import UnreachableError
-from fidsync.rpc.protocol import Request
+from fidsync.rpc.protocol import CrossSiteRequest, Request
 
 MGS = "MGS"
 ROOT_TARGET = "MDT0000"
@@ -38,7 +38,7 @@ class NodeRoles(msgspec.Struct, frozen=True):
     is_client: bool
 
 
-class GetRoles(Request[NodeRoles]):
+class GetRoles(CrossSiteRequest[NodeRoles]):
     file_system: str
 
 
@@ -48,14 +48,14 @@ class SetupProblem(msgspec.Struct, frozen=True):
     is_fatal: bool = True
 
 
-class ListSetupProblems(Request[list[SetupProblem]]):
+class ListSetupProblems(CrossSiteRequest[list[SetupProblem]]):
     consumer: ConsumerName
 
 
 # Management server
 
 
-class ListRegisteredTargets(Request[list[str]]):
+class ListRegisteredTargets(CrossSiteRequest[list[str]]):
     pass
 
 
@@ -80,7 +80,7 @@ class EraseConfiguration(Request[None]):
 # Metadata servers
 
 
-class GetIdentity(Request[str]):
+class GetIdentity(CrossSiteRequest[str]):
     pass
 
 
@@ -106,14 +106,14 @@ class ChangelogState(msgspec.Struct, frozen=True):
     registration_count: int
 
 
-class GetChangelogState(Request[ChangelogState]):
+class GetChangelogState(CrossSiteRequest[ChangelogState]):
     """Returns a state that is committed to disk."""
 
     target: Target
     consumer: ConsumerName
 
 
-class PeekChangelogState(Request[ChangelogState]):
+class PeekChangelogState(CrossSiteRequest[ChangelogState]):
     """Includes uncommitted records, unless a barrier is active."""
 
     target: Target
@@ -124,12 +124,12 @@ class ListOpenFiles(Request[BitMap64]):
     target: Target
 
 
-class GetState(Request[bytes | None]):
+class GetState(CrossSiteRequest[bytes | None]):
     target: Target
     key: StateKey
 
 
-class ListStateKeys(Request[list[str]]):
+class ListStateKeys(CrossSiteRequest[list[str]]):
     target: Target
     prefix: str
 
@@ -157,11 +157,11 @@ class CreateSnapshot(Request[None]):
     snapshot_name: SnapshotName
 
 
-class ListSnapshots(Request[list[str]]):
+class ListSnapshots(CrossSiteRequest[list[str]]):
     target: Target
 
 
-class MountSnapshot(Request[None]):
+class MountSnapshot(CrossSiteRequest[None]):
     target: Target
     snapshot_name: SnapshotName
 
@@ -197,7 +197,7 @@ class DestroyBookmarks(Request[None]):
 # Clients
 
 
-class ReadRecords(Request[bytes]):
+class ReadRecords(CrossSiteRequest[bytes]):
     target: Target
     start_index: Unsigned
     end_index: Unsigned
@@ -211,19 +211,19 @@ class ClearRecords(Request[bool]):
     end_index: Unsigned
 
 
-class ResolveFids(Request[dict[int, bytes]]):
+class ResolveFids(CrossSiteRequest[dict[int, bytes]]):
     fids: BitMap64
 
 
-class ResolvePath(Request[int | None]):
+class ResolvePath(CrossSiteRequest[int | None]):
     path: bytes
 
 
-class CountInodes(Request[int]):
+class CountInodes(CrossSiteRequest[int]):
     pass
 
 
-class MountClient(Request[None]):
+class MountClient(CrossSiteRequest[None]):
     snapshot_name: SnapshotName
 
 
@@ -231,11 +231,11 @@ class UnmountClient(Request[None]):
     snapshot_name: SnapshotName
 
 
-class ListClientMounts(Request[list[str]]):
+class ListClientMounts(CrossSiteRequest[list[str]]):
     pass
 
 
-class ReadInodes(Request[list[Inode]]):
+class ReadInodes(CrossSiteRequest[list[Inode]]):
     snapshot_name: SnapshotName
     fids: BitMap64
 
@@ -245,12 +245,12 @@ class EntryPage(msgspec.Struct, frozen=True):
     cursor: str | None  # Valid once, on the same agent. None on the last page.
 
 
-class ListDirectories(Request[EntryPage]):
+class ListDirectories(CrossSiteRequest[EntryPage]):
     snapshot_name: SnapshotName
     fids: BitMap64
 
 
-class ContinueListing(Request[EntryPage]):
+class ContinueListing(CrossSiteRequest[EntryPage]):
     snapshot_name: SnapshotName
     cursor: str
 
@@ -265,11 +265,11 @@ class ResolveMigrations(Request[dict[int, int]]):
     fids: BitMap64
 
 
-class ListExtents(Request[list[ByteRange]]):
+class ListExtents(CrossSiteRequest[list[ByteRange]]):
     snapshot_name: SnapshotName
     fids: BitMap64
 
 
-class ReadData(Request[bytes]):
+class ReadData(CrossSiteRequest[bytes]):
     snapshot_name: SnapshotName
     ranges: list[ByteRange]

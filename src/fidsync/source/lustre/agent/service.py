@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from fidsync.errors import ConfigurationError
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.router import Handlers
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.client import ClientService
 from fidsync.source.lustre.agent.management import ManagementService
