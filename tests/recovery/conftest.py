@@ -24,6 +24,9 @@ _MODIFYING_CALLS = [
     "ftruncate",
     "chmod",
     "utime",
+    "chown",
+    "setxattr",
+    "removexattr",
 ]
 
 

@@ -1,3 +1,6 @@
+import contextlib
+import errno
+import functools
 import itertools
 import os
 import stat
@@ -7,6 +10,7 @@ import pytest
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.tree import PathNotFoundError
 from fidsync.repository.packs import CHUNK_BYTES
@@ -77,21 +81,56 @@ def test_interrupted_restore_resumes_its_own_point(model, tmp_path, small_tasks,
     assert_trees_equal(output, expected)
 
 
-def test_restore_resumes_after_a_crash_at_each_call(model, tmp_path, small_tasks, crash_after):
+@pytest.mark.parametrize("path", [b"/", b"/directory/excluded"])
+def test_restore_resumes_after_a_crash_at_each_call(
+    model, tmp_path, small_tasks, crash_after, path
+):
+    model[""].mode, model[""].xattrs = stat.S_IFDIR | 0o2751, {b"user.a": b"1", b"user.z": b"2"}
     model.add_file("first", b"data")
     model.add_directory("directory")
     model.add_file("directory/large", b"data", size=1 << 30)
     model.link("first", "directory/link")
+    model.add_node(model.get_key("directory/excluded"), Node(stat.S_IFIFO, data_version=None))
     model.publish()
+    restore = functools.partial(restore_point, model.repository, path=path, worker_count=1)
+    expected_report = restore(tmp_path / "expected")
+    assert expected_report.excluded_files
+    expected = model.describe_tree() if path == b"/" else read_tree(tmp_path / "expected")
+    if path != b"/":
+        del expected[b"."]["mtime_ns"]
     for call_count in itertools.count():
         output, report = tmp_path / str(call_count), None
         with crash_after(call_count):
-            report = restore_point(model.repository, output, worker_count=1)
+            report = restore(output)
+        with contextlib.suppress(DestinationError):  # Only a complete tree may be refused.
+            assert restore(output) == expected_report
+        assert_trees_equal(output, expected)
         if report:
             break
-        if list(output.glob(".fidsync-staging-*/index.sqlite")):
-            restore_point(model.repository, output, worker_count=1)
-            assert_trees_equal(output, model.describe_tree())
+
+
+def test_emptied_destination_is_restored_despite_its_marker(model, tmp_path, monkeypatch):
+    model.add_file("file", b"data")
+    model.publish()
+    with monkeypatch.context() as patch:
+        patch.setattr(Destination, "write_root_attributes", lambda *_: None)
+        restore_point(model.repository, tmp_path / "output")
+    (tmp_path / "output/file").unlink()
+    restore_point(model.repository, tmp_path / "output")
+    assert_trees_equal(tmp_path / "output", model.describe_tree())
+
+
+def test_destination_need_not_support_extended_attributes(model, tmp_path, monkeypatch):
+    def raise_unsupported(*_arguments, **_options):
+        raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP))
+
+    model.add_file("file", b"data")
+    model.publish()
+    with monkeypatch.context() as patch:
+        for verb in ("get", "set", "list", "remove"):
+            patch.setattr(os, f"{verb}xattr", raise_unsupported)
+        assert restore_point(model.repository, tmp_path / "output").failure_counts == {}
+    assert_trees_equal(tmp_path / "output", model.describe_tree())
 
 
 def test_non_empty_destination_is_refused(model, tmp_path):

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
@@ -51,6 +52,7 @@ class Destination:
         self.inode_number = os.fstat(descriptor).st_ino
         # A recovery point can contain the staging directory of a restore into the source.
         self.staging_path = path / f".fidsync-staging-{self.inode_number}"
+        self._marker_name = b"user.fidsync.restore-%d" % self.inode_number
 
     def is_empty(self) -> bool:
         with os.scandir(self.path) as entries:
@@ -65,11 +67,28 @@ class Destination:
 
     def remove_default_acl(self) -> None:
         """Keep restored files from inheriting an ACL that they did not have."""
-        try:
+        with _suppress_xattr_errors():
             os.removexattr(self._descriptor, "system.posix_acl_default")
-        except OSError as error:
-            if error.errno not in (errno.ENODATA, errno.ENOTSUP, errno.EPERM):
-                raise
+
+    def read_marker(self) -> bytes | None:
+        with _suppress_xattr_errors():
+            return os.getxattr(self._descriptor, self._marker_name)
+        return None
+
+    def write_marker(self, value: bytes) -> None:
+        """Store `value` in an extended attribute, if the file system permits it.
+
+        Unlike a file, an attribute can be removed without changing the modification time.
+        """
+        with _suppress_xattr_errors(errno.ENOSPC, errno.ERANGE, errno.E2BIG):
+            os.setxattr(self._descriptor, self._marker_name, value)
+        os.fsync(self._descriptor)
+
+    def remove_marker(self) -> None:
+        if self.read_marker():
+            make_writable(self._descriptor)
+            os.removexattr(self._descriptor, self._marker_name)
+            os.fsync(self._descriptor)
 
     def create_staging(self) -> None:
         make_writable(self._descriptor)
@@ -81,11 +100,11 @@ class Destination:
         os.fsync(self._descriptor)
 
     def write_root_attributes(self, inode: Inode, failure_counts: dict[str, int]) -> None:
-        attributes = AttributeWriter(removes_xattrs=True)
-        make_writable(self._descriptor)
-        attributes.write_attributes(self._descriptor, inode)
-        _count_failures(failure_counts, attributes.failure_counts)
-        os.fsync(self._descriptor)
+        """Also removes the marker, after all other attributes are durable."""
+        if marker := self.read_marker():
+            xattrs = inode.decode_xattrs() | {self._marker_name: marker}
+            self._write_attributes(inode._replace(xattrs=encode_msgpack(xattrs)))
+        _count_failures(failure_counts, self._write_attributes(inode))
 
     def run_steps(
         self,
@@ -122,6 +141,13 @@ class Destination:
             state.step_index, state.resume_key = state.step_index + 1, FIRST_KEY
             self._commit_checkpoint(index, state)
 
+    def _write_attributes(self, inode: Inode) -> FailureCounts:
+        attributes = AttributeWriter(removes_xattrs=True)
+        make_writable(self._descriptor)
+        attributes.write_attributes(self._descriptor, inode)
+        os.fsync(self._descriptor)
+        return attributes.failure_counts
+
     def _commit_checkpoint(self, index: Index, state: State) -> None:
         sync_file_system(self._descriptor)
         index.commit_state(state)
@@ -157,6 +183,16 @@ def create_report(index: Index, state: State, point: Point) -> Report:
         excluded_files=list_paths(point.excluded_fids),
         failure_counts=state.failure_counts,
     )
+
+
+@contextmanager
+def _suppress_xattr_errors(*error_numbers: int) -> Iterator[None]:
+    """Ignore an absent, unsupported or forbidden extended attribute, and `error_numbers`."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENODATA, errno.ENOTSUP, errno.EPERM, *error_numbers):
+            raise
 
 
 def _count_failures(totals: dict[str, int], failure_counts: FailureCounts) -> None:
