@@ -14,6 +14,8 @@ from fidsync.repository.manifest import Manifest
 from fidsync.repository.repository import Repository
 from fidsync.sender.control import request_sync
 from fidsync.sim.client import SimulatorClient
+from fidsync.sim.client_pool import ClientPool
+from fidsync.source import simulator_writer
 from fidsync.source.factory import open_source
 from fidsync.source.simulator_writer import SimulatorWriter
 from tests.support.trees import assert_trees_equal, read_source_tree
@@ -48,8 +50,12 @@ def tree(tmp_path):
 
 def fill_cluster(cluster, entries):
     config, manifest = cluster.config, Manifest(repository_id="test")
-    with contextlib.closing(open_source(config)) as source, SimulatorClient(config) as client:
-        fill_source(manifest, source, SimulatorWriter(client), entries, ignore_progress)
+    with (
+        contextlib.closing(open_source(config)) as source,
+        SimulatorClient(config) as client,
+        ClientPool(config, 2) as pool,
+    ):
+        fill_source(manifest, source, SimulatorWriter(client, pool), entries, ignore_progress)
 
 
 def test_a_tree_far_smaller_than_the_last_point_is_refused(tree):
@@ -73,6 +79,19 @@ def test_only_an_interrupted_copy_is_replaced(create_cluster, tree):
     fill_cluster(cluster, read_directory(tree))
     with pytest.raises(FailbackError, match="not empty"):
         fill_cluster(cluster, read_directory(tree / "run"))
+    assert_trees_equal(read_source_tree(cluster.config), tree)
+
+
+def test_worker_processes_copy_files_and_report_failures(create_cluster, tree, monkeypatch):
+    monkeypatch.setattr(simulator_writer, "MAX_BATCH_FILE_COUNT", 1)
+    cluster = create_cluster(senders=0, receivers=0)
+    invalid_entries = (
+        entry._replace(xattrs={b"unknown.name": b""}) if entry.path == b"empty" else entry
+        for entry in read_directory(tree)
+    )
+    with pytest.raises(FidsyncError, match="cannot copy /empty"):
+        fill_cluster(cluster, invalid_entries)
+    fill_cluster(cluster, read_directory(tree))
     assert_trees_equal(read_source_tree(cluster.config), tree)
 
 

@@ -9,11 +9,13 @@ from fidsync.cli.output import print_json, print_line, print_warning
 from fidsync.cli.recovery_options import PointOption, TimeOption, select_point, show_progress
 from fidsync.config import Config, SimulatorConfig, load_config
 from fidsync.errors import ConfigurationError
+from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.export import read_directory, read_point
 from fidsync.recovery.failback import check_entry_count, check_filled, fill_source, needs_failback
 from fidsync.repository.repository import Repository
 from fidsync.repository.view import View
 from fidsync.sim.client import SimulatorClient
+from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT, ClientPool
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Source
 from fidsync.source.simulator_writer import SimulatorWriter
@@ -86,5 +88,11 @@ def _copy_tree(
     if directory is None and (excluded_count := len(view.point.excluded_fids)):
         print_warning(f"excluded files are empty and have mode 000 (count: {excluded_count:,})")
     entries = read_directory(directory) if directory else read_point(repository.store, view)
-    with SimulatorClient(config) as client, show_progress() as report_progress:
-        return fill_source(view.manifest, source, SimulatorWriter(client), entries, report_progress)
+    reduce_garbage_collection()
+    with (
+        SimulatorClient(config) as client,
+        ClientPool(config, DEFAULT_PROCESS_LIMIT) as pool,
+        show_progress() as report_progress,
+    ):
+        writer = SimulatorWriter(client, pool)
+        return fill_source(view.manifest, source, writer, entries, report_progress)

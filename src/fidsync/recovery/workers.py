@@ -1,15 +1,13 @@
 """A process pool for work that the GIL would serialize."""
 
-import gc
 import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from typing import Self, TypeVar
 
-from fidsync.errors import FidsyncError
-from fidsync.processes import create_process_pool
+from fidsync.processes import create_process_pool, reduce_garbage_collection, translate_worker_loss
 
 TaskT = TypeVar("TaskT")
 ResultT = TypeVar("ResultT")
@@ -32,8 +30,7 @@ class WorkerPool:
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         if self._executor:
             self._executor.shutdown(cancel_futures=True)
-        if isinstance(error, BrokenExecutor):
-            raise FidsyncError("a worker process was killed; run the command again") from error
+        translate_worker_loss(error)
 
     def run_tasks(
         self, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT]
@@ -61,9 +58,5 @@ class WorkerPool:
         if self._worker_count == 1:
             return lambda: function(task)
         if self._executor is None:
-            self._executor = create_process_pool(self._worker_count, _initialize_worker)
+            self._executor = create_process_pool(self._worker_count, reduce_garbage_collection)
         return self._executor.submit(function, task).result
-
-
-def _initialize_worker() -> None:
-    gc.set_threshold(100_000)  # A task allocates many tuples, and no cycles.

@@ -10,7 +10,7 @@ from functools import cached_property, partial
 from typing import Self, TypeVar
 
 from fidsync.config import Config
-from fidsync.processes import create_process_pool
+from fidsync.processes import create_process_pool, translate_worker_loss
 from fidsync.sim.client import SimulatorClient
 
 T = TypeVar("T")
@@ -48,9 +48,10 @@ class ClientPool:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_exception: object) -> None:
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         self.request_stop()
         self._executor.shutdown()
+        translate_worker_loss(error)
 
     def submit(self, function: Callable[[Worker], T]) -> Future[T]:
         """Call `function` in a worker process. An exception asks the other workers to stop."""

@@ -1,6 +1,6 @@
 """A file tree as a stream of entries, in which each directory precedes its children."""
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterable
 from typing import NamedTuple
 
 
@@ -16,4 +16,4 @@ class TreeEntry(NamedTuple):
     mtime_ns: int
     symlink_target: bytes | None
     xattrs: dict[bytes, bytes]
-    chunks: Iterator[tuple[int, bytes]]  # Offset and data. Valid until the next entry is read.
+    chunks: Iterable[tuple[int, bytes]]  # Offset and data. Valid until the next entry is read.
