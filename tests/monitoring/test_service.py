@@ -60,6 +60,7 @@ def test_sites_report_mass_deletion_and_a_silent_primary(create_cluster, webhook
         storage_nodes=1,
     )
     [sender], [receiver] = cluster.config.senders, cluster.config.receivers
+    cluster.run("sync")  # A shard logs nothing until the sender has registered its consumer.
     with SimulatorClient(cluster.config) as client:
         paths = [f"/{index}" for index in range(200)]
         client.run_tasks(map(client.paths.mknod, paths))
@@ -68,11 +69,12 @@ def test_sites_report_mass_deletion_and_a_silent_primary(create_cluster, webhook
 
     for site in ("primary", "backup"):
         wait_for_event(events, site, "ok", ["mass_deletion"])
-    assert {
+    expected_metrics = {
         'fidsync_alert{name="mass_deletion"} 1.0',
         'fidsync_shard_records_total{shard="0"} 400.0',
         "fidsync_coordinator 1.0",
-    } <= set(scrape_metrics(sender))
+    }
+    wait_until(lambda: expected_metrics <= set(scrape_metrics(sender)))
     assert f"fidsync release mass-deletion-{point_id}" in cluster.run("status").stdout
     cluster.run("release", f"mass-deletion-{point_id}")
     wait_for_event(events, "backup", "ok", [])
