@@ -1,13 +1,16 @@
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from fidsync.cluster.certificates import create_certificates, get_tls_config
-from fidsync.errors import UnreachableError
+from fidsync.errors import ConfigurationError, UnreachableError
+from fidsync.receiver.messages import ListKeys
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping
 from fidsync.rpc.server import Server
+from fidsync.sender.messages import ApplyControls
 
 
 def send_ping(client_tls, server_tls):
@@ -30,3 +33,20 @@ def test_old_and_new_certificates_interoperate_only_while_both_authorities_are_t
     send_ping(trusting_new, trusting_old)
     with pytest.raises(UnreachableError):
         send_ping(trusting_old, new)
+
+
+def test_backup_site_can_observe_but_not_command_the_primary(cluster):
+    cluster.run("sync")
+    config = cluster.config
+    Path(config.primary_tls.key_file).unlink()
+
+    assert cluster.run_json("status")["backlog_records"] == 0
+    cluster.run("sync", "--hold", "drill")
+    cluster.run("verify", "--against-source")
+    cluster.run("check", "--site", "backup")
+    for arguments in (["pause"], ["deregister", "--yes"]):
+        assert "primary_tls.key_file" in cluster.run(*arguments, expected_exit_code=2).stderr
+    for [node], request in [(config.senders, ApplyControls()), (config.receivers, ListKeys(""))]:
+        with pytest.raises(ConfigurationError, match="fidsync primary site"):
+            Client(node.address, config.backup_tls).call(request)
+    assert cluster.get_status()["state"] == "ok"
