@@ -56,6 +56,7 @@ class Sender:
         self._coordinator = Coordinator(config, source, self._uplink, self._create_dispatcher)
         self._progress = Progress()
         self._is_paused = False
+        self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
@@ -135,7 +136,8 @@ class Sender:
             stall_seconds = time.monotonic() - self._progress.completion_time
             if self._lease.is_held and stall_seconds > _STALLED_SNAPSHOT_SECONDS:
                 self._coordinator.release_snapshots()
-        time.sleep(_POLL_INTERVAL_SECONDS)
+        self._controls_applied.wait(_POLL_INTERVAL_SECONDS)
+        self._controls_applied.clear()
 
     def _is_connected(self) -> bool:
         return (
@@ -178,6 +180,7 @@ class Sender:
 
     def _apply_controls(self) -> None:
         self._load_controls()
+        self._controls_applied.set()
         if self._is_paused:
             with self._cycle_lock:
                 pass
@@ -198,6 +201,7 @@ class Sender:
         return True
 
     def _create_dispatcher(self, plan_id: int, is_resumed: bool) -> Dispatcher:
+        self._has_network_error = False  # The cycle has reached both sites, so it keeps the lease.
         return Dispatcher(
             plan_id,
             is_resumed,
