@@ -38,10 +38,9 @@ class ShardReader:
         rows = bytearray()
         variable_fields = []
         fids = array("q", request.fids)
-        get_inode = self._shard.open_snapshot(request.snapshot_name).inodes.get
+        inodes = self._shard.inodes.snapshots[request.snapshot_name]
         async for page in self._database.read_snapshot(request.snapshot_name, fids):
-            for fid in page:
-                inode = get_inode(fid)
+            for fid, inode in inodes.get_items(page):
                 if inode is None or not inode.link_count:
                     continue
                 rows += _INODE_ROW.pack(
