@@ -29,6 +29,19 @@ CONSUMER = "benchmark"
 LOGGED_RANGE = IndexRange(0, SEGMENT_RECORD_COUNT)
 
 
+def fill_logs(config, file_count):
+    """Run the default load until each shard has the records of `LOGGED_RANGE`."""
+
+    def is_range_logged():
+        return all(s.current_index >= LOGGED_RANGE.end for s in read_stats(config).shards)
+
+    populate_files(config, WorkloadSettings(), file_count)
+    for shard in open_source(config).shards:
+        shard.register_consumer(CONSUMER)
+    with LoadGenerator(config, WorkloadSettings(seed=1), 40_000, TIMEOUT_SECONDS):
+        wait_until(is_range_logged, TIMEOUT_SECONDS)
+
+
 def fold_shard(config, segment_count, shard_index):
     """Return the duration in seconds and the bytes of the flags."""
     shard = open_source(config).shards[shard_index]
@@ -55,15 +68,7 @@ def run_benchmark(
     """Print the folding rate and the size of the flags."""
     with create_testbed(directory, ClusterOptions(shards=shards)) as testbed:
         config = testbed.config
-
-        def is_range_logged():
-            return all(s.current_index >= LOGGED_RANGE.end for s in read_stats(config).shards)
-
-        populate_files(config, WorkloadSettings(), files)
-        for shard in open_source(config).shards:
-            shard.register_consumer(CONSUMER)
-        with LoadGenerator(config, WorkloadSettings(seed=1), 40_000, TIMEOUT_SECONDS):
-            wait_until(is_range_logged, TIMEOUT_SECONDS)
+        fill_logs(config, files)
         segment_count = records // shards // SEGMENT_RECORD_COUNT
         with ProcessPoolExecutor(shards, multiprocessing.get_context("spawn")) as pool:
             results = pool.map(partial(fold_shard, config, segment_count), range(shards))

@@ -8,18 +8,22 @@ import os
 import signal
 import sys
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import numpy as np
+import polars as pl
 import typer
 
 from benchmarks.testbed import TIMEOUT_SECONDS, Testbed, create_testbed, restrict_cores
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap, unite_bitmaps
 from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
+from fidsync.repository.tables import CHUNKS, ENTRIES
 from fidsync.sim.load.generator import LoadGenerator, populate_files
-from fidsync.sim.load.workload import WorkloadSettings
+from fidsync.sim.load.workload import CHECKPOINT_PATH, WorkloadSettings
 from fidsync.sim.stats import read_stats
 from tests.support.waiting import wait_until
 
@@ -32,6 +36,7 @@ class Scenario(enum.StrEnum):
     INITIAL_SYNC = "initial-sync"
     STEADY = "steady"
     CATCH_UP = "catch-up"
+    IDLE_CATCH_UP = "idle-catch-up"
     FOLDED = "folded"
     FAULTS = "faults"
     RESTART = "restart"
@@ -82,14 +87,25 @@ class Benchmark:
             )
         testbed.wait_for_point(time.time())
         link_bytes = testbed.get_link_counters().bytes_to_backup - start_link_bytes
-        points = testbed.repository.list_points()
-        data_bytes = sum(p.stats.data_bytes for p in points if p.point_id > start_point_id)
+        data_bytes, checkpoint_counts = measure_new_chunks(testbed.repository, start_point_id)
         print(
             f"  link: {link_bytes / 1e6:.0f} MB for {data_bytes / 1e6:.0f} MB of changed chunks, "
-            f"overhead {(link_bytes - data_bytes) / load.get_change_count():.0f} B/change"
+            f"overhead {(link_bytes - data_bytes) / load.get_change_count():.0f} B/change; "
+            f"points by checkpoints sent: {dict(sorted(Counter(checkpoint_counts).items()))}"
+        )
+        durations = [
+            event["publication_seconds"] * 1000
+            for node in testbed.select_nodes("sender")
+            for event in testbed.read_events(node, "window published")
+            if event["point_id"] > start_point_id
+        ]
+        print(
+            "  publication: p50 {:.0f} ms, p99 {:.0f} ms".format(
+                *np.percentile(durations, [50, 99])
+            )
         )
 
-    def measure_catch_up(self, label="catch-up"):
+    def measure_catch_up(self, label="catch-up", has_load=True):
         """Time from the end of a link outage until a point includes the whole backlog."""
         testbed = self.testbed
         testbed.wait_for_point(time.time())
@@ -100,9 +116,11 @@ class Benchmark:
                 TIMEOUT_SECONDS,
                 interval_seconds=0.5,
             )
-        with self.generate_load(self.rate), testbed.report_resources():
+        load = self.generate_load(self.rate) if has_load else contextlib.nullcontext()
+        with load, testbed.report_resources():
             stats = read_stats(testbed.config).shards
-            published_count = sum(testbed.read_newest_point().indexes)
+            base = testbed.read_newest_point()
+            published_count = sum(base.indexes)
             record_count = sum(shard.current_index for shard in stats) - published_count
             folded_count = sum(shard.cleared_index for shard in stats) - published_count
             start_link_bytes = testbed.get_link_counters().bytes_to_backup
@@ -115,6 +133,17 @@ class Benchmark:
                 f"in {seconds:.1f} s, {record_count / seconds:.0f} records/s, "
                 f"{link_bytes * 8 / seconds / 1e9:.2f} Gb/s"
             )
+            windows = [
+                p.stats for p in testbed.repository.list_points() if p.point_id > base.point_id
+            ]
+            print(
+                f"  published: {sum(window.record_count for window in windows):,} records, "
+                f"{sum(window.inode_count for window in windows):,} inodes"
+            )
+
+    def measure_idle_catch_up(self):
+        """Without clients, the simulated servers have their whole core for the senders."""
+        self.measure_catch_up("idle catch-up", has_load=False)
 
     def measure_folded(self):
         default_cap = self.testbed.config.replication.backlog_cap_records
@@ -199,6 +228,25 @@ class Benchmark:
                 f"{report.record_count / report.change_count:.2f} records/change, latency ms",
                 *(f"{name} {value * 1000:.0f}" for name, value in report.latency_seconds.items()),
             )
+
+
+def measure_new_chunks(repository, base_point_id):
+    """Return the bytes of the chunks after `base_point_id`, and each point's checkpoint count."""
+    is_checkpoint = pl.col("name") == os.path.basename(CHECKPOINT_PATH)
+    with repository.open_point() as view:
+
+        def scan_versions(table, predicate):
+            pages = repository.scanner.scan_versions(table, view.list_runs(table))
+            return (page.filter(predicate, ~pl.col("deleted")) for page in pages)
+
+        fids = unite_bitmaps(
+            to_bitmap(page["fid"]) for page in scan_versions(ENTRIES, is_checkpoint)
+        )
+        data_bytes, checkpoint_counts = 0, Counter()
+        for page in scan_versions(CHUNKS, pl.col("point_id") > base_point_id):
+            data_bytes += page["length"].sum()
+            checkpoint_counts.update(page.filter(is_in_bitmap(fids))["point_id"])
+    return data_bytes, checkpoint_counts.values()
 
 
 def run_benchmark(

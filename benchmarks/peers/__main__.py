@@ -1,21 +1,23 @@
 """Replays one trace into the source of each paused tool, and times the drain of that backlog."""
 
 import enum
+import os
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from benchmarks.peers.posix import run_lsyncd, run_parallel_rsync, run_rsync
+from benchmarks.peers.posix import run_lsyncd, run_rsync
 from benchmarks.peers.seaweedfs import run_seaweedfs
 from benchmarks.peers.workload import JOB_COUNT, Workload, time_drain
 from benchmarks.testbed import create_testbed
 from fidsync.cluster.topology import ClusterOptions
 from tests.support.traces import write_trace
 
-NODE_COUNT = 4
+CLUSTER_OPTIONS = ClusterOptions(senders=8, receivers=8)
 
 
 def run_fidsync(workload, directory):
@@ -23,8 +25,7 @@ def run_fidsync(workload, directory):
         lines = (line for job in range(JOB_COUNT) for line in generate_lines(job))
         testbed.run("sim", "replay", write_trace(directory / "trace.jsonl", lines))
 
-    options = ClusterOptions(senders=NODE_COUNT, receivers=NODE_COUNT)
-    with create_testbed(directory, options) as testbed:
+    with create_testbed(directory, CLUSTER_OPTIONS) as testbed:
         testbed.start_replicator()
         replay_lines(workload.generate_directories)
         replay_lines(workload.generate_files)
@@ -45,7 +46,8 @@ def run_fidsync(workload, directory):
 TOOLS = {
     "fidsync": run_fidsync,
     "rsync": run_rsync,
-    "parallel-rsync": run_parallel_rsync,
+    "parallel-rsync": partial(run_rsync, process_count=os.cpu_count()),
+    "local-parallel-rsync": partial(run_rsync, process_count=os.cpu_count(), is_local=True),
     "lsyncd": run_lsyncd,
     "seaweedfs": run_seaweedfs,
 }

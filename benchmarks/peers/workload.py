@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -102,7 +103,9 @@ def time_drain(tool_name, workload):
 def run_daemon(command, directory):
     with (
         (directory / "output.log").open("ab") as log_file,
-        psutil.Popen(command, cwd=directory, stdout=log_file, stderr=log_file) as process,
+        psutil.Popen(
+            command, cwd=directory, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file
+        ) as process,
     ):
         try:
             yield process

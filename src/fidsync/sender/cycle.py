@@ -5,6 +5,7 @@ its resume position, records are cleared only afterwards, and every step can be 
 """
 
 import logging
+import time
 from collections.abc import Callable
 
 from fidsync.changelog.merge import MissingRecordsError
@@ -114,6 +115,7 @@ class Coordinator:
         position = replicate_window(
             steps, manifest.position, self._source, self._config.replication
         )
+        publication_start_time = time.monotonic()
         published = self._uplink.call(
             Publish(plan_id, position, steps.runs, WindowStats(**steps.counters))
         )
@@ -124,6 +126,7 @@ class Coordinator:
                 "snapshot_name": snapshot_name,
                 "indexes": plan.cut.indexes,
                 "is_recovery_point": position.walk is None,
+                "publication_seconds": round(time.monotonic() - publication_start_time, 4),
                 **steps.counters,
             },
         )
