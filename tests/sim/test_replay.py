@@ -1,4 +1,5 @@
 import errno
+import os
 import random
 
 import pytest
@@ -99,7 +100,7 @@ def test_directory_swap_is_visible_to_its_stream_and_after_a_barrier(source, cli
         (b'{"op": "unlink"}', "missing required field `path`"),
         (b'{"op": "copy", "path": "a"}', "Invalid value 'copy'"),
         (b'{"op": "truncate", "path": "a", "size": -1}', "$.size"),
-        (b'{"op": "unl', "malformed"),
+        (b'{"op": "unl', "malformed at column 12"),
         (b"\xff\xfe\xfd", "malformed"),
     ],
 )
@@ -111,6 +112,14 @@ def test_replay_stops_at_the_first_bad_line(source, client, tmp_path, line, expe
     assert "line 2" in result.stderr
     assert expected_message in result.stderr
     assert client.listdir(tmp_path.name) == {}
+
+
+def test_names_do_not_depend_on_the_locale(source, client, tmp_path):
+    path = write_trace(tmp_path / "trace.jsonl", [trace.Symlink("océan", "한\udcff")])
+    environment = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    source.run("sim", "replay", path, env=environment)
+    attributes = client.stat("océan".encode(), follow_symlinks=False)
+    assert attributes.symlink_target == "한".encode() + b"\xff"
 
 
 def test_trace_may_have_a_byte_order_mark_crlf_and_blank_lines():

@@ -38,14 +38,14 @@ def replay_trace(config: Config, lines: Iterable[bytes], process_count: int) -> 
 
 
 def execute_operation(paths: PathApi, operation: TraceOperation) -> Task[object]:
-    path = operation.path
+    path = _encode_text(operation.path)
     match operation:
         case trace.Create():
             return paths.mknod(path, operation.mode & 0o7777)
         case trace.Write():
             return _write_blocks(paths, operation)
         case trace.Rename():
-            return paths.rename(path, operation.target)
+            return paths.rename(path, _encode_text(operation.target))
         case trace.Unlink():
             return paths.unlink(path)
         case trace.Mkdir():
@@ -55,9 +55,9 @@ def execute_operation(paths: PathApi, operation: TraceOperation) -> Task[object]
         case trace.Truncate():
             return paths.truncate(path, operation.size)
         case trace.Link():
-            return paths.link(path, operation.target)
+            return paths.link(path, _encode_text(operation.target))
         case trace.Symlink():
-            return paths.symlink(operation.target, path)
+            return paths.symlink(_encode_text(operation.target), path)
         case trace.Chmod():
             return paths.chmod(path, operation.mode)
         case trace.Chown():
@@ -65,13 +65,18 @@ def execute_operation(paths: PathApi, operation: TraceOperation) -> Task[object]
         case trace.Utime():
             return paths.utime(path, operation.mtime_ns, atime_ns=operation.mtime_ns)
         case trace.Setxattr():
-            return paths.setxattr(path, operation.name, os.fsencode(operation.value))
+            return paths.setxattr(path, _encode_text(operation.name), _encode_text(operation.value))
         case trace.Removexattr():
-            return paths.removexattr(path, operation.name)
+            return paths.removexattr(path, _encode_text(operation.name))
+
+
+def _encode_text(text: str) -> bytes:
+    """Unlike `os.fsencode`, this gives the same bytes in every locale."""
+    return text.encode(errors="surrogateescape")
 
 
 def _write_blocks(paths: PathApi, operation: trace.Write) -> Task[None]:
-    handle = yield from paths.open(operation.path, os.O_WRONLY)
+    handle = yield from paths.open(_encode_text(operation.path), os.O_WRONLY)
 
     def write_all() -> Task[None]:
         for offset, data in operation.generate_blocks():

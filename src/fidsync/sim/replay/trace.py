@@ -125,6 +125,10 @@ def read_trace(lines: Iterable[bytes]) -> Iterator[tuple[int, TraceLine]]:
             continue
         try:
             yield line_number, _decode_line(line)
+        except json.JSONDecodeError as error:  # Its own text has a line number within `line`.
+            raise TraceError(
+                f"line {line_number} is malformed at column {error.pos + 1}: {error.msg}"
+            ) from error
         except (ValueError, msgspec.ValidationError, RecursionError) as error:
             raise TraceError(f"line {line_number} is malformed: {error}") from error
 
