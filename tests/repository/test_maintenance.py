@@ -102,5 +102,4 @@ def test_error_is_reported_until_its_cause_ends(repository, request, monkeypatch
     with run_receivers(repository.store.url, [0], 1, errors.append):
         assert "No space left on device" in wait_until(lambda: errors[-1])
         monkeypatch.undo()
-        wait_until(lambda: errors[-1] is None)
-    assert len(repository.list_points()) == 1
+        wait_until(lambda: errors[-1] is None and len(repository.list_points()) == 1)

@@ -1,11 +1,13 @@
 """Storage that returns to an earlier state while replication is running."""
 
+import itertools
 import random
 import shutil
 from pathlib import Path
 
 from fidsync.sender.control import request_sync
 from fidsync.sim.client import SimulatorClient
+from fidsync.sim.stats import read_stats
 from tests.support.waiting import wait_until
 
 
@@ -13,8 +15,10 @@ def test_window_is_repeated_if_its_pack_disappears(cluster):
     request_sync(cluster.config, timeout_seconds=60)
     cluster.run("pause")
     with SimulatorClient(cluster.config) as client:
+        # The small file's pack is stored first. The large file keeps the window open.
+        client.write_file("/small", b"data")
         client.write_file("/large", random.Random(1).randbytes(20 << 20))
-    cluster.run("limit", "4MB")
+    cluster.run("limit", "50kB")
     cluster.run("resume")
     pack_path = wait_until(lambda: next(Path(cluster.config.repository).rglob("*.pack"), None))
     pack_path.unlink()
@@ -48,7 +52,14 @@ def test_rolled_back_shard_causes_full_comparison(create_cluster, tmp_path):
     request_sync(cluster.config, timeout_seconds=60)
     restart_servers(restore_disk)
     wait_until(lambda: "were rolled back" in str(cluster.get_status()))
-    create_directories("new", 10)
+    attempt_indexes = itertools.count()
+
+    def pass_published_index():
+        # Each failed cut registers the consumer anew, and nothing is logged in between.
+        create_directories(f"new{next(attempt_indexes)}-", 10)
+        return read_stats(cluster.config).shards[0].current_index >= 10
+
+    wait_until(pass_published_index)
     cluster.run("verify", "--against-source")
 
 

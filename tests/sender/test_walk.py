@@ -130,6 +130,9 @@ def test_inode_without_entry_is_deleted_after_records_are_lost(create_cluster):
     state = SourceState(source, consumer)
     with SimulatorClient(cluster.config) as client:
         client.run_tasks(client.paths.mknod(f"/{index}") for index in range(60))
+        # The walk cannot pass this file, however late the sender is killed.
+        client.write_file("/unreadable", b"data")
+        client.set_unreadable("/unreadable")
         client.mkdir("/unlisted")
         # The first window copies an open file, long before the walk lists its directory.
         handle = client.open("/unlisted/log", os.O_CREAT | os.O_WRONLY)
@@ -144,6 +147,7 @@ def test_inode_without_entry_is_deleted_after_records_are_lost(create_cluster):
         cluster.kill_node("sender0")
         source.shards[0].deregister_consumer(consumer)
         client.unlink("/unlisted/log")
+        client.set_unreadable("/unreadable", False)
         cluster.start_nodes()
         assert_tables_equal_source(cluster, client)
         assert state.read_publication().record_loss != first_loss
