@@ -118,8 +118,11 @@ def test_repair_heals_old_points_with_data_that_the_source_still_has(cluster, cl
     old_id = request_sync(cluster.config, 120)
     client.close_file(handle)
     client.write_file("rewritten", b"x" * 1000)
+    request_sync(cluster.config, 120)  # No unpublished pack may hold a copy of the data.
+    cluster.kill_node("receiver0")  # It merges and deletes packs.
     for data in contents.values():
         corrupt_packs(cluster.directory / "repository", data)
+    cluster.start_nodes()
 
     result = cluster.run_json("verify", "--repair", expected_exit_code=3)
     assert result["repaired_chunk_count"] >= 1
