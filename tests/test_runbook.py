@@ -11,11 +11,17 @@ from pathlib import Path
 import pytest
 
 from fidsync.recovery.restore import restore_point
+from fidsync.repository.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
 from fidsync.sender.control import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.support.cli import build_command, start_fidsync
-from tests.support.trees import assert_trees_equal, read_source_tree, read_tree
+from tests.support.trees import (
+    assert_restored_tree_equal,
+    assert_trees_equal,
+    read_source_tree,
+    read_tree,
+)
 from tests.support.waiting import wait_until
 
 requires_mounts = pytest.mark.skipif(
@@ -78,7 +84,7 @@ def create_results(cluster):
 
 def assert_backup_equals(cluster, expected, destination, point_id=None):
     restore_point(Repository.open(cluster.config.repository), destination, point_id, worker_count=1)
-    assert_trees_equal(destination, expected)
+    assert_restored_tree_equal(destination, expected)
 
 
 def destroy_primary(cluster):
@@ -126,6 +132,30 @@ def test_outage_and_accidental_deletion(create_cluster, runbook, tmp_path):
     )
     assert (tmp_path / "recovered/run2.nc").read_bytes() == b"pressure"
     runbook.run_next_block("Accidental deletion")
+
+
+def test_corrupt_newest_manifest(create_cluster, runbook, tmp_path):
+    # Only `sync` takes a cut, so that the last publication is known.
+    settings = {"replication": {"min_interval_seconds": 3600}}
+    cluster = create_cluster(settings, shards=1, storage_nodes=1)
+    runbook.select_cluster(cluster)
+    request_sync(cluster.config, 120)
+    create_results(cluster)
+    cluster.kill_node("receiver0")
+    repository = Repository.open(cluster.config.repository)
+    lost_point_id = repository.read_manifest().last_point_id
+    # The collector may have appended a copy of the manifest that published the point.
+    while (manifest := repository.read_manifest()).last_point_id == lost_point_id:
+        key = get_manifest_key(manifest.sequence)
+        repository.store.delete(key)
+    repository.store.put(key, b"corrupt")
+    assert key in cluster.run("points", expected_exit_code=1).stderr
+
+    runbook.run_next_block("Corrupt newest manifest", MANIFEST=key)
+    cluster.start_nodes()
+    runbook.run_next_block("Corrupt newest manifest")
+    assert repository.read_manifest().newest_point.point_id > lost_point_id
+    assert_backup_equals(cluster, read_source_tree(cluster.config), tmp_path / "restored")
 
 
 @requires_mounts

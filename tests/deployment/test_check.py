@@ -4,6 +4,7 @@ import pytest
 
 from fidsync.cluster.certificates import create_certificates
 from fidsync.deployment.checks import check_deployment
+from fidsync.repository.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
 
 
@@ -56,3 +57,10 @@ def test_a_site_needs_only_its_own_key_and_keeps_it_private(create_cluster):
     assert "primary_tls  cannot load" in cluster.run("check", expected_exit_code=3).stdout
     (cluster.directory / "tls/backup.key").chmod(0o644)
     assert "error backup_tls: every user can read the key" in list_problems(cluster, "backup")
+
+
+def test_corrupt_manifest_refers_to_the_runbook(create_cluster):
+    cluster = create_cluster(start=False, receivers=0)
+    Repository.open(cluster.config.repository, create=True).store.put(get_manifest_key(1), b"")
+    remedies = {item.subject: item.remedy for item in check_deployment(cluster.config, ["backup"])}
+    assert "runbook" in remedies["repository"]

@@ -18,7 +18,7 @@ from fidsync.sim.client_pool import ClientPool
 from fidsync.source import simulator_writer
 from fidsync.source.factory import open_source
 from fidsync.source.simulator_writer import SimulatorWriter
-from tests.support.trees import assert_trees_equal, read_source_tree
+from tests.support.trees import assert_restored_tree_equal, assert_trees_equal, read_source_tree
 from tests.support.waiting import wait_until
 
 
@@ -62,6 +62,19 @@ def test_a_tree_far_smaller_than_the_last_point_is_refused(tree):
     check_entry_count(read_directory(tree), SimpleNamespace(point_id=7, entry_count=20))
     with pytest.raises(FailbackError, match="16 entries, but point 7 has 3,000"):
         check_entry_count(read_directory(tree), SimpleNamespace(point_id=7, entry_count=3000))
+
+
+def test_allow_smaller_accepts_the_refused_tree(create_cluster, model, tmp_path):
+    model.publish()
+    model.repository.promote()
+    cluster = create_cluster(
+        shards=1, storage_nodes=1, senders=0, receivers=0, repository=model.repository.store.url
+    )
+    (tmp_path / "empty").mkdir()
+    arguments = "failback", "--from", tmp_path / "empty"
+    assert "--allow-smaller" in cluster.run(*arguments, expected_exit_code=1).stderr
+    assert cluster.run_json(*arguments, "--allow-smaller")["epoch"] == 2
+    assert_trees_equal(read_source_tree(cluster.config), tmp_path / "empty")
 
 
 def test_only_an_interrupted_copy_is_replaced(create_cluster, tree):
@@ -131,4 +144,4 @@ def test_failback_from_a_point_fences_the_old_primary(create_cluster, tree, tmp_
     new.run("promote", "--yes")
     assert old.run_json("failback", "--no-copy")["epoch"] == 3
     restore_point(repository, tmp_path / "returned", request_sync(old.config, 120), worker_count=1)
-    assert_trees_equal(tmp_path / "returned", read_source_tree(old.config))
+    assert_restored_tree_equal(tmp_path / "returned", read_source_tree(old.config))

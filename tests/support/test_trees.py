@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from tests.support.trees import assert_trees_equal, read_tree
+from tests.support.trees import assert_restored_tree_equal, assert_trees_equal, read_tree
 
 
 def replace_link_by_copy(path):
@@ -30,3 +30,14 @@ def test_comparison_reports_each_difference(tmp_path, modify_file, expected_mess
     modify_file(tmp_path / "run/b")
     with pytest.raises(AssertionError, match=expected_message):
         assert_trees_equal(tmp_path, expected)
+
+
+def test_owners_are_ignored_only_in_a_tree_restored_without_root(monkeypatch):
+    actual, expected = ({b".": {"uid": uid}} for uid in (1000, 0))
+    monkeypatch.setattr(os, "geteuid", lambda: 1000)
+    assert_restored_tree_equal(actual, expected)
+    with pytest.raises(AssertionError, match="uid is"):
+        assert_trees_equal(actual, expected)
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    with pytest.raises(AssertionError, match="uid is"):
+        assert_restored_tree_equal(actual, expected)

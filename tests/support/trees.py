@@ -60,8 +60,6 @@ def assert_trees_equal(actual, expected, ignored_fields=()):
     actual, expected = (
         tree if isinstance(tree, dict) else read_tree(tree) for tree in (actual, expected)
     )
-    if os.geteuid() != 0:  # Only root can restore owners.
-        ignored_fields = (*ignored_fields, "uid", "gid")
     differences = [
         *(f"missing: {path!r}" for path in sorted(expected.keys() - actual.keys())),
         *(f"unexpected: {path!r}" for path in sorted(actual.keys() - expected.keys())),
@@ -73,6 +71,11 @@ def assert_trees_equal(actual, expected, ignored_fields=()):
         ),
     ]
     assert not differences, "\n".join([f"{len(differences)} differences:", *differences[:20]])
+
+
+def assert_restored_tree_equal(restored, expected):
+    """Compare a restored tree with one of other owners, which only root can restore."""
+    assert_trees_equal(restored, expected, () if os.geteuid() == 0 else ("uid", "gid"))
 
 
 def _raise_error(error):

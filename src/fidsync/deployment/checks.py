@@ -14,7 +14,7 @@ import msgspec
 
 from fidsync.cluster.certificates import read_expiry_time
 from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig, TlsConfig
-from fidsync.errors import FidsyncError
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver.messages import GetManifest
 from fidsync.repository.manifest import Manifest
 from fidsync.repository.repository import Repository, check_source
@@ -110,20 +110,26 @@ def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterat
             try:
                 manifests[node.name] = Client(node.address, tls).call(GetManifest())
             except FidsyncError as error:
-                yield Finding("error", node.name, str(error), "give it access to the repository")
+                yield _describe_failure(node.name, error, "give it access to the repository")
     if "backup" in sites:
         try:
             manifests["this host"] = _probe_repository(config.repository)
             yield Finding("ok", "repository", f"{config.repository} is readable and writable")
         except FidsyncError as error:
             remedy = "start a receiver, which creates it, and run this command as the same user"
-            yield Finding("error", "repository", str(error), remedy)
+            yield _describe_failure("repository", error, remedy)
     if len({manifest.repository_id for manifest in manifests.values()}) > 1:
         views = [f"{name} sees {manifest.repository_id}" for name, manifest in manifests.items()]
         remedy = "put the repository on storage that all receivers share"
         yield Finding("error", "repository", f"the IDs differ: {', '.join(views)}", remedy)
     if reachable_names.issuperset(node.name for node in config.list_source_nodes()):
         yield from _check_source(config, list(manifests.values()))
+
+
+def _describe_failure(subject: str, error: FidsyncError, access_remedy: str) -> Finding:
+    is_corrupt = isinstance(error, CorruptDataError)
+    remedy = 'follow "Corrupt newest manifest" in the runbook' if is_corrupt else access_remedy
+    return Finding("error", subject, str(error), remedy)
 
 
 def _probe_repository(url: str) -> Manifest:
