@@ -34,10 +34,23 @@ Review found three ways to lose work without an error. Each now has a check:
   The tree is now measured against the last point with the mass deletion threshold.
 - `--no-copy` is given for a source that was never filled, or only partly.
 
-## Cost that remains
+## Speed of the built-in copy
 
-The built-in copy is one client process and is CPU-bound: a million files took 96 s, with 95 CPU
-seconds. It fills only the simulator, so it was not made parallel.
+As one client process, it took 96 s for a million files on 32 cores, with 95 CPU seconds. These are
+user CPU seconds of the main process for 105,377 entries, on the busy development machine:
+
+| Version | Seconds |
+|---|---|
+| One process | 8.0, 10.8, 12.1 |
+| The same without garbage collection, in one pair of runs | 6.6 against 10.4 |
+| Rare collections, and batches of small files in worker processes | 2.8, 2.9, 4.3 |
+
+The profile hid the collector: it charged 3 s to `NamedTuple._replace`. Directories, hard links and
+large files stay in the main process, because other entries depend on them or they are streamed.
+For a million small files it now uses 20 CPU seconds and its one worker 17. The main process, which
+reads the point into one tuple per entry, is the next limit.
+
+## Cost that remains
 
 FIDs differ between file systems and the tables are keyed by FID, so a new epoch sends and stores
 all data again. At 4 PB over 10 Gb/s, that is 37 days without a new recovery point. The copy knows

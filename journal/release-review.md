@@ -4,8 +4,8 @@
 
 Fault tests find only the faults that they inject. A model that had not written them read the
 replication cycle, the repository, restore, mirror and failback for other ways to a wrong result, and
-compared library calls with the libraries' documentation or source. This review did not cover the
-Lustre adapter, the simulator's servers or `verify`.
+compared library calls with the libraries' documentation or source. Another model, which had not
+written the code either, made the checks from [Verify](#verify) on. Neither covered the Lustre adapter.
 
 ## Defects
 
@@ -37,3 +37,70 @@ system calls and never between two checkpoints.
 
 Vulture reported only callbacks that libraries call by name, and two helpers that nothing inside the
 package used. A search for repeated runs of six lines found only imports, parameter lists and field lists.
+
+## Verify
+
+Could it succeed on a damaged or different backup? It could, in four ways, each reproduced by a test.
+
+| Defect | Resolution |
+|---|---|
+| A batch could end between two versions of one chunk. A scrub that resumed there skipped the later versions. | The checkpoint includes the point ID. |
+| Damaged chunks that a walk had written were found, and then dropped because no point contained them yet. | The last window of a walk counts as a point. |
+| The tree check passed an unknown file type, an empty symlink target, malformed xattrs, a null data version without an exclusion, and a root that is not a directory. | All are reported. |
+| A point with excluded files was said to equal the source. | They are listed, and the message names the exception. The exit code stays 0, as for restore. |
+
+Every check of the tree and every compared column now has a planted difference that fails it. One
+suspicion was wrong: the sum of entry hashes does notice two names that exchange their FIDs.
+
+Six random histories, with compaction, pruning and epochs, received 531 single faults: a flipped
+bit, a truncation or a deletion. For 413, verify named exactly the points that could not be read.
+88 damaged no point and named none, and 30 in pages ended with an error. None was missed.
+
+Verify still trusts the source's list of extents, and the key bounds that a run's writer recorded.
+The documented remedy for different data was wrong by reading: `resync` skips a file whose data
+version is equal.
+
+## Input variants
+
+The configuration and a trace were saved in the forms that editors, other systems and locales produce.
+
+| Input | Variants | Result |
+|---|---|---|
+| Two configurations | 56 | 32 were read correctly, and 24 refused with the key or the line. |
+| A trace | 29 | 17 were read correctly, with names kept as bytes, and 11 refused with the line. One failed: names were encoded by the locale, and are now always UTF-8. |
+
+A syntax error in line 11 of a trace also said "line 1". It now gives the column.
+
+## Procedures from the docs
+
+| Procedure | Finding |
+|---|---|
+| `failback --allow-smaller` | Worked, with 693 of 2,118 entries. The runbook did not name the option, and no test used it. |
+| Corrupt newest manifest, under load and idle | Worked. `check` advised granting access and starting a receiver. The runbook did not say to start the receivers again, or that the procedure can undo a promotion or a hold. It is now a section that a test runs, with the loss of a point. |
+
+## Races in tests
+
+All tests with threads or nodes outside `tests/faults` and `tests/source` were read.
+
+| Test | Race | Correction |
+|---|---|---|
+| `test_inode_without_entry_is_deleted_after_records_are_lost` | The walk could end before the sender was killed. Reproduced with a delay of 10 s. | An unreadable file stops the walk. |
+| `test_window_is_repeated_if_its_pack_disappears` | The window could be published before the pack was deleted. | The first pack precedes 400 s of throttled upload. |
+| `test_rolled_back_shard_causes_full_comparison` | Directories created while the consumer was being registered again have no records, so the index would never pass the published one. | Creation repeats until it has. |
+| `test_repair_heals_old_points_with_data_that_the_source_still_has` | Packs were corrupted while the receiver wrote, merged and deleted them. | The receiver is stopped after a sync. |
+| `test_error_is_reported_until_its_cause_ends` | The end of another task's error does not imply that retention ran. | It waits for both. |
+
+Two margins remain because time is their subject: 1 s in `test_heartbeats_keep_long_call_alive`,
+and 5 s in `test_window_ends_although_the_link_fails_more_often`.
+
+## The simulator's servers
+
+Reading found no wrong result in two-phase commit, the commits that a snapshot completes,
+checkpoints, the cleaner or eviction. It found these:
+
+| Finding | Evidence |
+|---|---|
+| Barrier generations went backward when the first metadata server was restored from an older copy. A restarted storage server then gave all writes one data version, and a rewritten large file kept its old data in the backup. | Reproduced |
+| A flipped bit in the last log segment was taken for a torn tail, which dropped 9 of 10 acknowledged commits. | Reproduced |
+| A live listing can show both names of a cross-shard rename until the participant hears of the commit. Snapshots cannot. | Read |
+| A server keeps a row for every client that it has seen. | Read |

@@ -39,6 +39,38 @@ directory attaches its ancestors first, so swaps and parent-child inversions nee
   nothing from the repository, so the mirror finishes them, discards the pending files, and compares
   its index with the newest point. A hold would be simpler, but costs a manifest per update.
 
+## The root's attributes
+
+Removing the staging directory changes the root's time, so the root's attributes come after the
+index is gone. A crash in between could not be resumed, and the test that tries every crash position
+skipped exactly those positions.
+
+| Where the state goes for that step | Outcome |
+|---|---|
+| A file beside the destination | Rejected. The parent may be read-only, and a stale file would match a new directory that reuses the inode number. |
+| A special mode of the root | Rejected. It cannot hold the point, and could match a foreign directory. |
+| An extended attribute of the root | Chosen. Removing it keeps the time. A file system without `user.` attributes keeps the gap. |
+
+## Paths for `diff`
+
+`diff` walked both points and joined every entry with its inode. Format 1 has no index by child, so
+something must read every entry, but it can be one column. Per million entries, decoding whole rows
+takes 0.22-0.42 s, and decoding `fid` into one bitmap per row group 0.07 s and 2 MB. Both points
+share these bitmaps, and the search goes upward from the changes. Repeating the scan for each level
+would need no memory, but multiplies the time by the depth; it was not built.
+
+CPU seconds of three alternating runs on the busy development machine, with equal output. `ls`, which
+is mostly start-up, takes 1.3 s there.
+
+| Files | Changes | Before | After |
+|---|---|---|---|
+| 100,000 | 1,000 | 1.3, 1.9, 2.2 | 1.1, 1.7, 1.8 |
+| 1,000,000 | 1,000 | 5.5, 7.2, 7.3 | 2.6, 2.7, 3.1 |
+| 1,000,000 | 49 | 6.8, 7.1, 7.6 | 1.7, 1.8, 1.8 |
+
+Most of what remains is the row group: each change decodes 8,192 inodes and as many entries, so
+1,000 scattered changes touch most groups of a million files. That part is bounded by the changes.
+
 ## Tuning
 
 CPU times are for 103,931 entries on the shared development machine.
