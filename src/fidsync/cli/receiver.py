@@ -1,6 +1,5 @@
 """`fidsync receiver`."""
 
-from fidsync.allocator import retain_freed_memory
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import find_node, load_config
 from fidsync.monitoring.backup import BackupObserver
@@ -13,7 +12,6 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     """Run a receiver at the backup site, in the foreground. It is safe to kill at any time."""
     config = load_config(config_path)
     node = find_node(config.receivers, name)
-    retain_freed_memory()
     configure_logging(name)
     receiver = Receiver(config, node)
     start_monitoring(config, node)

@@ -1,6 +1,5 @@
 """`fidsync sender`."""
 
-from fidsync.allocator import retain_freed_memory
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import find_node, load_config
 from fidsync.monitoring.logs import configure_logging
@@ -13,7 +12,6 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     """Run a sender at the primary site, in the foreground. It is safe to kill at any time."""
     config = load_config(config_path)
     node = find_node(config.senders, name)
-    retain_freed_memory()
     configure_logging(name)
     start_monitoring(config, node)
     Sender(config, node, open_source(config)).run()

@@ -116,10 +116,9 @@ class RunWriter:
         """Append at least one row."""
         row_bytes = int(rows.estimated_size()) // rows.height + 1
         group_rows = min(ROW_GROUP_ROWS, ROW_GROUP_MEMORY_BYTES // row_bytes + 1)
-        arrow_table = rows.to_arrow()
-        for index, group in enumerate(rows.iter_slices(group_rows)):
+        for group in rows.iter_slices(group_rows):
             offset = self.size
-            self._writer.write_table(arrow_table.slice(index * group_rows, group_rows))
+            self._writer.write_table(group.to_arrow())
             point_ids = group.get_column("point_id", default=pl.Series([0])).to_numpy()
             self._groups.append(
                 RowGroup(

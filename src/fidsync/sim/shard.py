@@ -38,16 +38,16 @@ class Shard:
     ) -> None:
         self._database = database
         self._shard_index = shard_index
-        self.inodes = Table[int, Inode](int, Inode)
+        self._inodes = Table[int, Inode](int, Inode)
         self._entries = GroupTable[bytes, int](bytes, int)
         self._other_links = GroupTable[Entry, bool](Entry, bool)
-        database.add_table("inodes", self.inodes, in_snapshots=True)
+        database.add_table("inodes", self._inodes, in_snapshots=True)
         database.add_table("entries", self._entries, in_snapshots=True)
         database.add_table("other_links", self._other_links, in_snapshots=True)
         self.changelog = Changelog(database, clock_skew_seconds)
-        self.handles = Handles(database, self.inodes)
+        self.handles = Handles(database, self._inodes)
         self.namespace = Namespace(
-            shard_index, self.inodes, self._entries, self._other_links, self.handles.release_inode
+            shard_index, self._inodes, self._entries, self._other_links, self.handles.release_inode
         )
         self.participant = Participant(database, self.namespace, shards)
         self.coordinator = Coordinator(database, shard_index, shards)
@@ -68,18 +68,18 @@ class Shard:
         self.changelog.load_state()
         self.handles.load_state()
         self.participant.load_state()
-        if self.namespace.is_local(ROOT_FID) and not self.inodes.rows:
+        if self.namespace.is_local(ROOT_FID) and not self._inodes.rows:
             now_ns = time.time_ns()
             root = Inode(stat.S_IFDIR | 0o755, 0, 0, 2, 0, now_ns, now_ns, now_ns, ROOT_FID, b"")
-            self.inodes.put(ROOT_FID, root)
+            self._inodes.put(ROOT_FID, root)
 
     def count_inodes(self) -> int:
-        return len(self.inodes.rows)
+        return len(self._inodes.rows)
 
     def open_snapshot(self, name: str) -> Namespace:
         return Namespace(
             self._shard_index,
-            self.inodes.snapshots[name],
+            self._inodes.snapshots[name],
             self._entries.snapshots[name],
             self._other_links.snapshots[name],
             release_inode=lambda _fid: None,
@@ -163,7 +163,7 @@ class Shard:
     def _set_attributes(self, operation: operations.SetAttributes, batch: ExecuteBatch) -> None:
         fid = operation.fid
         inode = self.namespace.get_inode(fid)
-        self.inodes.put(fid, attributes.set_attributes(inode, operation, batch.time_ns))
+        self._inodes.put(fid, attributes.set_attributes(inode, operation, batch.time_ns))
         names = {name for name in _ATTRIBUTE_FLAGS if getattr(operation, name) is not None}
         flags = _CTIME_FLAG + sum(_ATTRIBUTE_FLAGS[name] for name in names)
         if names - {"atime_ns", "mtime_ns"}:
@@ -174,5 +174,5 @@ class Shard:
 
     def _set_xattr(self, operation: operations.SetXattr, batch: ExecuteBatch) -> None:
         inode = self.namespace.get_inode(operation.fid)
-        self.inodes.put(operation.fid, attributes.set_xattr(inode, operation, batch.time_ns))
+        self._inodes.put(operation.fid, attributes.set_xattr(inode, operation, batch.time_ns))
         self.changelog.append_record(RecordType.SETXATTR, operation.fid, xattr_name=operation.name)

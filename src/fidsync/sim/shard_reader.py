@@ -38,9 +38,10 @@ class ShardReader:
         rows = bytearray()
         variable_fields = []
         fids = array("q", request.fids)
-        inodes = self._shard.inodes.snapshots[request.snapshot_name]
+        get_inode = self._shard.open_snapshot(request.snapshot_name).inodes.get
         async for page in self._database.read_snapshot(request.snapshot_name, fids):
-            for fid, inode in inodes.get_items(page):
+            for fid in page:
+                inode = get_inode(fid)
                 if inode is None or not inode.link_count:
                     continue
                 rows += _INODE_ROW.pack(

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
 from fidsync.rpc.protocol import Request
-from fidsync.rpc.router import Handlers
+from fidsync.rpc.server import Handlers
 from fidsync.sim import messages, operations
 from fidsync.sim.cleaner import Cleaner
 from fidsync.sim.database import Database
@@ -193,11 +193,11 @@ class StorageService(Service):
 
     async def _read_objects(self, request: messages.ReadObjects) -> Buffer:
         rows = bytearray()
-        objects = self._objects.snapshots[request.snapshot_name]
+        get_object = self._objects.snapshots[request.snapshot_name].get
         fids = array("q", request.fids)
         async for page in self.database.read_snapshot(request.snapshot_name, fids):
-            for fid, row in objects.get_items(page):
-                if row:
+            for fid in page:
+                if row := get_object(fid):
                     rows += _OBJECT_ROW.pack(
                         fid, row.size, row.data_version, row.write_time_ns, row.is_striped
                     )
@@ -222,16 +222,13 @@ class StorageService(Service):
         await self.database.log.sync_frames(self.database.snapshots[request.snapshot_name])
         data = bytearray()
         slice_end = _BYTES_PER_SLICE
-        objects = self._objects.snapshots[request.snapshot_name]
+        get_object = self._objects.snapshots[request.snapshot_name].get
         ranges = _RANGE.iter_unpack(request.ranges)
         async for page in self.database.read_snapshot(request.snapshot_name, ranges):
-            fids, offsets, lengths = zip(*page, strict=True)
-            for (fid, stored), offset, length in zip(
-                objects.get_items(fids), offsets, lengths, strict=True
-            ):
+            for fid, offset, length in page:
                 if fid in self._unreadable_fids.rows:
                     raise UnreadableFileError(f"cannot read file {format_fid(fid)}: I/O error")
-                data += self._read_range(stored, offset, length)
+                data += self._read_range(get_object(fid), offset, length)
                 if len(data) >= slice_end:
                     slice_end = len(data) + _BYTES_PER_SLICE
                     await self.database.slicer.yield_if_due()

@@ -4,7 +4,7 @@ A snapshot starts empty, and receives the old value of each key at its first cha
 immutable, and None means absent.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
 from fidsync.source.errors import SnapshotMissingError
@@ -56,11 +56,6 @@ class TableSnapshot(Generic[K, V]):
 
     def get(self, key: K) -> V | None:
         return self.overrides.get(key, self._live_rows.get(key))
-
-    def get_items(self, keys: Sequence[K]) -> Iterator[tuple[K, V | None]]:
-        """Look all keys up in one C loop, in which their cache misses overlap."""
-        values = list(map(self.overrides.get, keys, map(self._live_rows.get, keys)))
-        return zip(keys, values, strict=True)
 
     def put(self, key: K, value: V | None) -> None:
         self.overrides[key] = value
