@@ -27,7 +27,7 @@ _MAX_SEGMENT_BYTES = 4 << 20
 # A connection occupies the link for at most this long at a time, so that others interleave.
 _SEGMENT_SECONDS = 0.002
 # Data that is queued ahead of the transmitter, so that a late tick does not leave it idle.
-_QUEUE_SECONDS = 0.005
+_QUEUE_SECONDS = 0.02
 
 
 class LinkSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
