@@ -63,6 +63,31 @@ def test_rolled_back_shard_causes_full_comparison(create_cluster, tmp_path):
     cluster.run("verify", "--against-source")
 
 
+def test_rolled_back_metadata_server_reuses_no_data_version(create_cluster, tmp_path):
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    data_directory = cluster.get_node("mds0").data_directory
+
+    def publish_large_file(byte):
+        with SimulatorClient(cluster.config) as client:
+            client.write_file("/large", byte * 200_000, offset=0)
+        request_sync(cluster.config, timeout_seconds=60)
+
+    publish_large_file(b"a")
+    cluster.kill_node("mds0")
+    shutil.copytree(data_directory, tmp_path / "older")
+    for _ in range(2):  # Each start gives its barriers higher generations.
+        cluster.start_nodes()
+        request_sync(cluster.config, timeout_seconds=60)
+        cluster.kill_node("mds0")
+    cluster.kill_node("oss0")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "older", data_directory)
+    cluster.start_nodes()
+    publish_large_file(b"b")
+    publish_large_file(b"c")
+    cluster.run("verify", "--against-source")
+
+
 def test_mirror_of_abandoned_point_is_refused(cluster, tmp_path):
     def publish_file(data):
         with SimulatorClient(cluster.config) as client:

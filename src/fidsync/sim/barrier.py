@@ -11,23 +11,23 @@ class ServerBarrier:
         self.generation = 0  # Of the barrier in effect, or 0.
         self.frozen_seconds = 0.0
         self.barrier_count = 0
-        self._last_generation = 0
+        self.last_generation = 0
         self._thawed = asyncio.Event()
 
     def freeze(self, generation: int, timeout_seconds: float) -> None:
         if self.generation:
             raise BarrierError(f"barrier {self.generation} is already active")
-        if generation <= self._last_generation:
-            raise BarrierError(f"barrier {generation} arrived after {self._last_generation}")
+        if generation <= self.last_generation:
+            raise BarrierError(f"barrier {generation} arrived after {self.last_generation}")
         self._timer = asyncio.get_running_loop().call_later(timeout_seconds, self.thaw, generation)
         self._start_time = time.monotonic()
         self._thawed.clear()
-        self.generation = self._last_generation = generation
+        self.generation = self.last_generation = generation
         self.barrier_count += 1
 
     def thaw(self, generation: int) -> bool:
         """Return whether the barrier was still in effect."""
-        self._last_generation = max(self._last_generation, generation)
+        self.last_generation = max(self.last_generation, generation)
         if self.generation != generation:
             return False
         self.frozen_seconds += time.monotonic() - self._start_time

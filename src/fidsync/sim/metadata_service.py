@@ -4,6 +4,7 @@ import asyncio
 import functools
 import itertools
 import logging
+import time
 from array import array
 from collections import defaultdict
 from collections.abc import Sequence
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 # Counted in runs of the periodic task, so that a pause of this server evicts no client.
 LEASE_TIMEOUT_INTERVALS = 120
 
+_GENERATIONS_PER_START = 1 << 26
 _MAX_DESTROYED_FIDS_PER_RUN = 20_000
 _DESTROY_REQUESTS_PER_SECOND = 100
 
@@ -49,7 +51,10 @@ class MetadataService(Service):
         self._idle_intervals: dict[int, int] = {}
         database.recover_tables()
         self._shard.load_state()
-        self._generations = itertools.count(database.increment_counter("start_count") << 32)
+        # Generations are data versions, so they must increase even if this disk is rolled back.
+        unused_generation = database.counters.get("first_generation", 0) + _GENERATIONS_PER_START
+        database.counters.put("first_generation", max(unused_generation, time.time_ns()))
+        self._generations = itertools.count(database.counters.rows["first_generation"])
 
     def get_handlers(self) -> Handlers:
         return {

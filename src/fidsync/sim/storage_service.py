@@ -55,6 +55,7 @@ class StorageService(Service):
         database.recover_tables()
         self._cleaner = Cleaner(database, self._objects)
         self._data_version = database.counters.get("data_version", 1)
+        self.barrier.last_generation = self._data_version
 
     def get_handlers(self) -> Handlers:
         return {
