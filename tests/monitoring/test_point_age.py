@@ -29,7 +29,9 @@ class Sites:
         self.manifest.plan = SimpleNamespace(cut=cut)
         self.advance_time(duration_seconds)
         self.manifest.plan, self.manifest.position = None, self.manifest.plan
-        self.manifest.newest_point = SimpleNamespace(cut_time_ns=cut.time_ns)
+        self.manifest.newest_point = SimpleNamespace(
+            cut_time_ns=cut.time_ns, backup_time_ns=backup.time.time_ns()
+        )
 
 
 @pytest.fixture(params=[-3600, 0, 3600], ids="skew={}".format)
@@ -44,6 +46,12 @@ def sites(request, monkeypatch):
 def test_age_grows_while_the_primary_is_silent(sites):
     assert sites.advance_time(1) == pytest.approx(3, abs=1)
     assert sites.advance_time(400) == pytest.approx(403, abs=1)
+
+
+def test_restarted_receiver_does_not_understate_the_age(sites):
+    sites.advance_time(400)
+    sites.tracker = backup.PointAgeTracker()
+    assert sites.advance_time(1) >= 401
 
 
 def test_point_of_a_long_window_is_old_when_published(sites):

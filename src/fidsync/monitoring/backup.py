@@ -33,9 +33,9 @@ class GetBackupStatus(CrossSiteRequest[BackupStatus]):
 class PointAgeTracker:
     """Assigns each cut a time on the local monotonic clock, when a manifest first shows it.
 
-    The wall clocks of the two sites give an estimate, which two facts bound: a cut precedes the
-    first manifest that shows it, and follows the publication of the previous window. Clock skew
-    therefore shifts the age by no more than about one window, and a later clock jump not at all.
+    The wall clocks of the two sites give an estimate, which two facts bound: a cut precedes its
+    publication, and follows the publication of the previous window. Clock skew therefore shifts
+    the age by no more than about one window, and a later clock jump not at all.
     """
 
     def __init__(self) -> None:
@@ -49,7 +49,10 @@ class PointAgeTracker:
         point, plan, position = manifest.newest_point, manifest.plan, manifest.position
         position_time_ns = position.cut.time_ns if position else None
         point_time_ns = point.cut_time_ns if point else position_time_ns
-        cut_times = {point_time_ns: self._convert_time(point_time_ns)} if point_time_ns else {}
+        cut_times = {}
+        if point_time_ns:
+            backup_time_ns = point.backup_time_ns if point else None
+            cut_times[point_time_ns] = self._convert_time(point_time_ns, backup_time_ns)
         if position_time_ns != self._position_time_ns:
             self._position_time_ns = position_time_ns
             self._min_cut_time = self._previous_read_time
@@ -58,8 +61,9 @@ class PointAgeTracker:
         self._cut_times, self._previous_read_time = cut_times, read_time
         return time.monotonic() - cut_times[point_time_ns] if point_time_ns else None
 
-    def _convert_time(self, cut_time_ns: int) -> float:
-        estimate = time.monotonic() - max(0, time.time_ns() - cut_time_ns) / 1e9
+    def _convert_time(self, cut_time_ns: int, publication_time_ns: int | None = None) -> float:
+        wall_time_ns = min(cut_time_ns, publication_time_ns or cut_time_ns)
+        estimate = time.monotonic() - max(0, time.time_ns() - wall_time_ns) / 1e9
         return self._cut_times.get(cut_time_ns, max(self._min_cut_time, estimate))
 
 

@@ -45,6 +45,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     excluded_fids: BitMap64
     entry_count: int
     stats: WindowStats
+    backup_time_ns: UInt63 | None = None  # The receiver's wall clock at `clock_ns`.
 
 
 class Page(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,6 +1,7 @@
 """A repository: the commits that replication makes, and the views that recovery reads."""
 
 import contextlib
+import time
 from collections.abc import Iterator, Sequence
 from typing import Self
 
@@ -206,7 +207,9 @@ class Repository:
     ) -> Manifest:
         cut, previous, clock_ns = position.cut, manifest.newest_point, self.chain.read_clock()
         if previous and previous.point_id == position.point_id:
-            point = replace(previous, cut_time_ns=cut.time_ns, clock_ns=clock_ns)
+            point = replace(
+                previous, cut_time_ns=cut.time_ns, clock_ns=clock_ns, backup_time_ns=time.time_ns()
+            )
             return replace(manifest, newest_point=point)
         point = Point(
             point_id=position.point_id,
@@ -214,6 +217,7 @@ class Repository:
             cut_time_ns=cut.time_ns,
             first_cut_time_ns=cut.time_ns,
             clock_ns=clock_ns,
+            backup_time_ns=time.time_ns(),
             indexes=cut.indexes,
             open_fids=cut.open_fids,
             excluded_fids=_get_open_plan(manifest, plan_id).excluded_fids,
