@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
 from fidsync.rpc.protocol import Request
-from fidsync.rpc.server import Handlers
+from fidsync.rpc.router import Handlers
 from fidsync.sim import messages, operations
 from fidsync.sim.cleaner import Cleaner
 from fidsync.sim.database import Database
