@@ -3,6 +3,7 @@
 As a program, this module executes the pickled calls on its standard input.
 """
 
+import contextlib
 import ctypes
 import os
 import pickle
@@ -49,6 +50,17 @@ def punch_hole(path, offset, length):
             file.fileno(), keep_size_and_punch_hole, *bounds
         ):
             raise OSError(ctypes.get_errno(), "fallocate failed", path)
+
+
+def create_deep_symlink(path):
+    """Return the inode number of a new symlink in a striped directory beyond PATH_MAX."""
+    with contextlib.chdir(path):
+        for _ in range(17):
+            os.mkdir(name := "d" * 255)
+            os.chdir(name)
+        run_command("lfs", "mkdir", "-c", 2, "./striped")
+        os.symlink("target", "striped/symlink")
+        return os.lstat("striped/symlink").st_ino
 
 
 def serve_calls():

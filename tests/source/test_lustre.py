@@ -8,6 +8,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.source.errors import UnreadableFileError
+from fidsync.source.lustre.agent.llapi import convert_inode_number
 from fidsync.source.lustre.checks import list_setup_problems
 from tests.source import client_node, workload
 
@@ -85,6 +86,18 @@ def test_writes_are_found_after_objects_move_to_another_file(lustre_site):
         client.call(client_node.overwrite_data, client.get_path(path), b"C")
     expected = BitMap64([site.get_fid(migrated), site.get_fid(split)])
     assert expected <= list_unlogged_changes(site, cursor).fids
+
+
+def test_path_beyond_path_max_is_no_error(lustre_site):
+    site, path = lustre_site, lustre_site.client.get_path(lustre_site.create_directory())
+    fid = convert_inode_number(site.client.call(client_node.create_deep_symlink, path))
+    try:
+        assert site.source.resolve_fids(BitMap64([fid])) == {}
+        snapshot = site.source.open_snapshot(site.create_snapshot())
+    finally:
+        site.client.run_command("rm", "-r", path)
+    [stripe_fid] = snapshot.list_parents(BitMap64([fid]))
+    assert snapshot.resolve_migrations(BitMap64([fid, stripe_fid])) == {stripe_fid: 0}
 
 
 def test_data_on_mdt_is_refused(lustre_site):

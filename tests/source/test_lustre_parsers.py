@@ -17,7 +17,7 @@ from fidsync.source.lustre.agent.metadata import (
     parse_open_files,
 )
 from fidsync.source.lustre.agent.node import parse_mounts
-from fidsync.source.lustre.agent.send_stream import list_stream_files
+from fidsync.source.lustre.agent.send_stream import list_stream_files, list_stream_inodes
 from fidsync.source.lustre.messages import ChangelogUser
 from fidsync.source.lustre.records import RecordBlock
 from tests.changelog.capture import CAPTURE_DIRECTORY
@@ -93,6 +93,15 @@ def test_written_object_without_a_file_makes_the_changes_unknown(send_stream):
     assert (
         list_stream_files(io.BytesIO(send_stream.replace(b"trusted.fid", b"trusted.xyz"))) is None
     )
+
+
+def test_mdt_stream_names_inodes_but_no_stripe_or_update_log():
+    stream = gzip.decompress(read_capture("mdt-send-stream.bin.gz"))
+    # The last file has its attributes in a spill block.
+    local_fids = {parse_fid(f"0x2c0000404:{object_id}:0") for object_id in (2, 3, 4)}
+    striped_directory_fid = parse_fid("0x280000404:0x4:0x0")
+    assert set(list_stream_inodes(io.BytesIO(stream))) == {striped_directory_fid, *local_fids}
+    assert list_stream_inodes(io.BytesIO(stream.replace(b"trusted.lma", b"trusted.xyz"))) is None
 
 
 def test_incomplete_send_stream_is_rejected(send_stream):

@@ -45,7 +45,7 @@ def find_migration_effects(
         }
 
     # The replacement of a directory with its stripe logs only LYOUT, which counts as touching it.
-    named_fids = dirty.directories | (dirty.touched - dirty.written - file_fids)
+    named_fids = directories | dirty.directories | (dirty.touched - dirty.written - file_fids)
     named_fids -= dirty.created | dirty.removed | BitMap64([*aliases, *dirty.migrations])
     resolved = snapshot.resolve_migrations(named_fids | BitMap64(aliases.values()))
     unlogged = {old: new for old, new in resolved.items() if old != new and old in named_fids}

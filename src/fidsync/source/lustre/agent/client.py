@@ -1,7 +1,6 @@
 """Operations on a client node: the change log devices, paths, and snapshot mounts."""
 
 import errno
-import itertools
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -21,7 +20,6 @@ from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.messages import SnapshotNotMountedError
 
 _CLIENT = "client"
-_NO_PATH_ERRORS = (errno.ENOENT, errno.ENODATA, errno.ENAMETOOLONG, errno.EOVERFLOW)
 _READ_BYTES = 1 << 20
 
 
@@ -61,14 +59,9 @@ class ClientService:
         return True
 
     def resolve_fids(self, request: messages.ResolveFids) -> dict[int, bytes]:
-        mount_path, paths = self._node.get_client_mount().path, {}
-        for fid in itertools.filterfalse(llapi.is_reserved_fid, request.fids):
-            try:
-                paths[fid] = llapi.resolve_fid(mount_path, fid)
-            except OSError as error:
-                if error.errno not in _NO_PATH_ERRORS:
-                    raise
-        return paths
+        mount_path = self._node.get_client_mount().path
+        fids = (fid for fid in request.fids if not llapi.is_reserved_fid(fid))
+        return {fid: path for fid in fids if (path := llapi.resolve_fid(mount_path, fid))}
 
     def resolve_path(self, request: messages.ResolvePath) -> int | None:
         try:

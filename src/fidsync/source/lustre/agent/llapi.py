@@ -1,6 +1,7 @@
 """Bindings for liblustreapi and libc, and the binary formats of Lustre's extended attributes."""
 
 import ctypes
+import errno
 import functools
 import os
 import struct
@@ -12,6 +13,7 @@ from fidsync.changelog.fid import ROOT_FID, pack_fid, unpack_fid
 
 _FID = struct.Struct("<QI4x")
 _PATH_MAX = 4096
+_NO_PATH_ERRORS = (errno.ENOENT, errno.ENODATA, errno.ENAMETOOLONG, errno.EOVERFLOW, errno.ERANGE)
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _DIRECTORY_ENTRY = struct.Struct("=Q8xHx")  # Inode number, entry length. The name follows.
@@ -107,12 +109,16 @@ def get_data_version(descriptor: int) -> int:
     return version.value
 
 
-def resolve_fid(mount_path: Path, fid: int) -> bytes:
-    """Return the absolute path, within the file system, of the first link to `fid`."""
+def resolve_fid(mount_path: Path, fid: int) -> bytes | None:
+    """Return the first path of `fid` in the file system, or None if it has none within PATH_MAX."""
     path, encoded_fid = ctypes.create_string_buffer(_PATH_MAX), _FID.pack(*unpack_fid(fid))
     descriptor = os.open(mount_path, os.O_RDONLY | os.O_DIRECTORY)
     try:
         _call_function("llapi_fid2path_at", descriptor, encoded_fid, path, _PATH_MAX, None, None)
+    except OSError as error:
+        if error.errno in _NO_PATH_ERRORS:
+            return None
+        raise
     finally:
         os.close(descriptor)
     return b"/" + path.value.strip(b"/")

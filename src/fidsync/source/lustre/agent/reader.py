@@ -57,7 +57,9 @@ class SnapshotReader:
 
     def list_parents(self, request: messages.ListParents) -> BitMap64:
         parents = set(itertools.chain(*self._executor.map(self._read_parents, request.fids)))
-        return BitMap64(self._executor.map(self._find_visible_fid, parents))
+        # A stripe without a path stands for itself, and `resolve_migrations` reports it as absent.
+        fids = self._executor.map(lambda fid: self._find_visible_fid(fid) or fid, parents)
+        return BitMap64(list(fids))
 
     def resolve_migrations(self, request: messages.ResolveMigrations) -> dict[int, int]:
         new_fids = self._executor.map(self._resolve_migration, request.fids)
@@ -77,7 +79,7 @@ class SnapshotReader:
         return f"{self._mount_path}/.lustre/fid/[{format_fid(fid)}]"
 
     def _find_visible_fid(self, fid: int) -> int:
-        """Return 0 if `fid` is absent, its directory if it is a stripe, and otherwise `fid`."""
+        """Return `fid`, or its directory if it is a stripe. Return 0 if that cannot be found."""
         if llapi.is_reserved_fid(fid):
             return 0
         try:
@@ -86,7 +88,8 @@ class SnapshotReader:
             return 0
         except PermissionError:
             # Lustre refuses to look up a stripe, and gives it the path of its directory.
-            path = llapi.resolve_fid(self._mount_path, fid)
+            if (path := llapi.resolve_fid(self._mount_path, fid)) is None:
+                return 0
             if (directory_fid := llapi.resolve_path(self._mount_path, path)) == fid:
                 raise
             return directory_fid
