@@ -142,6 +142,16 @@ def test_owners_and_times(file_system):
     assert attributes.mtime_ns == attributes.ctime_ns > attributes.atime_ns
 
 
+def test_utime_and_writes_keep_their_order_if_the_clock_steps_back(file_system, monkeypatch):
+    client = file_system.client
+    client.write_file("/file", b"old")
+    monkeypatch.setattr("time.time_ns", lambda: 10**18)
+    client.utime("/file", 123)
+    assert client.stat("/file").mtime_ns == 123
+    client.write_file("/file", b"new")
+    assert client.stat("/file").mtime_ns >= 10**18
+
+
 def test_out_of_range_arguments_are_refused(file_system):
     client = file_system.client
     client.mknod("/file")

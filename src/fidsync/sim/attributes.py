@@ -81,7 +81,7 @@ def set_attributes(inode: Inode, operation: SetAttributes, time_ns: int) -> Inod
     if operation.atime_ns is not None:
         inode = replace(inode, atime_ns=operation.atime_ns)
     if operation.mtime_ns is not None:
-        inode = replace(inode, mtime_ns=operation.mtime_ns, utime_ns=time_ns)
+        inode = replace(inode, mtime_ns=operation.mtime_ns, utime_ns=operation.write_time_ns)
     return replace(inode, ctime_ns=time_ns)
 
 

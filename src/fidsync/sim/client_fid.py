@@ -199,7 +199,11 @@ class FidApi:
         mtime_ns: int | None = None,
     ) -> Task[None]:
         """Change the attributes that are not None. A `uid` or `gid` of -1 also means no change."""
-        operation = operations.SetAttributes(fid, mode, uid, gid, atime_ns, mtime_ns)
+        write_time_ns = 0
+        if mtime_ns is not None and is_regular_file(fid):
+            # The writer's clock may have been ahead of this client's.
+            _, write_time_ns = yield from self._get_size_and_write_time(fid)
+        operation = operations.SetAttributes(fid, mode, uid, gid, atime_ns, mtime_ns, write_time_ns)
         yield get_shard_index(fid), operation
 
     def setxattr(self, fid: int, name: bytes, value: bytes, flags: int = 0) -> Task[None]:

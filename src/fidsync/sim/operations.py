@@ -29,7 +29,7 @@ class Inode(Row, frozen=True):
     name: bytes
     symlink_target: bytes | None = None
     xattrs: dict[bytes, bytes] | None = None
-    utime_ns: int = 0  # When `mtime_ns` was last set explicitly. Only later writes override it.
+    utime_ns: int = 0  # Writes up to this time precede `mtime_ns`. Later ones override it.
 
 
 class Operation(msgspec.Struct, array_like=True, gc=False, tag=True):
@@ -121,6 +121,7 @@ class SetAttributes(Operation):
     gid: int | None
     atime_ns: int | None
     mtime_ns: int | None
+    write_time_ns: int  # Of the last write that `mtime_ns` overrides.
 
 
 class SetXattr(Operation):

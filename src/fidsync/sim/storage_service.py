@@ -129,7 +129,7 @@ class StorageService(Service):
         else:
             self._objects.put(fid, replace(stored, is_striped=True))
             return 0
-        time_ns = max(time_ns, stored.write_time_ns)
+        time_ns = max(time_ns, stored.write_time_ns + 1)
         stored = StoredObject(size, self._data_version, time_ns, stored.is_striped, extents)
         self._objects.put(fid, stored)
         return int(stored.is_striped)
