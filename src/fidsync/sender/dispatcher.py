@@ -72,9 +72,8 @@ class Dispatcher:
         """Return the results in task order. Running attempts are abandoned on an error."""
         if not tasks:
             return []
-        progress = self._progress
-        progress.task_type, progress.task_count = type(tasks[0]).__name__, len(tasks)
-        logger.info("tasks started", extra={"task_type": progress.task_type, "count": len(tasks)})
+        progress, task_type = self._progress, type(tasks[0]).__name__
+        logger.info("tasks started", extra={"task_type": task_type, "count": len(tasks)})
         outcomes: queue.SimpleQueue[tuple[int, ResultT | Exception]] = queue.SimpleQueue()
 
         def run_attempt(index: int) -> None:
@@ -89,6 +88,7 @@ class Dispatcher:
         duplicated_indexes: set[int] = set()
         slow_seconds = _MIN_SLOW_TASK_SECONDS
         while len(results) < len(tasks):
+            progress.task_type, progress.task_count = task_type, len(tasks)  # Steps can overlap.
             progress.completed_task_count = len(results)
             self._check_cancellation()
             now, server_count = time.monotonic(), pool.count_available_servers()
