@@ -98,9 +98,24 @@ and 5 s in `test_window_ends_although_the_link_fails_more_often`.
 Reading found no wrong result in two-phase commit, the commits that a snapshot completes,
 checkpoints, the cleaner or eviction. It found these:
 
-| Finding | Evidence |
-|---|---|
-| Barrier generations went backward when the first metadata server was restored from an older copy. A restarted storage server then gave all writes one data version, and a rewritten large file kept its old data in the backup. | Reproduced |
-| A flipped bit in the last log segment was taken for a torn tail, which dropped 9 of 10 acknowledged commits. | Reproduced |
-| A live listing can show both names of a cross-shard rename until the participant hears of the commit. Snapshots cannot. | Read |
-| A server keeps a row for every client that it has seen. | Read |
+| Finding | Evidence | Resolution |
+|---|---|---|
+| Barrier generations went backward when the first metadata server was restored from an older copy. A restarted storage server then gave all writes one data version, and a rewritten large file kept its old data in the backup. | Reproduced | Generations start at the wall time or above, and a storage server refuses one below its data version. |
+| A flipped bit in the last log segment was taken for a torn tail, which dropped 9 of 10 acknowledged commits. | Reproduced | A stated limit. A power loss can also leave valid frames after a torn one, so the two cannot be told apart. |
+| A live listing can show both names of a cross-shard rename until the participant hears of the commit. Snapshots cannot. | Read | A stated limit |
+| A server keeps a row for every client that it has seen. | Read | Unchanged |
+
+## Site certificates
+
+Any certificate of the authority could send any request, so a compromised backup host could freeze
+the primary or clear its logs. Refusing that certificate at the primary altogether was the simplest
+rule, but `verify --against-source` runs beside the repository, and operators would have copied the
+primary's key there. Request types that derive from `CrossSiteRequest` are therefore open to both
+sites, and all others require the primary's common name. A new type is closed by default.
+
+## A test that counted too early
+
+`test_sites_report_mass_deletion_and_a_silent_primary` failed once in CI: the log did not show
+exactly 400 records. The output lacked the actual count. By reading, the test could create files
+before the sender had registered its consumer, and a shard logs nothing until then. The test now
+waits for a first point, and then for the same metrics.

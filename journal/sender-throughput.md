@@ -37,6 +37,22 @@ Going from 4 to 8 senders gained nothing, and the cause took four guesses.
 4. *Cost per byte, not per file.* With 64-byte files and 6 senders, the rate is over 400,000 files/s.
    A sender spends 6 to 7 ns per byte: TLS twice, two hashes, zstd and about five copies.
 
+## Tuning that a noisy machine suggested
+
+On one virtual machine, large files reached only 4.9–5.1 Gb/s with no process saturated, and three
+changes looked useful. They were then timed alternately with the previous code, three verified runs
+each, on a quieter machine with 8 senders and 8 receivers. None was kept.
+
+| Version | 16.5 GB in large files, Gb/s | 2 million files of 1 KiB, files/s | On the noisy machine |
+|---|---|---|---|
+| cc9d8eb | 7.8–8.4 | 280,000–296,000 | |
+| `malloc` retains freed buffers; one Arrow conversion per run; batched lookups in the simulator | 8.1–8.4 | 285,000–305,000 | 13% more for large files from `malloc`; nothing from the other two |
+| The same, with 5 tasks per sender instead of 3 | 8.0–8.4 | | 8–36% more |
+
+Transparent huge pages lost most of the `malloc` gain there. That the copy step took 14.3–15.4 s in
+all nine runs pointed to the link emulator instead: it queued 5 ms of data, and a late tick left the
+link idle. It now queues 20 ms.
+
 ## What remains
 
 Python's `ssl` returns one 16 KiB record per call and gives up the GIL each time, so a connection

@@ -54,7 +54,9 @@ listed before any receiver started. Cut times came from the senders' logs.
    times of the last write and the last `utime` to choose the mtime. The source's own `stat` shows
    this on one machine, and the backup equaled the source. As a diagnosis, the same history was
    replayed with the simulator's rule in the model; all 190 points and 34 restores then matched.
-3. `status` once printed `ReduceTask 2 of 1`: the completed count is reset after the total is set.
+   `utime` now names the last write that it overrides, so no two clocks are compared.
+3. `status` once printed `ReduceTask 2 of 1`: two overlapping steps each set part of the progress.
+   Each now sets all of it.
 
 The guide's configuration steps worked. It did not say that `check --site primary` fails until the
 receivers run, that `status` at the backup connects to the primary, or that the host that ran `init`

@@ -44,7 +44,7 @@ def test_backup_site_can_observe_but_not_command_the_primary(cluster):
     cluster.run("sync", "--hold", "drill")
     cluster.run("verify", "--against-source")
     cluster.run("check", "--site", "backup")
-    for arguments in (["pause"], ["deregister", "--yes"]):
+    for arguments in (["pause"], ["resync", "/directory"], ["deregister", "--yes"]):
         assert "primary_tls.key_file" in cluster.run(*arguments, expected_exit_code=2).stderr
     for [node], request in [(config.senders, ApplyControls()), (config.receivers, ListKeys(""))]:
         with pytest.raises(ConfigurationError, match="fidsync primary site"):
