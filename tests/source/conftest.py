@@ -57,11 +57,13 @@ class LustreClient:
     def close_file(self, descriptor):
         self.call(os.close, descriptor)
 
-    @contextmanager
-    def inject_failure(self, location):
-        """Set Lustre's `fail_loc`, which affects only the servers on this client's node."""
+    def require_local_servers(self):
         if " mdt " not in self.run_command("lctl", "device_list"):
             pytest.skip("the MDTs are not on the client's node")
+
+    @contextmanager
+    def inject_failure(self, location):
+        self.require_local_servers()
         self.run_command("lctl", "set_param", "fail_val=0", f"fail_loc={location}")
         try:
             yield

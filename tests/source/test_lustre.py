@@ -1,13 +1,18 @@
 """Behavior that only a real Lustre file system has."""
 
 import os
+from contextlib import closing
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import ConfigurationError
 from fidsync.source.errors import UnreadableFileError
+from fidsync.source.factory import open_source
 from fidsync.source.lustre.agent.llapi import convert_inode_number
 from fidsync.source.lustre.checks import list_setup_problems
 from tests.source import client_node, workload
@@ -98,6 +103,14 @@ def test_path_beyond_path_max_is_no_error(lustre_site):
         site.client.run_command("rm", "-r", path)
     [stripe_fid] = snapshot.list_parents(BitMap64([fid]))
     assert snapshot.resolve_migrations(BitMap64([fid, stripe_fid])) == {stripe_fid: 0}
+
+
+def test_backup_site_can_mount_a_snapshot_but_not_freeze(lustre_site):
+    name, config = lustre_site.create_snapshot(), lustre_site.config
+    with closing(open_source(replace(config, primary_tls=config.backup_tls))) as source:
+        assert len(source.open_snapshot(name).read_inodes(BitMap64([ROOT_FID]))) == 1
+        with pytest.raises(ConfigurationError, match="primary site"):
+            source.freeze(2)
 
 
 def test_data_on_mdt_is_refused(lustre_site):

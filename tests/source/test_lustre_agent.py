@@ -237,6 +237,23 @@ def test_snapshot_is_released_while_an_ost_and_every_client_are_down(start_agent
         assert not snapshots["OST0001"]
 
 
+def test_large_read_is_split_into_bounded_requests(start_agents):
+    fid_counts = []
+
+    def list_parents(request):
+        fid_counts.append(len(request.fids))
+        return request.fids
+
+    handlers = {
+        messages.GetRoles: lambda _request: messages.NodeRoles([], True),
+        messages.ListParents: list_parents,
+    }
+    fids = BitMap64(range(60_000))
+    with open_source(start_agents(handlers)) as source:
+        assert source.open_snapshot("name").list_parents(fids) == fids
+    assert fid_counts == [25_000, 25_000, 10_000]
+
+
 def test_listing_reports_the_error_of_close(tmp_path, monkeypatch):
     for number in range(1000):  # More than one buffer.
         (tmp_path / os.fsdecode(b"%d\n\xff" % number * 40)).touch()

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fidsync.changelog.fid import format_fid
 from tests.source import workload
 from tests.source.deployment import start_deployment
 
@@ -18,7 +19,8 @@ def root(lustre_site):
     for name in ("moved", "unlogged"):
         client.mkdir(f"{root}/{name}")
         client.write_file(f"{root}/{name}/file", b"content")
-    client.mkdir(f"{root}/remote", shard_index=1)
+    client.mkdir(f"{root}/parent")
+    client.mkdir(f"{root}/parent/remote", shard_index=1)
     return root
 
 
@@ -62,6 +64,17 @@ def test_changes_whose_records_cannot_be_written(lustre_site, root, deployment):
 
 
 def test_entry_that_is_removed_without_its_inode(lustre_site, root, deployment):
-    client = lustre_site.client
-    client.run_command("lfs", "rm_entry", client.get_path(f"{root}/remote"))
+    client, parent = lustre_site.client, f"{root}/parent"
+    client.require_local_servers()
+    client.run_command("lfs", "rm_entry", client.get_path(f"{parent}/remote"))
     deployment.verify_next_point()
+
+    # LFSCK recreates the missing parent of the nameless directory in lost+found.
+    name = f"[{format_fid(lustre_site.get_fid(parent))}]-P-0"
+    client.rmdir(parent)
+    options = ["-M", f"{lustre_site.config.source.file_system}-MDT0000", "-t", "namespace"]
+    client.run_command("lctl", "lfsck_start", *options, "--all", "--reset")
+    client.run_command("lctl", "lfsck_query", *options, "--wait")
+    client.run_command("rm", "-r", client.get_path(f"/.lustre/lost+found/MDT0000/{name}"))
+    deployment.verify_next_point()
+    deployment.verify_repository()

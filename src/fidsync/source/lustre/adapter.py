@@ -116,6 +116,7 @@ class LustreSource:
         self._router = Router(config, tls)
         self._consumer = consumer
         self._changes = ChangeTracker(self._router, consumer)
+        self._snapshot_names: dict[int, str] = {}  # By barrier generation, until the thaw.
         self.shards: list[Shard] = [
             LustreShard(self._router, target, consumer) for target in self._router.metadata_targets
         ]
@@ -139,15 +140,21 @@ class LustreSource:
             raise
 
     def thaw(self, barrier: Barrier) -> bool:
+        snapshot_name = self._snapshot_names.pop(barrier.generation, None)
         try:
             indexes = self._read_indexes()
         finally:
             has_held = self._router.call_target(MGS, messages.Thaw(barrier.generation))
-        return has_held and indexes == barrier.indexes
+        has_held = has_held and indexes == barrier.indexes
+        if has_held and snapshot_name:
+            # The backup site may mount a snapshot, but not copy the configuration that it needs.
+            self._router.call_target(MGS, messages.ForkConfiguration(snapshot_name))
+        return has_held
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         targets = self._router.list_targets()
         self._router.call_targets(targets, lambda target: messages.CreateSnapshot(target, name))
+        self._snapshot_names[barrier.generation] = name
 
     def list_snapshots(self) -> list[str]:
         """Skip nodes that are down, so that the others release their part of a snapshot.

@@ -69,6 +69,10 @@ class Thaw(Request[bool]):
     generation: int
 
 
+class HasConfiguration(CrossSiteRequest[bool]):
+    snapshot_name: SnapshotName
+
+
 class ForkConfiguration(Request[None]):
     snapshot_name: SnapshotName
 

@@ -1,12 +1,13 @@
 """The snapshot interface on Lustre. A snapshot is mounted when it is first read."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
+from itertools import chain, islice
 
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, unite_bitmaps
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
@@ -17,6 +18,7 @@ from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SnapshotNotMountedE
 from fidsync.source.lustre.routing import Router
 
 _REMOUNT_INTERVAL_SECONDS = 30.0
+_MAX_REQUEST_FID_COUNT = 25_000  # The coordinator passes the FIDs of a whole window.
 
 
 class LustreSnapshot:
@@ -26,7 +28,7 @@ class LustreSnapshot:
         self._name = name
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        rows = self._call_client(messages.ReadInodes(self._name, fids))[1] if fids else []
+        rows = list(chain.from_iterable(self._read_batches(messages.ReadInodes, fids)))
         return pl.DataFrame(rows, INODE_SCHEMA, orient="row")
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
@@ -41,16 +43,17 @@ class LustreSnapshot:
             page = self._wait_for_read(self._router.executor.submit(agent.call, request))
 
     def list_parents(self, fids: BitMap64) -> BitMap64:
-        return self._call_client(messages.ListParents(self._name, fids))[1] if fids else BitMap64()
+        return unite_bitmaps(self._read_batches(messages.ListParents, fids))
 
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
-        return self._call_client(messages.ResolveMigrations(self._name, fids))[1] if fids else {}
+        replies = self._read_batches(messages.ResolveMigrations, fids)
+        return {old: new for reply in replies for old, new in reply.items()}
 
     def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
         return self._changes.list_metadata_changes(cursor, self._name)
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
-        rows = self._call_client(messages.ListExtents(self._name, fids))[1] if fids else []
+        rows = list(chain.from_iterable(self._read_batches(messages.ListExtents, fids)))
         return pl.DataFrame(rows, RANGE_SCHEMA, orient="row")
 
     def list_changed_ranges(self, versions: pl.DataFrame) -> pl.DataFrame | None:
@@ -59,6 +62,13 @@ class LustreSnapshot:
     def read_data(self, ranges: pl.DataFrame) -> Buffer:
         rows = ranges.select(RANGE_SCHEMA.names()).rows()
         return self._call_client(messages.ReadData(self._name, rows))[1] if rows else b""
+
+    def _read_batches(
+        self, create_request: Callable[[str, BitMap64], Request[ReplyT]], fids: BitMap64
+    ) -> Iterator[ReplyT]:
+        remaining_fids = iter(fids)
+        while batch := BitMap64(list(islice(remaining_fids, _MAX_REQUEST_FID_COUNT))):
+            yield self._call_client(create_request(self._name, batch))[1]
 
     def _call_client(self, request: Request[ReplyT]) -> tuple[Client, ReplyT]:
         def call_agent(agent: Client) -> tuple[Client, ReplyT]:
@@ -83,7 +93,8 @@ class LustreSnapshot:
         router, name = self._router, self._name
         if name not in router.call_target(ROOT_TARGET, messages.ListSnapshots(ROOT_TARGET)):
             raise SnapshotMissingError(f"snapshot {name} does not exist on {ROOT_TARGET}")
-        router.call_target(MGS, messages.ForkConfiguration(name))
+        if not router.call_target(MGS, messages.HasConfiguration(name)):  # Lost in a crash.
+            router.call_target(MGS, messages.ForkConfiguration(name))
         router.call_target(ROOT_TARGET, messages.MountSnapshot(ROOT_TARGET, name))
         router.call_targets(
             router.list_targets(), lambda target: messages.MountSnapshot(target, name)

@@ -57,6 +57,10 @@ class ManagementService:
                 run_tool("lctl", "barrier_thaw", self._node.file_system)
             return state == "frozen"
 
+    def has_configuration(self, request: messages.HasConfiguration) -> bool:
+        with self._node.lock_for_mount(MGS, request.snapshot_name):
+            return _has_configuration(self._node.get_snapshot_file_system(request.snapshot_name))
+
     def fork_configuration(self, request: messages.ForkConfiguration) -> None:
         name = self._node.get_snapshot_file_system(request.snapshot_name)
         with self._node.lock_for_mount(MGS, request.snapshot_name):

@@ -1,6 +1,7 @@
 """Reads a mounted snapshot by FID, through the directory `.lustre/fid`."""
 
 import errno
+import functools
 import hashlib
 import itertools
 import os
@@ -78,40 +79,46 @@ class SnapshotReader:
             return str(self._mount_path)
         return f"{self._mount_path}/.lustre/fid/[{format_fid(fid)}]"
 
-    def _find_visible_fid(self, fid: int) -> int:
-        """Return `fid`, or its directory if it is a stripe. Return 0 if that cannot be found."""
-        if llapi.is_reserved_fid(fid):
-            return 0
-        try:
-            os.close(os.open(self._get_path(fid), os.O_PATH | os.O_NOFOLLOW))
-        except FileNotFoundError:
-            return 0
-        except PermissionError:
-            # Lustre refuses to look up a stripe, and gives it the path of its directory.
-            if (path := llapi.resolve_fid(self._mount_path, fid)) is None:
-                return 0
-            if (directory_fid := llapi.resolve_path(self._mount_path, path)) == fid:
-                raise
-            return directory_fid
-        return fid
+    @functools.cached_property
+    def _lost_and_found_fids(self) -> set[int]:
+        """LFSCK's directories have normal FIDs, although no listing of the root leads to them."""
+        entries = llapi.read_directory(f"{self._mount_path}/.lustre/lost+found")
+        return {llapi.convert_inode_number(inode_number) for _, inode_number in entries}
 
-    def _stat_inode(self, fid: int) -> os.stat_result | None:
-        """Return None unless a directory entry names `fid`."""
-        if llapi.is_reserved_fid(fid):
-            return None
-        # A single lstat would also report ENOENT for a file whose OST object is lost.
+    @contextmanager
+    def _open_inode(self, fid: int) -> Iterator[tuple[int, int | None]]:
+        """Yield `fid` and its descriptor, the directory of a stripe and None, or 0 and None."""
+        if llapi.is_reserved_fid(fid) or fid in self._lost_and_found_fids:
+            yield 0, None
+            return
         try:
             descriptor = os.open(self._get_path(fid), os.O_PATH | os.O_NOFOLLOW)
         except FileNotFoundError:
-            return None
+            yield 0, None
         except PermissionError:
-            if self._find_visible_fid(fid) == fid:
+            # Lustre refuses to look up a stripe, which includes the old FID of a partly migrated
+            # directory, and gives it the path of its directory.
+            path = llapi.resolve_fid(self._mount_path, fid)
+            if (directory_fid := llapi.resolve_path(self._mount_path, path) if path else 0) == fid:
                 raise
-            return None  # The old FID of a partly migrated directory is one of its stripes.
-        try:
+            yield directory_fid, None
+        else:
+            try:
+                yield fid, descriptor
+            finally:
+                os.close(descriptor)
+
+    def _find_visible_fid(self, fid: int) -> int:
+        with self._open_inode(fid) as (visible_fid, _):
+            return visible_fid
+
+    def _stat_inode(self, fid: int) -> os.stat_result | None:
+        """Return None unless a directory entry names `fid`."""
+        # A single lstat would also report ENOENT for a file whose OST object is lost.
+        with self._open_inode(fid) as (_, descriptor):
+            if descriptor is None:
+                return None
             status = os.fstat(descriptor)
-        finally:
-            os.close(descriptor)
         if llapi.convert_inode_number(status.st_ino) != fid:
             raise InvalidFidError(f"inode number {status.st_ino:#x} is not FID {format_fid(fid)}")
         return status if status.st_nlink else None

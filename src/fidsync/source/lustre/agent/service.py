@@ -47,6 +47,7 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.ListRegisteredTargets: management.list_targets,
         messages.Freeze: management.freeze,
         messages.Thaw: management.thaw,
+        messages.HasConfiguration: management.has_configuration,
         messages.ForkConfiguration: management.fork_configuration,
         messages.EraseConfiguration: management.erase_configuration,
         messages.GetState: state.get_value,
