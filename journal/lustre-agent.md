@@ -38,3 +38,20 @@ It came back at 917, and different operations received 918 and 919.
 A restarted server mounts no snapshot, and a client would wait for it indefinitely while its agent
 keeps sending heartbeats. So a read repeats the idempotent mount every 30 s. With two targets
 unmounted, a read completed in 34 s.
+
+## Review against Lustre's source
+
+[Replicating migrations](lustre-migration.md) has the findings about records. The others:
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| `readdir` takes an unreadable stripe for an empty one (`stripe_dirent_load`), and only `close` reports it. `os.scandir` discards that result, so a listing would have deleted the stripe's entries from the backup. | Guest, `fail_loc=0x105`: no error | Read the entries through libc, and check `close`. |
+| `fid2path` answers ERANGE beyond PATH_MAX. Any user could have stopped replication with a large file there. | Guest: ERANGE | Such a FID has no path. |
+| With one OST or every client down, no target released its snapshot. | Code | Nodes that are down are skipped, and report their part later. |
+| The backup site could not mount a snapshot, because that copied the configuration logs. | Code | The cut copies them after the thaw. |
+| The coordinator sent all FIDs of a window in one request. | Code | 25,000 per request |
+| Later pages of a listing did not repeat the mount, so they could wait forever. | Code | They do. |
+
+A suspicion that was wrong: `lfs mirror split` does not update `trusted.fid` on the objects that it
+moves, so I expected later writes to be attributed to the old file. Every write sets the attribute
+again (`ofd_object_ff_update`), and the test passed on the old code.
