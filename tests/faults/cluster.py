@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import os
 import secrets
 import signal
 import subprocess
@@ -155,10 +156,11 @@ class FaultCluster(Cluster):
         ]
         # Any local state of a node is then in the directory that a disk loss empties.
         directory = node.data_directory
+        module_paths = [PROJECT_DIRECTORY / "src", PROJECT_DIRECTORY, os.getenv("PYTHONPATH")]
         environment = [
             f"HOME={directory}",
             f"TMPDIR={directory}",
-            f"PYTHONPATH={PROJECT_DIRECTORY}/src:{PROJECT_DIRECTORY}",
+            "PYTHONPATH=" + ":".join(str(path) for path in module_paths if path),
         ]
         launcher = [sys.executable, "-m", "tests.faults.node", self.directory, node.role, node.name]
         command = [*KILL_WITH_PARENT, "env", "-C", directory, *environment, *launcher, *arguments]
