@@ -2,6 +2,8 @@
 
 import pytest
 
+from fidsync.monitoring.reader import StatusReader
+
 pytestmark = pytest.mark.parametrize("is_folded", [False, True], ids=["records", "flags"])
 
 
@@ -37,6 +39,28 @@ def test_record_of_a_file_deleted_since_does_not_block(scenario, is_folded):
             scenario.client.rewrite_file(path)
             scenario.execute_operation("unlink", path)
     scenario.assert_replicated()
+
+
+def test_rewritten_and_recreated_checkpoint_is_sent_once(scenario, is_folded):
+    path, file_bytes = f"{scenario.create_root(f'hot-{is_folded}')}/checkpoint", 1 << 20
+    status_reader = StatusReader(scenario.config, flag_timeout_seconds=1)
+
+    def count_sent_bytes():
+        return sum(node.sent_bytes or 0 for node in status_reader.read_status().nodes)
+
+    initial_bytes = count_sent_bytes()
+    with scenario.share_window(is_folded):
+        for generation in range(3):
+            if generation:
+                scenario.execute_operation("unlink", path)
+            scenario.execute_operation("create", path, value=0o644)
+            for index in range(5):
+                scenario.execute_operation("write", length=file_bytes, value=5 * generation + index)
+                scenario.execute_operation("close")
+                scenario.execute_operation("open", path)
+            scenario.execute_operation("close")
+    scenario.assert_replicated()
+    assert file_bytes <= count_sent_bytes() - initial_bytes < 2 * file_bytes
 
 
 def test_names_need_not_be_text(scenario, is_folded):
