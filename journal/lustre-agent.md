@@ -55,3 +55,13 @@ unmounted, a read completed in 34 s.
 A suspicion that was wrong: `lfs mirror split` does not update `trusted.fid` on the objects that it
 moves, so I expected later writes to be attributed to the old file. Every write sets the attribute
 again (`ofd_object_ff_update`), and the test passed on the old code.
+
+## Emulation
+
+On a busy host, a point took up to five minutes, and the guest spent 68% of its CPU in the kernel
+while the agent answered polls. I suspected the RPC server's thread switch interval of 0.2 ms, and
+started the agent with 20 ms for the later runs. The host's load fell at the same time, so the gain
+is not measured.
+
+That restart failed one test: it ended the cut that a `sync` had requested, and a request advances
+only one cut. The next was an hour away, so the request timed out.
