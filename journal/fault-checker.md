@@ -91,3 +91,25 @@ was right, but the rows stayed and `verify` reported them. A regression test fai
 
 A test of the source contract assumed that a barrier expires on all servers at the same instant. It
 now allows them one second; its assertions are unchanged.
+
+## The check before release 0.1
+
+A second model, which wrote neither the product nor the checker, compared the promises in the brief,
+the README and `docs/` with `docs/guarantees.md`. It also read the product changes from cc9d8eb to
+6055499, except those of the Lustre adapter.
+
+**Promises.** Five were missing from the page: lag, merging, damage, confinement and authentication.
+Merging had a benchmark but no test, and now has one.
+
+**Changed tests.** Those of aead80a, 14ba932, 415e9db and 309079c keep every assertion. Two now wait
+for the same exact value instead of reading it once, and 309079c compares more owners than before.
+
+**Defects at 6055499.** The campaign never gives a source server an old disk, and the tests of that
+case used directories or rolled back only one server. A script that was meant to confirm a limit
+showed that `resync /` did not repair a file, which led to the first two.
+
+| Scenario | Result | Cause |
+|---|---|---|
+| All source servers are restored from an older copy. | After the full comparison, `status` was `ok` and three of three large files had wrong data. | Changed ranges were requested since a data version that the source no longer had. A restored storage server also reused the version of the lost writes. |
+| The same, and clients pass the published index before the next cut. | No comparison started. Three deleted files stayed, and three new ones were never copied. | Only an index below the published one revealed a rollback. |
+| Receivers restart with their own clock an hour behind. | A point of 30 s was reported as 1.2 s old, without `point_stale`. | After a restart, only wall clocks give the age. |

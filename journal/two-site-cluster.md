@@ -58,6 +58,14 @@ listed before any receiver started. Cut times came from the senders' logs.
 3. `status` once printed `ReduceTask 2 of 1`: two overlapping steps each set part of the progress.
    Each now sets all of it.
 
+Another model then tested the first two fixes through the command line, on one machine with shifted
+process clocks. The primary was 10 minutes ahead, and the objective was 20 s.
+
+| Test | At 3356dc9 | At 6055499 |
+|---|---|---|
+| The primary is killed, and both receivers restart 25 s later | Age 1.1 s, no `point_stale` | Age 25.3 s, `point_stale` |
+| `utime` of a small and a striped file after a step of 20 minutes backward, then `restore` | The times of the writes | The requested time |
+
 The guide's configuration steps worked. It did not say that `check --site primary` fails until the
 receivers run, that `status` at the backup connects to the primary, or that the host that ran `init`
 keeps both keys. It does now.
