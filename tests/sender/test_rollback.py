@@ -1,13 +1,17 @@
 """Storage that returns to an earlier state while replication is running."""
 
-import itertools
 import random
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
+import pytest
+
+from fidsync.errors import FidsyncError
 from fidsync.sender.control import request_sync
+from fidsync.sender.rollback import record_cut
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.stats import read_stats
+from tests.sender.test_lease import MemoryStateStore
 from tests.support.waiting import wait_until
 
 
@@ -27,40 +31,13 @@ def test_window_is_repeated_if_its_pack_disappears(cluster):
     assert "has disappeared" in cluster.read_log("sender0")
 
 
-def test_rolled_back_shard_causes_full_comparison(create_cluster, tmp_path):
-    cluster = create_cluster(shards=1, storage_nodes=1)
-    source_config = cluster.config.source
-    servers = [*source_config.metadata_servers, *source_config.storage_servers]
-
-    def restart_servers(update_disk):
-        for server in servers:
-            cluster.kill_node(server.name)
-            update_disk(server.data_directory, tmp_path / server.name)
-        cluster.start_nodes()
-
-    def restore_disk(data_directory, copy_directory):
-        shutil.rmtree(data_directory)
-        shutil.copytree(copy_directory, data_directory)
-
-    def create_directories(prefix, count):
-        with SimulatorClient(cluster.config) as client:
-            client.run_tasks(client.paths.mkdir(f"/{prefix}{index}") for index in range(count))
-
-    request_sync(cluster.config, timeout_seconds=60)
-    restart_servers(shutil.copytree)
-    create_directories("lost", 5)
-    request_sync(cluster.config, timeout_seconds=60)
-    restart_servers(restore_disk)
-    wait_until(lambda: "were rolled back" in str(cluster.get_status()))
-    attempt_indexes = itertools.count()
-
-    def pass_published_index():
-        # Each failed cut registers the consumer anew, and nothing is logged in between.
-        create_directories(f"new{next(attempt_indexes)}-", 10)
-        return read_stats(cluster.config).shards[0].current_index >= 10
-
-    wait_until(pass_published_index)
-    cluster.run("verify", "--against-source")
+def test_rollback_of_the_log_alone_stays_detected_after_its_index_recovers():
+    shard = SimpleNamespace(state_store=MemoryStateStore())
+    previous = SimpleNamespace(indexes=[5], cut_counts={0: record_cut("test", None, [5], 0, shard)})
+    assert record_cut("test", previous, [5], 0, shard) == 2
+    for index in (4, 6):
+        with pytest.raises(FidsyncError, match="shard 0 was rolled back"):
+            record_cut("test", previous, [index], 0, shard)
 
 
 def test_rolled_back_metadata_server_reuses_no_data_version(create_cluster, tmp_path):
@@ -83,6 +60,9 @@ def test_rolled_back_metadata_server_reuses_no_data_version(create_cluster, tmp_
     shutil.rmtree(data_directory)
     shutil.copytree(tmp_path / "older", data_directory)
     cluster.start_nodes()
+    wait_until(lambda: "shard 0 was rolled back" in str(cluster.get_status()))
+    cluster.run("promote", "--yes")
+    cluster.run("failback", "--no-copy")
     publish_large_file(b"b")
     publish_large_file(b"c")
     cluster.run("verify", "--against-source")

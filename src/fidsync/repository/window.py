@@ -14,6 +14,7 @@ class Cut(msgspec.Struct, frozen=True, kw_only=True):
     registration_ids: list[int]
     open_fids: BitMap64
     unlogged_cursor: bytes
+    cut_counts: dict[int, int] = {}  # By shard index. A shard with a lower count was rolled back.
 
 
 class Walk(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,14 +7,15 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 from pyroaring import BitMap64
 
 from fidsync.config import ReplicationConfig
-from fidsync.errors import FidsyncError
 from fidsync.repository.window import Cut
 from fidsync.sender.flags import FlagStore
+from fidsync.sender.rollback import record_cut
 from fidsync.sender.segments import require_consumer
 from fidsync.source.errors import BarrierError, ConsumerMissingError
 from fidsync.source.interface import Consumer, Shard, Source
@@ -78,8 +79,7 @@ class SourceController:
             },
         )
 
-        if previous:
-            self._check_indexes(previous.indexes, indexes)
+        cut_counts = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
         # Without a consumer a shard logs nothing, and its indexes show no gap.
         registration_ids = self._map_shards(self._get_registration_id)
         if registration_ids != [point.consumer.registration_id for point in carry_points]:
@@ -96,6 +96,7 @@ class SourceController:
             indexes=indexes,
             carry_indexes=[point.carry_index for point in carry_points],
             registration_ids=registration_ids,
+            cut_counts=dict(enumerate(cut_counts)),
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
         )
@@ -129,17 +130,6 @@ class SourceController:
             return _CarryPoint(consumer.position, consumer)  # No clear to repeat: carry over all.
         shard.clear_records(self._consumer, consumer.position)
         return _CarryPoint(log.current_index, consumer)
-
-    def _check_indexes(self, published_indexes: list[int], indexes: list[int]) -> None:
-        if shard_indexes := [i for i, index in enumerate(indexes) if index < published_indexes[i]]:
-            # The shard will reuse indexes. A new registration forces a full comparison.
-            for shard_index in shard_indexes:
-                self._source.shards[shard_index].deregister_consumer(self._consumer)
-            self.register_consumer()
-            raise FidsyncError(
-                f"shards {shard_indexes} were rolled back: indexes {indexes} precede the published "
-                f"{published_indexes}; a full comparison starts when they have passed those"
-            )
 
     def _get_registration_id(self, _shard_index: int, shard: Shard) -> int:
         return require_consumer(shard.get_log_state(self._consumer), self._consumer).registration_id
