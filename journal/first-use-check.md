@@ -50,4 +50,10 @@ No check found lost data or a wrong recovery point. This table gives the behavio
 `make demo`, `make test`, installation, use without root, S3, retention, a full disk, the mass
 deletion alert, metrics, the webhook, the dashboard, a continuous mirror, `--at`, `init`, `diff`,
 `history`, `exclude`, `deregister` and the effect of rate limits. The generated file variants timed
-out after about 20 of 52.
+out after about 20 of 52; the [release review](release-review.md) ran them all.
+
+## Without root
+
+At 6055499, a new user with Debian's Python 3.11 cloned the repository. `make demo` passed in 79 s,
+installation included. `make test` passed 644 tests and skipped 61 that need root, FUSE, MinIO or
+Lustre. The demo also passed from a wheel in another environment, in 50 s.

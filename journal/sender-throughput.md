@@ -50,8 +50,9 @@ each, on a quieter machine with 8 senders and 8 receivers. None was kept.
 | The same, with 5 tasks per sender instead of 3 | 8.0–8.4 | | 8–36% more |
 
 Transparent huge pages lost most of the `malloc` gain there. That the copy step took 14.3–15.4 s in
-all nine runs pointed to the link emulator instead: it queued 5 ms of data, and a late tick left the
-link idle. It now queues 20 ms.
+all nine runs pointed to the link emulator instead: it queued 5 ms of data, so a late tick could leave
+the link idle. With 20 ms and 27 GB, the rate was 7.7–8.7 Gb/s, which does not confirm that guess.
+The emulator's one thread and each sender were 70–80% busy.
 
 ## What remains
 
