@@ -113,3 +113,8 @@ showed that `resync /` did not repair a file, which led to the first two.
 | All source servers are restored from an older copy. | After the full comparison, `status` was `ok` and three of three large files had wrong data. | Changed ranges were requested since a data version that the source no longer had. A restored storage server also reused the version of the lost writes. |
 | The same, and clients pass the published index before the next cut. | No comparison started. Three deleted files stayed, and three new ones were never copied. | Only an index below the published one revealed a rollback. |
 | Receivers restart with their own clock an hour behind. | A point of 30 s was reported as 1.2 s old, without `point_stale`. | After a restart, only wall clocks give the age. |
+
+The first proposal was to distrust data versions during a walk. A restored source also reuses FIDs,
+so bae4f55 instead counts cuts on each shard and stops publication until a new epoch begins. That
+replaces the promise of an automatic comparison, and its test. A rollback of storage servers alone,
+and the third defect, remain as documented limits.
