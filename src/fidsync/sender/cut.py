@@ -79,11 +79,11 @@ class SourceController:
             },
         )
 
-        cut_counts = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
         # Without a consumer a shard logs nothing, and its indexes show no gap.
         registration_ids = self._map_shards(self._get_registration_id)
         if registration_ids != [point.consumer.registration_id for point in carry_points]:
             raise ConsumerMissingError(f"consumer {self._consumer!r} was deregistered during a cut")
+        cut_counts = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
         unlogged = self._source.list_unlogged_changes(
             previous.unlogged_cursor if previous else None, snapshot_name
         )
