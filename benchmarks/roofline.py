@@ -40,7 +40,9 @@ def scan_records(data):
 
 
 def pack_files(file_bytes):
-    chunks = pl.select(fid=pl.int_range(len(DATA) // file_bytes), offset=0, length=file_bytes)
+    chunks = pl.select(
+        fid=pl.int_range(len(DATA) // file_bytes), offset=0, length=file_bytes, point_id=1
+    )
     locations, pack = encode_pack("pack", DATA, chunks["length"])
     compute_checksum(pack)
     encode_run(CHUNKS, chunks.hstack([hash_chunks(DATA, chunks["length"]), *locations]), "chunks")
