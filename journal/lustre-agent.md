@@ -65,3 +65,14 @@ is not measured.
 
 That restart failed one test: it ended the cut that a `sync` had requested, and a request advances
 only one cut. The next was an hour away, so the request timed out.
+
+## Runs of commit 979e8fd
+
+The load test ran twice. The first run failed after one verified point: MDT0000 evicted the live
+client when a lock callback timed out after 102 s, and the workload got ESHUTDOWN. I did not find the
+cause. That guest still had a snapshot mounted from a test that I had killed after its window, the
+first after an LFSCK, had run for six minutes. On new guests both tests passed: 2,225 operations, 12
+consecutive points equal to their snapshots, and the last equal to the live tree.
+
+`test_lustre.py`, the contract suite and a failback passed too. One contract test failed first,
+because the failback's change log user kept the records that the test had cleared.
