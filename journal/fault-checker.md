@@ -118,3 +118,25 @@ The first proposal was to distrust data versions during a walk. A restored sourc
 so bae4f55 instead counts cuts on each shard and stops publication until a new epoch begins. That
 replaces the promise of an automatic comparison, and its test. A rollback of storage servers alone,
 and the third defect, remain as documented limits.
+
+**Runs.** None found a violation, and every published point was checked. The last four ran on 32
+cores after the last product change, and the others on 2 shared cores.
+
+| Run | Seeds | Commit | Faults | Points | Clears | Maximum point age |
+|---|---|---|---|---|---|---|
+| One cluster | 9000 | 6055499 | 21 | 41 | 580 | 35.7 s |
+| MinIO with one of 4 nodes destroyed | 9001 | 6055499 | 12 | 18 | 1,002 | 13.9 s |
+| Outage, 20,000 files | 9002 | 6055499 | | | | |
+| 499 changes/s, `--spare-source` | 9003 | 80b660e | 12 | 15 | 3,100 | 31.4 s |
+| One cluster | 9004 | 80b660e | 31 | 48 | 410 | 26.6 s |
+| One cluster at a time | 9005, 9006 | 50ea72b | 80 | 169 | 2,484 | 34.4 s |
+| 24 clusters | 9100 to 9123 | c8e7c6e | 1,023 | 1,986 | 21,874 | 38.2 s |
+| 39,920 changes/s, `--spare-source` | 9200 | c8e7c6e | 22 | 24 | 604 | 25.4 s |
+| MinIO with one of 4 nodes destroyed | 9300 to 9303 | c8e7c6e | 82 | 175 | 1,721 | 24.3 s |
+| Outage, 1 million files | 9400 | c8e7c6e | | | | |
+
+The 24 clusters had a fault at 180 of 233 steps. In the last run, the longest log had 13,335 records
+at a cap of 10,000, and the resync read 40,691 inodes. Seed 9001 was started twice: the first time no
+node came up, because the harness dropped the caller's `PYTHONPATH` (fixed in 01a75c4).
+
+The campaign still has no fault that rolls back a source server; one scripted test covers that.
