@@ -5,9 +5,9 @@ the backup up to date; only a new epoch can. Its index soon passes the published
 shard also keeps a count of cuts, which advances only while this check passes.
 """
 
-from fidsync.errors import FidsyncError
 from fidsync.repository.window import Cut
 from fidsync.sender.state import Register
+from fidsync.source.errors import create_rollback_error
 from fidsync.source.interface import Shard
 
 
@@ -21,9 +21,6 @@ def record_cut(
         if has_lost_records := indexes[shard_index] < previous.indexes[shard_index]:
             counter.delete_value()  # The state store may not have been rolled back with the log.
         if has_lost_records or cut_count < previous.cut_counts.get(shard_index, 0):
-            raise FidsyncError(
-                f"shard {shard_index} was rolled back to before the last published cut; to "
-                "replicate it as it is, run `fidsync promote` and `fidsync failback --no-copy`"
-            )
+            raise create_rollback_error(f"shard {shard_index}")
     counter.swap_value(cut_count, indexes[shard_index])  # It fails only if the count has advanced.
     return cut_count + 1

@@ -43,7 +43,7 @@ class Database:
         self.log = SegmentLog(directory)
         self.snapshots = Snapshots[int]()  # Each refers only to payloads before its address.
         self.flush_callbacks: list[Callable[[], None]] = []  # Run before each frame is built.
-        self._directory = directory
+        self.directory = directory
         self._label = label
         self._compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
         self._tables: dict[str, AnyTable] = {}
@@ -63,7 +63,7 @@ class Database:
         return table
 
     def recover_tables(self) -> None:
-        checkpoint = read_checkpoint(self._directory, self._label)
+        checkpoint = read_checkpoint(self.directory, self._label)
         self._checkpoint_segment = checkpoint.first_segment
         try:
             for frame in checkpoint.frames:
@@ -71,7 +71,7 @@ class Database:
             for payload_length, body in self.log.recover_frames(checkpoint.first_segment):
                 self._count_replay_cost(self._replay_frame(body), payload_length)
         except zstandard.ZstdError as error:
-            raise CorruptDataError(f"a frame in {self._directory} is corrupt: {error}") from error
+            raise CorruptDataError(f"a frame in {self.directory} is corrupt: {error}") from error
         self.snapshots.update(dict.fromkeys(self.snapshots, self.log.end_address))
 
     def increment_counter(self, name: str) -> int:
@@ -149,7 +149,7 @@ class Database:
                 )
         frames.append(self._encode_frame(snapshot_names, None, {}))
         checkpoint = Checkpoint(self._label, first_segment, frames)
-        await asyncio.to_thread(write_checkpoint, self._directory, checkpoint)
+        await asyncio.to_thread(write_checkpoint, self.directory, checkpoint)
         self._checkpoint_segment = first_segment
 
     def _log_changes(self) -> None:

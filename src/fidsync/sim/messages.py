@@ -70,6 +70,12 @@ class ListSnapshots(CrossSiteRequest[list[str]]):
     pass
 
 
+class CheckGeneration(Request[None]):
+    """Fail unless the server created a snapshot under this barrier."""
+
+    generation: int
+
+
 class DestroySnapshot(Request[None]):
     name: str
 
@@ -213,7 +219,15 @@ class RelayRequest(Request[list[Any]]):
 
     start_index: int
     end_index: int
-    request: Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
+    request: (
+        Freeze
+        | Thaw
+        | CreateSnapshot
+        | ListSnapshots
+        | CheckGeneration
+        | DestroySnapshot
+        | GetStats
+    )
 
 
 class EvictClient(Request[None]):

@@ -14,6 +14,7 @@ from fidsync.sim.database import Database
 from fidsync.sim.messages import ClientEvictedError, ExecuteBatch, FrozenState, ServerStats
 from fidsync.sim.operations import Query, Row
 from fidsync.sim.tables import Table
+from fidsync.source.errors import create_rollback_error
 
 # One per operation of a batch. None for a query, or for a modification that has not run.
 Outcomes = list[int | None]
@@ -36,6 +37,8 @@ class Service(abc.ABC):
         self.barrier = ServerBarrier()
         self.stats = ServerStats()
         self._last_batches = database.add_table("batches", Table[int, _LastBatch](int, _LastBatch))
+        # The generations of all past snapshots, as the first of each consecutive range by its last.
+        self._generation_ranges = database.add_table("generations", Table[int, int](int, int))
         self._client_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def get_handlers(self) -> Handlers:
@@ -46,6 +49,7 @@ class Service(abc.ABC):
             messages.CreateSnapshot: self._create_snapshot,
             messages.ListSnapshots: lambda _: list(self.database.snapshots),
             messages.DestroySnapshot: lambda request: self.database.destroy_snapshot(request.name),
+            messages.CheckGeneration: self._check_generation,
             messages.GetStats: lambda _: self.get_stats(),
         }
 
@@ -127,6 +131,14 @@ class Service(abc.ABC):
             raise FidsyncError(f"snapshot name {request.name!r} is empty or in use")
         with self.database.create_snapshot(request.name):
             self.complete_snapshot(request)
+        ranges, generation = self._generation_ranges, request.generation
+        ranges.put(generation, ranges.get(generation - 1, generation))
+        ranges.put(generation - 1, None)
+
+    def _check_generation(self, request: messages.CheckGeneration) -> None:
+        ranges = self._generation_ranges.rows.items()
+        if not any(first <= request.generation <= last for last, first in reversed(ranges)):
+            raise create_rollback_error(f"data directory {self.database.directory}")
 
     async def _thaw(self, request: messages.Thaw) -> bool:
         """Make the cut durable only after the thaw, so that clients do not wait for the disk."""

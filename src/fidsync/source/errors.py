@@ -17,3 +17,10 @@ class SnapshotMissingError(FidsyncError):
 
 class UnreadableFileError(FidsyncError):
     """A file exists but cannot be read. The message contains its FID."""
+
+
+def create_rollback_error(server: str) -> FidsyncError:
+    return FidsyncError(
+        f"{server} was rolled back to before the last published cut; to replicate it as it is, "
+        "run `fidsync promote` and `fidsync failback --no-copy`"
+    )

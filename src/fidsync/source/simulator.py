@@ -72,6 +72,7 @@ class SimulatorSource:
         self._source_config = get_simulator_config(config)
         self._connections = Connections(config)
         self._metadata_servers = self._connections.metadata_servers
+        self._snapshot_generations: dict[str, int] = {}
         self.shards: list[Shard] = [SimulatorShard(server) for server in self._metadata_servers]
 
     def get_identity(self) -> str:
@@ -102,6 +103,7 @@ class SimulatorSource:
         assert isinstance(barrier, _Barrier)
         request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
         self._connections.call_all_servers(request)
+        self._snapshot_generations[name] = barrier.generation
 
     def list_snapshots(self) -> list[str]:
         names = self._connections.call_all_servers(messages.ListSnapshots())
@@ -109,6 +111,7 @@ class SimulatorSource:
 
     def destroy_snapshot(self, name: str) -> None:
         self._connections.call_all_servers(messages.DestroySnapshot(name))
+        self._snapshot_generations.pop(name, None)
 
     def open_snapshot(self, name: str) -> SimulatorSnapshot:
         return SimulatorSnapshot(self._connections, name, self._source_config.report_changed_ranges)
@@ -118,8 +121,13 @@ class SimulatorSource:
         return BitMap64(itertools.chain.from_iterable(fids))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
-        """There are none: clients write only through open handles, and cache nothing."""
-        return UnloggedChanges(BitMap64(), b"")
+        """There are none: clients write only through open handles, and cache nothing.
+
+        A server that is rolled back would change data without a record, so that is an error.
+        """
+        if cursor:
+            self._connections.call_all_servers(messages.CheckGeneration(int(cursor)))
+        return UnloggedChanges(BitMap64(), b"%d" % self._snapshot_generations[snapshot_name])
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:
         pass
