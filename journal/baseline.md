@@ -26,9 +26,24 @@ At the baseline, the simulator was the limit: it completed 44,000–54,000 of 10
 per second, and a barrier took 34–43 ms. ce7a062 has event-loop servers, one Polars thread per node,
 and the checkpoint fix in the [load generator](load-generator.md).
 
-The two commits ran on separate machines of the same type, not alternately, and the release was not
-measured with this exact command. In two of ce7a062's runs the virtual CPUs waited 252 and 335 s for
-the host; those gave 302,000 and 162,000 records/s, so that row shows no gain.
+Those two commits ran on separate machines of the same type. In two of ce7a062's runs the virtual CPUs
+waited 252 and 335 s for the host; those gave 302,000 and 162,000 records/s.
+
+## The release against the baseline
+
+The same command, alternately on one machine, three verified runs each:
+
+| Measure | 8ff90e6 | c8e7c6e |
+|---|---|---|
+| Changes/s achieved, of 40,000 | 34,300–36,000 | 39,400–39,600 |
+| Point age p99 | 5.6–6.8 s | 2.0–2.3 s |
+| Source frozen | 0.93–2.42% | 0.75–0.89% |
+| Sender cores under load | 2.2–2.5 | 0.7 |
+| Catch-up, records/s | 295,000–302,000 | 405,000–460,000 |
+| Initial sync, files/s | 86,000–111,000 | 119,000–128,000 |
+| `verify --against-source` | 31–36 s | 8–9 s |
+
+Each commit has its own simulator, so part of the gain is the simulator's.
 
 ## Measurements that misled
 
@@ -39,17 +54,20 @@ the host; those gave 302,000 and 162,000 records/s, so that row shows no gain.
   3.5–6.1%. Over 90 s, on a later commit, it was 1.1–1.3%.
 - **A small tree favors rsync.** With 100,000 files and 50,000 changes, one rsync took 1.6–2.1 s and
   fidsync 1.4–1.5 s. With a million files and 250,000 changes, they took 13–18 s and 1.7–1.9 s.
+- **So does tmpfs.** 32 rsync processes took 1 s there and 16 s on ext4, where each file must be
+  written back. fidsync took 1.4 and 2.4 s.
+- **The host matters more than most changes.** The first 10-minute run with 10 million files lost 4,600
+  CPU-seconds to other tenants and had a p99 of 22.6 s. The same commit on another machine lost 220 to
+  440, and had 4.8–6.6 s.
 
 ## Missed targets
 
 | Target | Result | Measured cause | Tried |
 |---|---|---|---|
-| Catch-up 6 times as fast with 8 nodes as with 1 | 2.5 times | One sender on one core already does 320,000 records/s. Eight are 40% busy, and the busiest simulated servers 80–100%. | Faster bulk reads in the simulator. |
-| 90% of the link for large files | 77–84% | Start-up and listing take 1.3–1.5 s of a 12 s run. | The link emulator's rewrite, smaller packs and 8 senders instead of 4, together from 45–63%. |
-| 200,000 files/s in initial sync | 180,000–206,000 at 1 KiB | Senders are bound by the GIL at one core each. Eight senders gave 115,000–204,000, on a tree that an earlier load had enlarged. | See [sender throughput](sender-throughput.md). |
-| 10 times the fastest peer | 8 times one rsync; half as fast as 32 | A million files in local memory scan in a second on 22 cores. fidsync used 3 cores, and its time includes starting `fidsync resume`. | Nothing. |
+| Catch-up 6 times as fast with 8 nodes as with 1 | 3.4 times; 4.5 with the load stopped | The four simulated storage servers are 90% busy. Without load, 1 s of 8 passes before the cut, and the senders are 55% busy. | Faster bulk reads in the simulator; then batched lookups, without gain. A backlog of 2 million instead of 10 gave 2.5 times. |
+| 90% of the link for large files | 77–87% | Start-up and listing take 1.3–1.6 s. The link emulator and the senders are 70–80% busy. | The link emulator's rewrite, smaller packs and 8 senders instead of 4, together from 45–63%. See also [sender throughput](sender-throughput.md). |
+| 10 times the fastest peer | 7 times on ext4; 0.7 times on tmpfs | A million files in local memory scan in a second on 22 cores. fidsync's time includes starting `fidsync resume`. | `resume` wakes the coordinator at once; with 8 senders instead of 4, from 1.7–1.9 s to a median of 1.4. |
+| Six hours of backlog in 45 minutes | 43–53, projected | The folded path compares every entry of each changed directory, beside the saturated storage servers. | Nothing. |
 | Frozen under 1% with 400 storage servers or 64 shards | 1.1–1.9% | Barriers take 40–70 ms, and the interval needs several cuts to follow. | No run was long enough to show the limit. |
 | 40,000 changes/s with half on one shard | 33,000–38,700 | That simulated shard uses its whole core. | Nothing. |
 | Simulator at 100,000 changes/s | 85,000–89,000 | 84 µs of metadata server CPU per change, on 8 cores. | See [the event loop](simulator-event-loop.md). |
-
-The runs with 10 million files were made once each, not three times.
