@@ -68,6 +68,6 @@ Each commit has its own simulator, so part of the gain is the simulator's.
 | 90% of the link for large files | 77–87% | Start-up and listing take 1.3–1.6 s. The link emulator and the senders are 70–80% busy. | The link emulator's rewrite, smaller packs and 8 senders instead of 4, together from 45–63%. See also [sender throughput](sender-throughput.md). |
 | 10 times the fastest peer | 7 times on ext4; 0.7 times on tmpfs | A million files in local memory scan in a second on 22 cores. fidsync's time includes starting `fidsync resume`. | `resume` wakes the coordinator at once; with 8 senders instead of 4, from 1.7–1.9 s to a median of 1.4. |
 | Six hours of backlog in 45 minutes | 43–53, projected | The folded path compares every entry of each changed directory, beside the saturated storage servers. | Nothing. |
-| Frozen under 1% with 400 storage servers or 64 shards | 1.1–1.9% | Barriers take 40–70 ms, and the interval needs several cuts to follow. | No run was long enough to show the limit. |
+| Frozen under 1% with 400 storage servers or 64 shards | 1.1–1.6% | Barriers take 60–200 ms with more servers than cores. The interval lags them and discounts outliers. | 75 s instead of 15 with 64 shards: from 1.3–1.9%, while p99 age rose from 5.4–6.7 s to 13–26. |
 | 40,000 changes/s with half on one shard | 33,000–38,700 | That simulated shard uses its whole core. | Nothing. |
 | Simulator at 100,000 changes/s | 85,000–89,000 | 84 µs of metadata server CPU per change, on 8 cores. | See [the event loop](simulator-event-loop.md). |

@@ -116,11 +116,14 @@ showed that `resync /` did not repair a file, which led to the first two.
 
 The first proposal was to distrust data versions during a walk. A restored source also reuses FIDs,
 so bae4f55 instead counts cuts on each shard and stops publication until a new epoch begins. That
-replaces the promise of an automatic comparison, and its test. A rollback of storage servers alone,
-and the third defect, remain as documented limits.
+replaces the promise of an automatic comparison, and its test. A rollback of storage servers alone
+still gave wrong data without an alert, until 404cffd: each simulated server now remembers the barriers
+of its snapshots, and a cut fails unless all had the previous one. The third defect remains as a
+documented limit.
 
-**Runs.** None found a violation, and every published point was checked. The last four ran on 32
-cores after the last product change, and the others on 2 shared cores.
+**Runs.** None found a violation, and every published point was checked. The last eight ran on 32
+cores, and the others on 2 shared cores. The author of 404cffd, the last product change, repeated four
+runs with the unchanged checker.
 
 | Run | Seeds | Commit | Faults | Points | Clears | Maximum point age |
 |---|---|---|---|---|---|---|
@@ -134,9 +137,13 @@ cores after the last product change, and the others on 2 shared cores.
 | 39,920 changes/s, `--spare-source` | 9200 | c8e7c6e | 22 | 24 | 604 | 25.4 s |
 | MinIO with one of 4 nodes destroyed | 9300 to 9303 | c8e7c6e | 82 | 175 | 1,721 | 24.3 s |
 | Outage, 1 million files | 9400 | c8e7c6e | | | | |
+| 24 clusters | 9500 to 9523 | 404cffd | 1,022 | 2,327 | 24,118 | 49.5 s |
+| 39,948 changes/s, `--spare-source` | 9600 | 404cffd | 21 | 31 | 676 | 28.3 s |
+| MinIO with one of 4 nodes destroyed | 9700 to 9703 | 404cffd | 81 | 180 | 2,729 | 48.1 s |
+| Outage, 1 million files | 9800 | 404cffd | | | | |
 
-The 24 clusters had a fault at 180 of 233 steps. In the last run, the longest log had 13,335 records
-at a cap of 10,000, and the resync read 40,691 inodes. Seed 9001 was started twice: the first time no
+Seeds 9100 to 9123 had a fault at 180 of 233 steps. In the last run, the longest log had 13,989 records
+at a cap of 10,000, and the resync read 40,709 inodes. Seed 9001 was started twice: the first time no
 node came up, because the harness dropped the caller's `PYTHONPATH` (fixed in 01a75c4).
 
 The campaign still has no fault that rolls back a source server; one scripted test covers that.
