@@ -5,6 +5,7 @@ Usage: python -m experiments.cut_interval. The results are in journal/cut-interv
 
 import time
 from pathlib import Path
+from typing import Annotated
 
 import typer
 
@@ -18,6 +19,7 @@ INTERVALS_SECONDS = (0.25, 1, 3, 10)
 
 
 def compare_intervals(
+    intervals: Annotated[list[float] | None, typer.Argument(help="In seconds, in order.")] = None,
     files: int = 100_000,
     rate: int = 40_000,
     duration: float = 30,
@@ -29,7 +31,7 @@ def compare_intervals(
     with create_testbed(directory, options) as testbed:
         benchmark = Benchmark(testbed, WorkloadSettings(), rate, duration, 0, [])
         populate_files(testbed.config, benchmark.workload, files)
-        for interval_seconds in INTERVALS_SECONDS:
+        for interval_seconds in intervals or INTERVALS_SECONDS:
             # The limit on the frozen time would otherwise override the short intervals.
             settings = {"min_interval_seconds": interval_seconds, "max_frozen_fraction": 1}
             testbed.kill_replicator()

@@ -1,7 +1,9 @@
 """Replays one trace into the source of each paused tool, and times the drain of that backlog."""
 
+import contextlib
 import enum
 import os
+import subprocess
 import tempfile
 import time
 from functools import partial
@@ -12,7 +14,7 @@ import typer
 
 from benchmarks.peers.posix import run_lsyncd, run_rsync
 from benchmarks.peers.seaweedfs import run_seaweedfs
-from benchmarks.peers.workload import JOB_COUNT, Workload, time_drain
+from benchmarks.peers.workload import JOB_COUNT, Workload, map_jobs, time_drain
 from benchmarks.testbed import create_testbed
 from fidsync.cluster.topology import ClusterOptions
 from tests.support.traces import write_trace
@@ -54,6 +56,20 @@ TOOLS = {
 Tool = enum.StrEnum("Tool", list(TOOLS))
 
 
+def remove_job_trees(directory, job):
+    subprocess.run(["rm", "-rf", f"source/{job}", f"backup/{job}"], cwd=directory, check=True)
+
+
+@contextlib.contextmanager
+def create_scratch_directory(parent_directory):
+    """Yield a temporary directory whose source and backup trees are removed in parallel."""
+    with tempfile.TemporaryDirectory(prefix="fidsync-", dir=parent_directory) as directory:
+        try:
+            yield Path(directory)
+        finally:
+            map_jobs(partial(remove_job_trees, directory))
+
+
 def run_benchmark(
     tools: Annotated[list[Tool] | None, typer.Argument(help="By default, all.")] = None,
     files: int = 1_000_000,
@@ -62,8 +78,8 @@ def run_benchmark(
 ):
     """Compare TOOLS. The programs rsync, lsyncd and weed must be on the PATH."""
     for tool in tools or TOOLS:
-        with tempfile.TemporaryDirectory(prefix="fidsync-", dir=directory) as scratch_directory:
-            wrong_file_count = TOOLS[tool](Workload(files, changes), Path(scratch_directory))
+        with create_scratch_directory(directory) as scratch_directory:
+            wrong_file_count = TOOLS[tool](Workload(files, changes), scratch_directory)
             print(f"  wrong files: {wrong_file_count}", flush=True)
 
 
