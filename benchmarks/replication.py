@@ -19,7 +19,8 @@ import polars as pl
 import typer
 
 from benchmarks.testbed import TIMEOUT_SECONDS, Testbed, create_testbed, restrict_cores
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap, unite_bitmaps
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
 from fidsync.repository.tables import CHUNKS, ENTRIES
 from fidsync.sim.load.generator import LoadGenerator, populate_files

@@ -17,7 +17,7 @@ def test_each_command_loads_and_is_documented(name):
     assert f"| `{name}" in (Path(__file__).parents[2] / "docs/commands.md").read_text()
 
 
-@pytest.mark.parametrize("name", ["", "sim server", "cluster up", "agent"])
+@pytest.mark.parametrize("name", ["", "sim server", "cluster up", "agent", "pause", "resume"])
 def test_light_commands_do_not_import_the_columnar_libraries(name):
     environment = os.environ | {"PYTHONPROFILEIMPORTTIME": "1"}
     module_names = set(run_fidsync(*name.split(), "--help", env=environment).stderr.split())

@@ -1,7 +1,6 @@
 """Column schemas that the source and the repository share, and FID set conversions."""
 
 import array
-from collections.abc import Iterable
 
 import numpy as np
 import polars as pl
@@ -41,10 +40,6 @@ def to_bitmap(fids: pl.Series) -> BitMap64:
 
 def to_series(fids: BitMap64) -> pl.Series:
     return pl.Series("fid", np.frombuffer(fids.to_array(), np.uint64))
-
-
-def unite_bitmaps(bitmaps: Iterable[BitMap64]) -> BitMap64:
-    return BitMap64().union(*bitmaps)
 
 
 def is_in_bitmap(fids: BitMap64, column: str = "fid") -> pl.Expr:

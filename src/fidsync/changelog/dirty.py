@@ -6,7 +6,8 @@ import msgspec
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap, unite_bitmaps
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.changelog.merge import CREATING_TYPES, UNLINKING_TYPES, has_record_type
 from fidsync.changelog.records import (
     CLF_LAST_LINK,

@@ -4,6 +4,10 @@ Lustre grants sequences in ranges of 2^30 per server, and at most 2^17 object ID
 43 bits of sequence therefore cover 8,000 servers.
 """
 
+from collections.abc import Iterable
+
+from pyroaring import BitMap64
+
 from fidsync.errors import FidsyncError
 
 OBJECT_ID_BITS = 20
@@ -40,6 +44,10 @@ def parse_fid(text: str) -> int:
     except ValueError:
         raise InvalidFidError(f"FID {text!r} is not of the form 0x200000400:0x1:0x0") from None
     return pack_fid(sequence, object_id)
+
+
+def unite_bitmaps(bitmaps: Iterable[BitMap64]) -> BitMap64:
+    return BitMap64().union(*bitmaps)
 
 
 ROOT_FID = pack_fid(0x200000007, 1)

@@ -11,7 +11,8 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap, unite_bitmaps
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver import messages

@@ -10,8 +10,8 @@ from collections.abc import Iterator
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap, unite_bitmaps
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import ROOT_FID, unite_bitmaps
 from fidsync.recovery.tree import Link, normalize_path, resolve_path
 from fidsync.repository.runs import Bounds, RowGroup, Run
 from fidsync.repository.tables import ENTRIES

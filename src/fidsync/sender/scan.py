@@ -4,8 +4,9 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap, unite_bitmaps
+from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, unite_dirty_sets
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.receiver.messages import EntryKey
 from fidsync.repository.manifest import WindowStats

@@ -13,8 +13,9 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap, to_series, unite_bitmaps
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap, to_series
 from fidsync.changelog.dirty import DirtySet
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.receiver.messages import (
     EntryKey,
     FindPredecessors,

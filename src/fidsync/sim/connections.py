@@ -1,16 +1,21 @@
 """RPC clients for all servers of one simulated file system."""
 
+import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any, cast
 
 import msgspec
+from pyroaring import BitMap64
 
 from fidsync.config import Config, SimulatorConfig
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.rpc.client import Client, PendingCall
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
+from fidsync.sim.layout import get_shard_start_fid
 from fidsync.sim.messages import RelayRequest
+
+FIDS_PER_REQUEST = 500_000  # Keeps each message well below the frame limit.
 
 _MAX_DIRECT_STORAGE_SERVERS = 8
 
@@ -50,6 +55,15 @@ class Connections:
         return replies[:shard_count] + [
             msgspec.convert(reply, reply_type) for group in replies[shard_count:] for reply in group
         ]
+
+    def split_by_shard(self, fids: BitMap64) -> Iterator[tuple[Client, bytes]]:
+        """Yield metadata servers, each with packed FIDs that it owns. A server can repeat."""
+        values = fids.to_array()
+        for index, server in enumerate(self.metadata_servers):
+            start = bisect.bisect_left(values, get_shard_start_fid(index))
+            end = bisect.bisect_left(values, get_shard_start_fid(index + 1))
+            for offset in range(start, end, FIDS_PER_REQUEST):
+                yield server, values[offset : min(end, offset + FIDS_PER_REQUEST)].tobytes()
 
     def close(self) -> None:
         for server in self.servers:

@@ -4,14 +4,19 @@ All methods are thread-safe. A server that does not reply raises `UnreachableErr
 reports a failure as an absent file or an empty result.
 """
 
+from __future__ import annotations
+
 from collections.abc import Iterator
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import msgspec
-import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.encoding import Buffer
+
+# Control commands read no snapshot, so adapters too defer the slow import of Polars and NumPy.
+if TYPE_CHECKING:
+    import polars as pl
 
 
 class Consumer(msgspec.Struct, frozen=True):

@@ -19,8 +19,7 @@ from fidsync.sim.connections import (
     execute_calls,
     get_simulator_config,
 )
-from fidsync.source.interface import Barrier, Consumer, LogState, Shard, UnloggedChanges
-from fidsync.source.simulator_snapshot import SimulatorSnapshot, split_by_shard
+from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 
 
 class _Barrier(Barrier, frozen=True):
@@ -113,7 +112,9 @@ class SimulatorSource:
         self._connections.call_all_servers(messages.DestroySnapshot(name))
         self._snapshot_generations.pop(name, None)
 
-    def open_snapshot(self, name: str) -> SimulatorSnapshot:
+    def open_snapshot(self, name: str) -> Snapshot:
+        from fidsync.source.simulator_snapshot import SimulatorSnapshot
+
         return SimulatorSnapshot(self._connections, name, self._source_config.report_changed_ranges)
 
     def list_open_files(self) -> BitMap64:
@@ -137,7 +138,7 @@ class SimulatorSource:
         requested_fids, pending_fids = BitMap64(), fids
         while pending_fids:
             requested_fids |= pending_fids
-            groups = split_by_shard(self._connections, pending_fids)
+            groups = self._connections.split_by_shard(pending_fids)
             parent_fids = BitMap64()
             for reply in execute_calls((shard, messages.GetLinks(part)) for shard, part in groups):
                 links |= reply

@@ -13,26 +13,14 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, 
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.sim import layout, messages
-from fidsync.sim.connections import Connections, execute_calls
+from fidsync.sim.connections import FIDS_PER_REQUEST, Connections, execute_calls
 from fidsync.sim.layout import STRIPE_BYTES
 
 Integers = NDArray[np.int64]
 
-# These keep each message well below the frame limit.
-_FIDS_PER_REQUEST = 500_000
-_BYTES_PER_REQUEST = 8 << 20
+_BYTES_PER_REQUEST = 8 << 20  # Well below the frame limit.
 
 _VARIABLE_FIELD_SCHEMA = {name: INODE_SCHEMA[name] for name in ("fid", "symlink_target", "xattrs")}
-
-
-def split_by_shard(connections: Connections, fids: BitMap64) -> Iterator[tuple[Client, bytes]]:
-    """Yield metadata servers, each with packed FIDs that it owns. A server can repeat."""
-    values = np.frombuffer(fids.to_array(), np.uint64)
-    start_fids = map(layout.get_shard_start_fid, range(len(connections.metadata_servers) + 1))
-    bounds = itertools.pairwise(values.searchsorted(np.fromiter(start_fids, np.uint64)))
-    for server, (start, end) in zip(connections.metadata_servers, bounds, strict=True):
-        for offset in range(start, end, _FIDS_PER_REQUEST):
-            yield server, values[offset : min(end, offset + _FIDS_PER_REQUEST)].tobytes()
 
 
 class SimulatorSnapshot:
@@ -45,7 +33,7 @@ class SimulatorSnapshot:
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         replies = execute_calls(
             (server, messages.ReadInodes(self._name, part))
-            for server, part in split_by_shard(self._connections, fids)
+            for server, part in self._connections.split_by_shard(fids)
         )
         columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
         columns |= self._read_object_attributes(columns["fid"])
@@ -73,7 +61,7 @@ class SimulatorSnapshot:
         )
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
-        groups = list(split_by_shard(self._connections, fids))
+        groups = list(self._connections.split_by_shard(fids))
         calls = [(server, messages.ListEntries(self._name, part)) for server, part in groups]
         for (server, _), page in zip(groups, execute_calls(calls), strict=True):
             while True:
@@ -95,7 +83,7 @@ class SimulatorSnapshot:
     def list_parents(self, fids: BitMap64) -> BitMap64:
         replies = execute_calls(
             (server, messages.ListParents(self._name, part))
-            for server, part in split_by_shard(self._connections, fids)
+            for server, part in self._connections.split_by_shard(fids)
         )
         return BitMap64(itertools.chain.from_iterable(replies))
 
@@ -185,8 +173,8 @@ class SimulatorSnapshot:
         server_indexes = (fids + stripe_indexes % self._stripe_count) % len(servers)
         order = server_indexes.astype(np.uint16).argsort(kind="stable")  # A radix sort.
         for indexes in _split_runs(order, server_indexes[order]):
-            for start in range(0, len(indexes), _FIDS_PER_REQUEST):
-                yield servers[server_indexes[indexes[0]]], indexes[start:][:_FIDS_PER_REQUEST]
+            for start in range(0, len(indexes), FIDS_PER_REQUEST):
+                yield servers[server_indexes[indexes[0]]], indexes[start:][:FIDS_PER_REQUEST]
 
 
 def _to_arrays(frame: pl.DataFrame) -> list[Integers]:

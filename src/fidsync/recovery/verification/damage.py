@@ -7,8 +7,8 @@ import msgspec
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap, unite_bitmaps
-from fidsync.changelog.fid import ROOT_FID, format_fid
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import ROOT_FID, format_fid, unite_bitmaps
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.paths import PathFinder, overlaps_fids
 from fidsync.recovery.verification.scrub import find_damaged_chunks, split_by_length

@@ -7,7 +7,8 @@ from contextlib import suppress
 import msgspec
 import polars as pl
 
-from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap, unite_bitmaps
+from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import get_excluded_fids

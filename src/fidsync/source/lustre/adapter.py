@@ -5,18 +5,16 @@ from contextlib import suppress
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import unite_bitmaps
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.config import LustreConfig, TlsConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.source.errors import ConsumerMissingError
-from fidsync.source.interface import Barrier, Consumer, LogState, Shard, UnloggedChanges
+from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, ChangelogState, ChangelogUser
-from fidsync.source.lustre.records import RecordBlock
 from fidsync.source.lustre.routing import Router
-from fidsync.source.lustre.snapshot import LustreSnapshot
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +69,8 @@ class LustreShard:
         return LogState(origin_index + state.current_index, consumer_state)
 
     def read_records(self, start_index: int, end_index: int) -> Buffer:
+        from fidsync.source.lustre.records import RecordBlock
+
         state = self._get_changelog_state(self._consumer)
         origin_index = _get_origin_index(state)
         start_index, end_index = (max(i - origin_index, 0) for i in (start_index, end_index))
@@ -177,7 +177,9 @@ class LustreSource:
         router.call_target(MGS, messages.EraseConfiguration(name))
         router.call_target(ROOT_TARGET, messages.DestroySnapshot(ROOT_TARGET, name))
 
-    def open_snapshot(self, name: str) -> LustreSnapshot:
+    def open_snapshot(self, name: str) -> Snapshot:
+        from fidsync.source.lustre.snapshot import LustreSnapshot
+
         return LustreSnapshot(self._router, self._changes, name)
 
     def list_open_files(self) -> BitMap64:

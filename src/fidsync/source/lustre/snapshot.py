@@ -7,7 +7,8 @@ from itertools import chain, islice
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, unite_bitmaps
+from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.fid import unite_bitmaps
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
