@@ -79,10 +79,6 @@ class PathFinder:
         return self._child_fids[key]
 
 
-def overlaps_fids(bounds: Bounds, fids: BitMap64) -> bool:
-    return fids.range_cardinality(bounds.first_fid, bounds.last_fid + 1) > 0
-
-
 def _list_subtree_groups(view: View, root_fid: int) -> list[tuple[Run, RowGroup]]:
     """Return at least the row groups that hold the entries below `root_fid`."""
     row_budget = _MAX_WALKED_FRACTION * sum(run.row_count for run in view.list_runs(ENTRIES))
@@ -101,7 +97,7 @@ def _list_groups(view: View, parent_fids: BitMap64 | None) -> list[tuple[Run, Ro
     """Return the row groups whose bounds include one of `parent_fids`, or all for None."""
 
     def may_match(bounds: Bounds) -> bool:
-        return parent_fids is None or overlaps_fids(bounds, parent_fids)
+        return parent_fids is None or bounds.overlaps_fids(parent_fids)
 
     return [
         (run, group)

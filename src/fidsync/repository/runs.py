@@ -16,6 +16,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
+from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
@@ -50,6 +51,9 @@ class Bounds(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def has_valid_keys(self, table: Table) -> bool:
         return table.is_valid_key(self.first_key) and table.is_valid_key(self.last_key)
+
+    def overlaps_fids(self, fids: BitMap64) -> bool:
+        return fids.range_cardinality(self.first_fid, self.last_fid + 1) > 0
 
     def overlaps_range(self, start: Key | None, end: Key | None) -> bool:
         return (start is None or start <= self.last_key) and (end is None or self.first_key < end)

@@ -75,7 +75,7 @@ class View:
         fids = to_series(parent_fids).to_numpy()
         pages = self._scan_newest(
             ENTRIES,
-            lambda bounds: bounds.overlaps_range(start, end) and _contains_any(bounds, fids),
+            lambda bounds: bounds.overlaps_range(start, end) and bounds.overlaps_fids(parent_fids),
             lambda rows: _select_fids(rows, fids),
         )
         return _drop_tombstones(ENTRIES.slice_range(page, start, end) for page in pages)
@@ -234,10 +234,6 @@ def _filter_rows(rows: pl.DataFrame, mask: NDArray[np.bool_]) -> pl.DataFrame:
 def _find_span(fids: Fids, bounds: Bounds) -> slice:
     start = fids.searchsorted(np.uint64(bounds.first_fid), "left")
     return slice(start, fids.searchsorted(np.uint64(bounds.last_fid), "right"))
-
-
-def _contains_any(bounds: Bounds, fids: Fids) -> bool:
-    return len(fids[_find_span(fids, bounds)]) > 0
 
 
 def _select_fids(rows: pl.DataFrame, fids: Fids) -> pl.DataFrame:

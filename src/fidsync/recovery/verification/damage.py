@@ -10,7 +10,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import ROOT_FID, format_fid, unite_bitmaps
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.paths import PathFinder, overlaps_fids
+from fidsync.recovery.paths import PathFinder
 from fidsync.recovery.verification.scrub import find_damaged_chunks, split_by_length
 from fidsync.repository.catalog import get_point_ids
 from fidsync.repository.manifest import Manifest
@@ -71,7 +71,7 @@ def read_damaged_rows(
         for versions in repository.scanner.scan_versions(
             CHUNKS,
             [run for run in runs if (run.table, run.epoch) == (CHUNKS.name, epoch)],
-            lambda bounds: overlaps_fids(bounds, fids),
+            lambda bounds: bounds.overlaps_fids(fids),
             lambda rows: rows.filter(is_selected),
         ):
             resets = resets.filter(pl.col("fid") == versions["fid"][0])
