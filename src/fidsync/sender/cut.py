@@ -61,6 +61,8 @@ class SourceController:
         return self._snapshot_prefix + uuid.uuid4().hex[-16:]
 
     def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
+        self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
+
         # The order matters. A time-only change is unlogged if its file has had a record since
         # the last clear, and a write is unlogged always. After the repeated clear, each such
         # file has a record past the carry index or is in the list of open files.
