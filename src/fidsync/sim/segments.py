@@ -10,6 +10,7 @@ import logging
 import mmap
 import os
 import struct
+import time
 import zlib
 from collections import deque
 from collections.abc import Iterator
@@ -25,6 +26,8 @@ logger = logging.getLogger(__name__)
 SEGMENT_BYTES = 32 << 20
 OFFSET_BITS = 32
 
+_MAX_INLINE_WRITE_BYTES = 256 << 10
+_MAX_INLINE_SYNC_SECONDS = 0.0005  # A thread's measurement includes its wait for the GIL.
 _OFFSET_MASK = (1 << OFFSET_BITS) - 1
 _HEADER = struct.Struct("<III")  # Payload length, body length, CRC-32 of both.
 
@@ -45,6 +48,7 @@ class SegmentLog:
         self._queued_frames: deque[tuple[int, list[Buffer], bytes]] = deque()
         self._queued_address = 0
         self._write: asyncio.Future[None] | None = None
+        self._mean_sync_seconds = 0.01  # Assume a disk until measured.
         self._file: BinaryIO | None = None
         self._mappings: dict[int, memoryview] = {}
 
@@ -99,7 +103,7 @@ class SegmentLog:
         address = self._queued_address if address is None else min(address, self._queued_address)
         while self.durable_address < address:
             if self._write is None or self._write.done():
-                self._write = asyncio.get_running_loop().run_in_executor(None, self._write_or_exit)
+                self._write = asyncio.create_task(self._run_write())
             await self.wait_for_write()
 
     async def wait_for_write(self) -> None:
@@ -146,6 +150,14 @@ class SegmentLog:
         if self._file:
             self._file.close()
 
+    async def _run_write(self) -> None:
+        """Passing the GIL to a thread and back costs more than a small write to a fast device."""
+        is_small = self._queued_address - self.durable_address < _MAX_INLINE_WRITE_BYTES
+        if is_small and self._mean_sync_seconds < _MAX_INLINE_SYNC_SECONDS:
+            self._write_or_exit()
+        else:
+            await asyncio.to_thread(self._write_or_exit)
+
     def _write_or_exit(self) -> None:
         try:
             self._write_frames()
@@ -178,7 +190,10 @@ class SegmentLog:
     def _sync_file(self) -> None:
         if self._file:
             self._file.flush()
+            start_time = time.monotonic()
             os.fdatasync(self._file.fileno())
+            duration = time.monotonic() - start_time
+            self._mean_sync_seconds = 0.95 * self._mean_sync_seconds + 0.05 * duration
 
 
 def _get_allocated_bytes(path: Path) -> int:
