@@ -51,6 +51,10 @@ class SimulatorClient(Driver):
         self.read = self._make_blocking(self.fids.read)
         self.close_file = self._make_blocking(self.fids.close)
 
+    def close(self) -> None:
+        super().close()
+        self._connections.close()
+
     def __enter__(self) -> Self:
         return self
 

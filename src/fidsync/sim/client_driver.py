@@ -81,7 +81,6 @@ class Driver:
         for channel in self._channels:
             if channel.pending_call:
                 channel.pending_call.close()
-        self._connections.close()
 
     def run_task(self, task: Task[T]) -> T:
         (outcome,) = self.run_tasks([task])

@@ -12,7 +12,9 @@ from fidsync.errors import FidsyncError
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
 from fidsync.sim import messages
-from fidsync.sim.client import SimulatorClient
+from fidsync.sim.client_driver import Driver
+from fidsync.sim.client_fid import FidApi
+from fidsync.sim.client_path import PathApi
 from fidsync.sim.connections import (
     Connections,
     broadcast_request,
@@ -67,7 +69,6 @@ class SimulatorShard:
 
 class SimulatorSource:
     def __init__(self, config: Config) -> None:
-        self._config = config
         self._source_config = get_simulator_config(config)
         self._connections = Connections(config)
         self._metadata_servers = self._connections.metadata_servers
@@ -158,9 +159,10 @@ class SimulatorSource:
         return {fid: paths[fid] or b"/" for fid in fids if fid in paths}
 
     def resolve_path(self, path: bytes) -> int | None:
-        with SimulatorClient(self._config, INACTIVITY_TIMEOUT_SECONDS) as client:
+        paths = PathApi(FidApi(len(self.shards), len(self._connections.storage_servers)))
+        with contextlib.closing(Driver(self._connections, INACTIVITY_TIMEOUT_SECONDS)) as driver:
             try:
-                return client.resolve_path(path, follow_symlinks=False)
+                return driver.run_task(paths.resolve_path(path, follow_symlinks=False))
             except OSError:  # An errno describes the path; a failure is an UnreachableError.
                 return None
 
