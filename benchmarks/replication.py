@@ -21,6 +21,7 @@ import typer
 from benchmarks.testbed import TIMEOUT_SECONDS, Testbed, create_testbed, restrict_cores
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import unite_bitmaps
+from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
 from fidsync.repository.tables import CHUNKS, ENTRIES
 from fidsync.sim.load.generator import LoadGenerator, populate_files
@@ -30,6 +31,7 @@ from tests.support.waiting import wait_until
 
 # The backlog accumulates at this multiple of the rate, or as fast as the simulator can.
 BACKLOG_RATE_FACTOR = 3
+LARGE_FILE_BYTES = 8 << 20
 
 
 class Scenario(enum.StrEnum):
@@ -39,6 +41,7 @@ class Scenario(enum.StrEnum):
     CATCH_UP = "catch-up"
     IDLE_CATCH_UP = "idle-catch-up"
     FOLDED = "folded"
+    LARGE_FILES = "large-files"
     FAULTS = "faults"
     RESTART = "restart"
     TIMELINE = "timeline"
@@ -152,6 +155,26 @@ class Benchmark:
         self.set_backlog_cap(self.backlog_records // shard_count // 10)
         self.measure_catch_up("folded")
         self.set_backlog_cap(default_cap)
+
+    def measure_large_files(self):
+        """Time from `resume` to a point with new files that fill the link for the duration."""
+        testbed, link_rate = self.testbed, LinkSettings().bytes_per_second
+        workload = msgspec.structs.replace(
+            self.workload, seed=next(self.seeds), mean_file_bytes=LARGE_FILE_BYTES
+        )
+        file_count = round(self.duration_seconds * link_rate / LARGE_FILE_BYTES)
+        testbed.run("pause")
+        populate_files(testbed.config, workload, file_count)
+        base_point_id = testbed.read_newest_point().point_id
+        with testbed.report_resources():
+            start_time = time.time()
+            testbed.run("resume")
+            seconds = testbed.wait_for_point(start_time)
+            data_bytes, _ = measure_new_chunks(testbed.repository, base_point_id)
+            print(
+                f"large files: {data_bytes / 1e9:.1f} GB in {seconds:.1f} s, "
+                f"{data_bytes / seconds / link_rate:.1%} of the link"
+            )
 
     def measure_faults(self):
         """Each node stays down until a point that was cut after its failure is published."""
