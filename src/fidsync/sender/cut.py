@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_INTERVAL_MARGIN = 1.15  # Covers the delivery of the thaw, and the clipped durations.
+_INTERVAL_MARGIN = 1.1  # The mean lags a rising load, and clips long barriers.
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
 _FAILED_BARRIER_BACKOFF_FACTOR = 3
 _MAX_CLOCK_SKEW_NS = 10 * 10**9
@@ -148,13 +148,13 @@ class SourceController:
             barrier = self._source.freeze(timeout_seconds)
             self._source.create_snapshot(name, barrier)
         finally:
-            duration = time.monotonic() - start_time  # A thaw releases clients before it returns.
+            duration = time.monotonic() - start_time
             self._max_barrier_seconds = max(self._max_barrier_seconds, duration)
             self.next_cut_time = start_time + _FAILED_BARRIER_BACKOFF_FACTOR * duration
-            has_held = barrier is not None and self._source.thaw(barrier)
-        if not has_held:
+            frozen_seconds = self._source.thaw(barrier) if barrier else None
+        if frozen_seconds is None:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
-        self._barrier_durations.append(duration)
+        self._barrier_durations.append(frozen_seconds)
         self.next_cut_time = start_time + self._compute_cut_interval()
         return barrier.indexes
 

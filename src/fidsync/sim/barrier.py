@@ -25,16 +25,17 @@ class ServerBarrier:
         self.generation = self.last_generation = generation
         self.barrier_count += 1
 
-    def thaw(self, generation: int) -> bool:
-        """Return whether the barrier was still in effect."""
+    def thaw(self, generation: int) -> float | None:
+        """Return the duration of the barrier, or None if it was no longer in effect."""
         self.last_generation = max(self.last_generation, generation)
         if self.generation != generation:
-            return False
-        self.frozen_seconds += time.monotonic() - self._start_time
+            return None
+        duration = time.monotonic() - self._start_time
+        self.frozen_seconds += duration
         self.generation = 0
         self._timer.cancel()
         self._thawed.set()
-        return True
+        return duration
 
     async def wait_for_thaw(self) -> None:
         """After this, the caller may modify the file system until its next `await`."""

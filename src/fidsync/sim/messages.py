@@ -56,7 +56,7 @@ class Freeze(Request[FrozenState]):
     timeout_seconds: float
 
 
-class Thaw(Request[bool]):
+class Thaw(Request[float | None]):
     generation: int
 
 

@@ -140,11 +140,11 @@ class Service(abc.ABC):
         if not any(first <= request.generation <= last for last, first in reversed(ranges)):
             raise create_rollback_error(f"data directory {self.database.directory}")
 
-    async def _thaw(self, request: messages.Thaw) -> bool:
+    async def _thaw(self, request: messages.Thaw) -> float | None:
         """Make the cut durable only after the thaw, so that clients do not wait for the disk."""
-        has_held = self.barrier.thaw(request.generation)
+        frozen_seconds = self.barrier.thaw(request.generation)
         await self.database.commit()
-        return has_held
+        return frozen_seconds
 
 
 def try_query(execute_query: Callable[[Query], object], query: Query) -> object:

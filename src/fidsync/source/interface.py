@@ -144,8 +144,11 @@ class Source(Protocol):
         Raises `BarrierError` if another barrier is active.
         """
 
-    def thaw(self, barrier: Barrier) -> bool:
-        """End `barrier`. Return whether it held on every server, with unchanged indexes."""
+    def thaw(self, barrier: Barrier) -> float | None:
+        """End `barrier`, and return the seconds for which it blocked clients.
+
+        Return None unless it held on every server, with unchanged indexes.
+        """
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None: ...
 

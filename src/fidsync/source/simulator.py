@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from typing import cast
 
 from pyroaring import BitMap64
 
@@ -96,8 +97,9 @@ class SimulatorSource:
         decisions = {key: value for state in states for key, value in state.decisions.items()}
         return _Barrier(generation, indexes, decisions)
 
-    def thaw(self, barrier: Barrier) -> bool:
-        return all(self._connections.call_all_servers(messages.Thaw(barrier.generation)))
+    def thaw(self, barrier: Barrier) -> float | None:
+        durations = self._connections.call_all_servers(messages.Thaw(barrier.generation))
+        return None if None in durations else max(cast(list[float], durations))
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         assert isinstance(barrier, _Barrier)

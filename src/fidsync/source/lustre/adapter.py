@@ -1,6 +1,7 @@
 """The source interface on Lustre, implemented by calls to agents."""
 
 import logging
+import time
 from contextlib import suppress
 
 from pyroaring import BitMap64
@@ -26,6 +27,10 @@ _READ_ATTEMPT_COUNT = 2  # Lustre's reader takes some I/O errors for the end of 
 
 def _get_origin_index(state: ChangelogState) -> int:
     return max(state.registration_count - 1, 0) * _INDEXES_PER_REGISTRATION
+
+
+class _Barrier(Barrier, frozen=True):
+    start_time: float  # On the monotonic clock.
 
 
 class LustreStateStore:
@@ -131,25 +136,29 @@ class LustreSource:
         # Clients should not be frozen during TLS handshakes, or while a dead server times out.
         targets = self._router.list_targets()
         self._router.call_targets(targets, messages.PingTarget)
+        start_time = time.monotonic()
         generation = self._router.call_target(MGS, messages.Freeze(timeout_seconds))
         try:
-            return Barrier(generation, self._read_indexes())
+            return _Barrier(generation, self._read_indexes(), start_time)
         except FidsyncError:
             with suppress(FidsyncError):
                 self._router.call_target(MGS, messages.Thaw(generation))
             raise
 
-    def thaw(self, barrier: Barrier) -> bool:
+    def thaw(self, barrier: Barrier) -> float | None:
+        assert isinstance(barrier, _Barrier)
         snapshot_name = self._snapshot_names.pop(barrier.generation, None)
         try:
             indexes = self._read_indexes()
         finally:
             has_held = self._router.call_target(MGS, messages.Thaw(barrier.generation))
-        has_held = has_held and indexes == barrier.indexes
-        if has_held and snapshot_name:
+        frozen_seconds = time.monotonic() - barrier.start_time
+        if not has_held or indexes != barrier.indexes:
+            return None
+        if snapshot_name:
             # The backup site may mount a snapshot, but not copy the configuration that it needs.
             self._router.call_target(MGS, messages.ForkConfiguration(snapshot_name))
-        return has_held
+        return frozen_seconds
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         targets = self._router.list_targets()
