@@ -39,6 +39,7 @@ def parse_arguments():
         action="store_true",
         help="no faults that would lower the rate of the load",
     )
+    add_argument("--rare-paths", action="store_true", help="many small tasks; inline log writes")
     for name in ("shards", "storage_nodes", "senders", "receivers"):
         add_argument(f"--{name.replace('_', '-')}", type=int, default=getattr(TrialOptions, name))
     add_argument("--output-directory", type=Path, help="for the archive of each failed trial")
@@ -109,6 +110,7 @@ def run_campaign(arguments, directory, stack):
             repository=repository_url and f"{repository_url}/{directory.name}-seed{seed}",
             spares_source=arguments.spare_source,
             uses_volumes=can_mount_volumes() and not arguments.spare_source,
+            forces_rare_paths=arguments.rare_paths,
         )
         seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed
     if arguments.s3_nodes and concurrent.futures.wait(seeds, S3_NODE_LIFETIME_SECONDS).not_done:

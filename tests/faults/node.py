@@ -8,9 +8,11 @@ to stop. Steps are discovered as they run, so new request types are covered with
 
 import collections
 import errno
+import importlib
 import inspect
 import itertools
 import logging
+import math
 import os
 import signal
 import sys
@@ -35,6 +37,13 @@ STEP_REPORT_INTERVAL_SECONDS = 5
 SAVED_DELETION_COUNT = 100
 # Polling requests change nothing, so a fault at one of them equals a fault at a random time.
 IGNORED_STEP_SUFFIXES = ("Status", "Stats", "Ping", "ProbeSites", "RenewLease", "Sync")
+# Module, constant and value. A step otherwise needs 25,000 inodes per sender to have more tasks
+# than senders, and the volumes that lose power sync too slowly for log writes on the event loop.
+RARE_PATH_THRESHOLDS = [
+    ("fidsync.sender.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
+    ("fidsync.sender.steps", "_INODES_PER_TASK", (1, 6)),
+    ("fidsync.sim.segments", "_MAX_INLINE_SYNC_SECONDS", math.inf),
+]
 
 
 class NodeState(msgspec.Struct):
@@ -42,6 +51,7 @@ class NodeState(msgspec.Struct):
 
     repository_directory: str | None = None
     planted_bug: str | None = None
+    forces_rare_paths: bool = False
     idle_fids: set[int] = set()
     clock_offset_ns: int = 0
     disk_errno: int = 0
@@ -70,6 +80,10 @@ class Probes:
             self._probe_lease()
         if self._role == "receiver":
             self._probe_store()
+        if self._role in ("mds", "oss"):
+            self._probe_log_syncs()
+        if self.state.forces_rare_paths:
+            override_thresholds("fidsync.sender" if self._role == "sender" else "fidsync.sim")
         if self.state.planted_bug:
             role, plant_bug = PLANTED_BUGS[self.state.planted_bug]
             if role == self._role:
@@ -207,6 +221,13 @@ class Probes:
             elif record.levelno < logging.ERROR and not record.args:
                 self._reach_step(f"log {record.msg}")
 
+    def _probe_log_syncs(self):
+        @wrap_function(os, "fdatasync")
+        def sync_data(original, descriptor):
+            is_inline = threading.current_thread() is threading.main_thread()
+            self._reach_step("fdatasync on event loop" if is_inline else "fdatasync in thread")
+            original(descriptor)
+
     def _probe_clock(self):
         get_time_ns = time.time_ns
         time.time_ns = lambda: get_time_ns() + self.state.clock_offset_ns
@@ -297,6 +318,14 @@ class Probes:
                     unlink_file(saved_paths.popleft())
             original(path)
             return self._record_event(events.PathUnlinked(key, saved_path))
+
+
+def override_thresholds(package_name):
+    for module_name, name, value in RARE_PATH_THRESHOLDS:
+        if module_name.startswith(package_name):
+            module = importlib.import_module(module_name)
+            assert hasattr(module, name), f"{module_name} has no constant {name}"
+            setattr(module, name, value)
 
 
 def get_token_path(directory, role, step):

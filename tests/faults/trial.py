@@ -43,6 +43,7 @@ class TrialOptions:
     repository: str | None = None
     spares_source: bool = False  # No faults of its servers, and the default interval between cuts.
     uses_volumes: bool = False
+    forces_rare_paths: bool = False
     planted_bug: str | None = None
     replication_settings: dict = dataclasses.field(default_factory=dict)
 
@@ -211,7 +212,11 @@ class Trial(contextlib.ExitStack):
         if self.options.uses_volumes:
             cluster.mount_volumes()
         self.injector = Injector(cluster, self.options)
-        cluster.update_states(cluster.nodes, planted_bug=self.options.planted_bug)
+        cluster.update_states(
+            cluster.nodes,
+            planted_bug=self.options.planted_bug,
+            forces_rare_paths=self.options.forces_rare_paths,
+        )
         cluster.start_nodes(*cluster.list_names("mds", "oss"))
         self.shared_directories = workload.create_shared_directories(self.config)
         self._create_idle_subtree()
