@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -15,7 +16,7 @@ from fidsync.cluster.certificates import create_certificates, get_tls_config
 from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
 from fidsync.rpc.server import Server
-from fidsync.source.lustre import messages
+from fidsync.source.lustre import messages, snapshot
 from fidsync.source.lustre.adapter import LustreSource
 from fidsync.source.lustre.agent import llapi, node, setup
 from fidsync.source.lustre.agent.service import create_handlers
@@ -252,6 +253,31 @@ def test_large_read_is_split_into_bounded_requests(start_agents):
     with open_source(start_agents(handlers)) as source:
         assert source.open_snapshot("name").list_parents(fids) == fids
     assert fid_counts == [25_000, 25_000, 10_000]
+
+
+def test_later_page_of_a_listing_remounts_a_restarted_target(start_agents, monkeypatch):
+    monkeypatch.setattr(snapshot, "_REMOUNT_INTERVAL_SECONDS", 0.05)
+    mount_events = {target: threading.Event() for target in ("MDT0000", "MDT0001")}
+    entries = [(ROOT_FID, b"first", ROOT_FID + 1), (ROOT_FID, b"second", ROOT_FID + 2)]
+
+    def continue_listing(_request):
+        assert mount_events["MDT0001"].wait(10), "MDT0001 was not mounted again"
+        return messages.EntryPage(entries[1:], None)
+
+    handlers = {
+        messages.GetRoles: lambda _request: messages.NodeRoles(["MGS", *mount_events], True),
+        messages.ListRegisteredTargets: lambda _request: list(mount_events),
+        messages.ListSnapshots: lambda _request: ["name"],
+        messages.HasConfiguration: lambda _request: True,
+        messages.MountSnapshot: lambda request: mount_events[request.target].set(),
+        messages.ListDirectories: lambda _request: messages.EntryPage(entries[:1], "cursor"),
+        messages.ContinueListing: continue_listing,
+    }
+    with open_source(start_agents(handlers, metadata_target_count=2)) as source:
+        pages = source.open_snapshot("name").list_directories(BitMap64([ROOT_FID]))
+        assert next(pages).rows() == entries[:1]
+        mount_events["MDT0001"].clear()  # A slow first page also mounts the targets.
+        assert [page.rows() for page in pages] == [entries[1:]]
 
 
 def test_listing_reports_the_error_of_close(tmp_path, monkeypatch):
