@@ -196,7 +196,10 @@ class WindowSteps:
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
         values, size = to_series(fids), self._choose_task_size(len(fids), size_limits)
-        return [to_bitmap(values[start : start + size]) for start in range(0, len(fids), size)]
+        parts = [to_bitmap(values[start : start + size]) for start in range(0, len(fids), size)]
+        # Adjacent FIDs belong to one shard, which would have to serve all concurrent tasks.
+        stride = -(-len(parts) // self.plan.task_slot_count)
+        return [part for offset in range(stride) for part in parts[offset::stride]]
 
     def _choose_task_size(self, total_size: int, size_limits: tuple[int, int]) -> int:
         min_size, max_size = size_limits
