@@ -50,10 +50,11 @@ class Bounds(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return cast(int, self.last_key[0])
 
     def has_valid_keys(self, table: Table) -> bool:
-        return table.is_valid_key(self.first_key) and table.is_valid_key(self.last_key)
+        keys = self.first_key, self.last_key
+        return all(map(table.is_valid_key, keys)) and self.first_key <= self.last_key
 
     def overlaps_fids(self, fids: BitMap64) -> bool:
-        return fids.range_cardinality(self.first_fid, self.last_fid + 1) > 0
+        return self.last_fid in fids or fids.range_cardinality(self.first_fid, self.last_fid) > 0
 
     def overlaps_range(self, start: Key | None, end: Key | None) -> bool:
         return (start is None or start <= self.last_key) and (end is None or self.first_key < end)

@@ -171,12 +171,13 @@ class Driver:
             raise error
 
     def _receive_results(self, channel: _Channel, pending_call: PendingCall[list[object]]) -> None:
+        channel.pending_call = None  # Its connection now returns to the pool, or is closed.
         try:
             results = pending_call.receive_reply()
         except UnreachableError as error:
             self._schedule_resend(channel, error)
             return
-        channel.batch = channel.pending_call = None
+        channel.batch = None
         channel.resend_time = channel.next_batch_time
         calls, channel.batch_calls = channel.batch_calls, []
         conflict = -errno.EAGAIN
