@@ -54,6 +54,35 @@ all nine runs pointed to the link emulator instead: it queued 5 ms of data, so a
 the link idle. With 20 ms and 27 GB, the rate was 7.7–8.7 Gb/s, which does not confirm that guess.
 The emulator's one thread and each sender were 70–80% busy.
 
+## Task order
+
+With 8 pinned senders and 8 storage servers, no process was saturated on average, yet the senders
+were 55% busy. Inode tasks started in FID order, and a shard owns a contiguous range. All 24 running
+tasks therefore read from one or two metadata servers, which took turns at being the limit. Now each
+round of tasks takes evenly spaced ranges.
+
+Nine consumers drained one log in turn, under load, from 3 million files. The backlog grew from 20 to
+31 million records meanwhile, and these runs were not verified.
+
+| Order | Million records/s | Sender cores |
+|---|---|---|
+| By FID | 1.32, 1.40, 1.27 | 4.2–4.7 |
+| Interleaved (kept) | 1.57, 1.73, 1.64 | 5.1–5.4 |
+| Interleaved, 5 tasks per sender | 1.44, 1.54, 1.67 | 5.0–5.1 |
+
+The first run by FID includes 0.8 s before its cut; without that it has 1.39. Initial sync did not
+change: 6.5–6.8 s against 5.7–6.8.
+
+## Where large files lose the link
+
+Sampled every 250 ms, the link was at 95% or more for most of the copy step, so the emulator's thread
+was another wrong guess. The rate fell to 20–75% for up to 1.3 s at a time, more often with 12 senders
+than with 8. I suspect the virtual machine's first touch of tmpfs pages, but did not show it.
+
+A further 1.5 s passed before the first byte. The search for the predecessors of large files resolves
+32 directories, and the simulator's adapter opened new TLS connections for each. Reusing its
+connections took those calls from 0.82 to 0.03 s on two cores.
+
 ## What remains
 
 Python's `ssl` returns one 16 KiB record per call and gives up the GIL each time, so a connection

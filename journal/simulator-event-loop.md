@@ -41,6 +41,28 @@ The event loop also removed the table lock. Its cost is a second implementation 
 Barrier requests reach more than 8 storage servers through relays, 20 groups of 20 at this size. The
 direct version was never measured: an attempt with 408 threaded servers in one process overloaded
 the 2-core development machine and gave no result. With relays and all 408 processes on 32 cores,
-under load, a barrier still froze clients for 135 to 300 ms. The cause was not isolated. That machine
-is close to saturation, because almost every write is its own request and commit (407 µs of storage
-server time per change).
+under load, a barrier still froze clients for 135 to 300 ms. That machine is close to saturation,
+because almost every write is its own request and commit (407 µs of storage server time per change).
+
+Timing each phase of 15 barriers later separated the fan-out from that saturation. Times are in ms;
+the phases are medians, and the frozen time is the mean on the slowest server.
+
+| Shards, storage servers | Load | Freeze | Snapshot | Thaw | Caller's CPU before the thaw | Frozen |
+|---|---|---|---|---|---|---|
+| 8, 400 | None | 9 | 9 | 14 | 6 | 21 |
+| 8, 400 | 40,000 changes/s | 31 | 24 | 53 | 6 | 104 |
+| 64, 4 | None | 5 | 3 | 4 | 7 | 8 |
+| 64, 4 | 40,000 changes/s | 17 | 12 | 32 | 9 | 38 |
+
+## Log writes without a thread
+
+Each commit woke a thread, which took the GIL several times, although a sync on tmpfs takes
+microseconds. A small write now runs on the event loop while syncs average under 0.5 ms. It is still
+synced before any reply. One run of each, on tmpfs:
+
+| Measure | Always a thread | On the event loop |
+|---|---|---|
+| Frozen per barrier, 400 storage servers under load | 104 ms | 53 ms |
+| Changes/s of 40,000 with half on one shard | 33,600 | 39,750 |
+
+On ext4 with 200,000 files, both versions sustained the skewed load.
