@@ -50,7 +50,7 @@ TOOLS = {
     "rsync": run_rsync,
     "parallel-rsync": partial(run_rsync, process_count=os.cpu_count()),
     "local-parallel-rsync": partial(run_rsync, process_count=os.cpu_count(), is_local=True),
-    "lsyncd": run_lsyncd,
+    "lsyncd": partial(run_lsyncd, process_count=os.cpu_count()),
     "seaweedfs": run_seaweedfs,
 }
 Tool = enum.StrEnum("Tool", list(TOOLS))

@@ -16,12 +16,16 @@ from tests.support.waiting import wait_until
 
 # Without --modify-window=-1, rsync misses a rewrite within the same second.
 RSYNC_COMMAND = ["rsync", "--archive", "--delete", "--whole-file", "--modify-window=-1"]
+# A sync passes all of its queued events to one rsync, and compares each new event with all of
+# them, so each job has its own sync. See journal/peers.md.
 LSYNCD_CONFIG = """
-settings {{nodaemon = true, logfile = "{directory}/lsyncd.log"}}
-sync {{
-    default.rsync, source = "{directory}/source", target = "{url}", delay = 1,
-    rsync = {{archive = true, whole_file = true, _extra = {{"--modify-window=-1"}}}},
-}}
+settings {{nodaemon = true, maxProcesses = 1}}
+for job = {first_job}, {last_job}, {process_count} do
+    sync {{
+        default.rsync, source = "source/" .. job, target = "{url}/" .. job, delay = 1,
+        rsync = {{archive = true, whole_file = true, _extra = {{"--modify-window=-1"}}}},
+    }}
+end
 """
 RSYNCD_CONFIG = """
 address = {host}
@@ -52,23 +56,38 @@ def run_rsync(workload, directory, process_count=1, is_local=False):
     return _count_differences(directory)
 
 
-def run_lsyncd(workload, directory):
-    def replicate_marker(name):
-        (directory / "source" / name).touch()
-        marker = directory / "backup" / name
-        wait_until(lambda: marker.exists() and not lsyncd.children(), TIMEOUT_SECONDS)
+def run_lsyncd(workload, directory, process_count):
+    def start_daemon(index):
+        config = LSYNCD_CONFIG.format(
+            first_job=index, last_job=JOB_COUNT - 1, process_count=process_count, url=url
+        )
+        (directory / f"lsyncd-{index}.lua").write_text(config)
+        command = ["lsyncd", "-log", "scarce", f"lsyncd-{index}.lua"]
+        return stack.enter_context(run_daemon(command, directory))
+
+    def create_markers(name):
+        for job in range(JOB_COUNT):
+            (directory / f"source/{job}/{name}").touch()
+
+    def wait_for_markers(name):
+        for job in range(JOB_COUNT):
+            wait_until((directory / f"backup/{job}/{name}").exists, TIMEOUT_SECONDS)
+        wait_until(lambda: not any(daemon.children() for daemon in daemons), TIMEOUT_SECONDS)
 
     _populate_both_trees(workload, directory)
     with contextlib.ExitStack() as stack:
         url = stack.enter_context(_serve_backup(directory))
-        (directory / "lsyncd.lua").write_text(LSYNCD_CONFIG.format(directory=directory, url=url))
-        lsyncd = stack.enter_context(run_daemon(["lsyncd", "lsyncd.lua"], directory))
-        replicate_marker("started")
-        lsyncd.suspend()
+        create_markers("started")
+        daemons = [start_daemon(index) for index in range(process_count)]
+        wait_for_markers("started")
+        for daemon in daemons:
+            daemon.suspend()
         _apply_lines(directory / "source", workload.generate_changes)
-        with time_drain("lsyncd", workload):
-            lsyncd.resume()
-            replicate_marker("drained")
+        create_markers("drained")
+        with time_drain(f"lsyncd x{process_count}", workload):
+            for daemon in daemons:
+                daemon.resume()
+            wait_for_markers("drained")
     return _count_differences(directory)
 
 

@@ -1,4 +1,7 @@
-"""`weed filer.sync` between two SeaweedFS servers on the loopback interface."""
+"""`weed filer.sync` between two SeaweedFS servers on the loopback interface.
+
+Version 4.09 replicates renames, and 4.18 drops them. See journal/peers.md.
+"""
 
 import base64
 import contextlib
@@ -51,8 +54,7 @@ def run_seaweedfs(workload, directory):
         _run_server(directory / "source", addresses) as source,
         _run_server(directory / "backup", addresses) as backup,
     ):
-        for address in [source, backup]:
-            map_jobs(partial(_apply_lines, address, workload.generate_files))
+        map_jobs(partial(_populate_servers, [source, backup], workload))
         time.sleep(0.01)
         start_time_ms = time.time_ns() // 10**6
         map_jobs(partial(_apply_lines, source, workload.generate_changes))
@@ -70,7 +72,7 @@ def run_seaweedfs(workload, directory):
 @contextlib.contextmanager
 def _run_server(directory, addresses):
     def is_ready():
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, AssertionError):  # Status 500 until a volume exists.
             return Filer(address).call("PUT", "started", bytes(4 * FILE_BYTES))
 
     ports = {
@@ -83,6 +85,12 @@ def _run_server(directory, addresses):
     with run_daemon([*SERVER_COMMAND, *(f"-{key}={ports[key]}" for key in ports)], directory):
         wait_until(is_ready)
         yield address
+
+
+def _populate_servers(addresses, workload, job):
+    """Odd jobs reverse the order of `addresses`, so that both servers are busy."""
+    for address in reversed(addresses) if job % 2 else addresses:
+        _apply_lines(address, workload.generate_files, job)
 
 
 def _apply_lines(address, generate_lines, job):
