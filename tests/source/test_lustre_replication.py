@@ -15,6 +15,21 @@ def deployment(lustre_site, tmp_path):
         yield deployment
 
 
+@pytest.fixture
+def unbatched_statahead(lustre_site):
+    """Avoid Lustre 2.18's deadlock between link(2) and batched statahead on the live mount.
+
+    Concurrent link and stat calls cause it without fidsync; see journal/lustre-eviction.md.
+    """
+    client = lustre_site.client
+    pattern = f"llite.{lustre_site.config.source.file_system}-*.statahead_batch_max"
+    previous_settings = client.run_command("lctl", "get_param", pattern).split()
+    client.run_command("lctl", "set_param", f"{pattern}=0")
+    yield
+    client.run_command("lctl", "set_param", *previous_settings)
+
+
+@pytest.mark.usefixtures("unbatched_statahead")
 def test_points_under_load_equal_their_snapshots(lustre_site, deployment):
     client = lustre_site.client
     root = client.get_path(lustre_site.create_directory())
