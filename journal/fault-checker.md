@@ -147,3 +147,45 @@ at a cap of 10,000, and the resync read 40,709 inodes. Seed 9001 was started twi
 node came up, because the harness dropped the caller's `PYTHONPATH` (fixed in 01a75c4).
 
 The campaign still has no fault that rolls back a source server; one scripted test covers that.
+
+## The check after the last speed work
+
+A third model, which wrote neither the product nor the checker, read the product changes from c8e7c6e
+to 1997b5c. It found no promise of the brief or the README missing from `docs/guarantees.md`. Recorded
+histories check purge safety, durability, consistency, idempotence, monotonicity, no rescan, recovery,
+failover, no silent lag, protection of the primary, retention, restorability and `sync`. The other
+promises have scripted tests, and only the benchmark measures the 1% of frozen time.
+
+**What the campaign missed.** Recorded clients never gave a window more inode tasks than senders. The
+volumes that lose power sync too slowly for log writes on the event loop, and barriers are relayed
+only above 8 storage servers. `--rare-paths --storage-nodes 9` forces all three.
+
+| Found by | Defect | Resolution |
+|---|---|---|
+| Reading; reproduced | A manifest with reversed key bounds, or a bound of 2^64 - 1, ended `ls`, `restore` and `verify` with a traceback. | Fixed in 1997b5c |
+| Reading; reproduced | After an error reply, `resolve_path` closed a connection that was already back in the shared pool, and the next call failed with a `ValueError`. | Fixed in 1997b5c |
+| Seed 11506; reproduced with default thresholds | No window was published for 124 s while one of two senders was in a one-way partition. | See below. |
+
+**Seed 11506.** The sender received nothing, but the heartbeats of its running tasks still reached the
+coordinator. It could not probe a peer either, so it assumed a link outage and waited 120 s. A second
+attempt required fewer running tasks than available senders, which is false if one sender holds two
+tasks or is suspended. With a bandwidth limit there was no second attempt at all. The defect is older
+than these changes; the partition must begin during a task, and small tasks made that more likely.
+The first guess, a walk that was slower than the load, was wrong.
+
+| Run at 1997b5c, on 32 cores | Seeds | Faults | Points | Clears | Maximum point age | Violations |
+|---|---|---|---|---|---|---|
+| 24 clusters | 11100 to 11123 | 1,018 | 2,159 | 21,261 | 37.3 s | 0 |
+| 39,952 changes/s, `--spare-source` | 11200 | 22 | 32 | 1,770 | 18.0 s | 0 |
+| MinIO with one of 4 nodes destroyed | 11300 to 11303 | 83 | 166 | 1,721 | 16.6 s | 0 |
+| Outage, 1 million files | 11400 | | | | | 0 |
+| `--rare-paths --storage-nodes 9` | 11500 to 11511 | 229 | 471 | 4,863 | 17.3 s | 1 |
+
+Every published point was checked. The stall preceded its trial's first point, so the age omits it. In
+the outage, the longest log had 14,407 records at a cap of 10,000, and the resync read 40,731 inodes.
+
+**Changed test.** The Lustre acceptance test now turns off batched statahead on the live mount. It is
+as strict on fidsync as before: the workload, seed and assertions are the same, and the snapshot
+mounts keep the default. Stacks and controls prove that Lustre deadlocks without fidsync. That this
+caused the original eviction is an inference from an equal lock mode, bits and flags; that run's log
+has no stacks.
