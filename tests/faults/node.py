@@ -115,8 +115,8 @@ class Probes:
             return call
 
         @wrap_function(PendingCall, "receive_reply")
-        def receive_reply(original, call):
-            reply = original(call)
+        def receive_reply(original, call, *arguments):
+            reply = original(call, *arguments)
             self._reach_step(f"reply to {call.request_name}")
             return reply
 

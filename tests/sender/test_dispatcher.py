@@ -28,7 +28,9 @@ def run_tasks(objects, execute_task):
         put_object=objects.__setitem__,
         max_bytes_per_second=None,
     )
-    senders = SimpleNamespace(call=call_sender, count_available_servers=lambda: 2)
+    senders = SimpleNamespace(
+        call=call_sender, count_available_servers=lambda: 2, has_idle_server=lambda: True
+    )
     runner = dispatcher.Dispatcher(1, True, senders, uplink, dispatcher.Progress(), lambda: None)
     return [result.stats.record_count for result in runner.run_on_senders(TASKS)]
 

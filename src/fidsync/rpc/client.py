@@ -3,7 +3,7 @@
 import socket
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Generic
 
@@ -97,8 +97,9 @@ class PendingCall(Generic[ReplyT]):
         """Abandon the call."""
         self._connection.close()
 
-    def receive_reply(self) -> ReplyT:
+    def receive_reply(self, on_heartbeat: Callable[[], None] | None = None) -> ReplyT:
+        """An exception from `on_heartbeat` abandons the call."""
         with self._client._close_on_error(self._connection):
-            kind, body = receive_frame(self._connection)
+            kind, body = receive_frame(self._connection, on_heartbeat=on_heartbeat)
         self._client._idle_connections.append((self._connection, time.monotonic()))
         return decode_reply(kind, body, self._reply_type, self._client.address)

@@ -5,6 +5,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 from fidsync.errors import FidsyncError, UnreachableError
@@ -12,6 +13,7 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
 
 _PROBE_INTERVAL_SECONDS = 0.1
+_LONG_CALL_SECONDS = 10.0
 
 
 class ServerPool:
@@ -32,10 +34,14 @@ class ServerPool:
         self._server_errors = server_errors
         self._call_counts: Counter[Client] = Counter()
         self._failures: dict[Client, FidsyncError] = {}
+        self._check_times = dict.fromkeys(clients, 0.0)
         self._lock = threading.Lock()
 
     def count_available_servers(self) -> int:
         return len(self._clients) - len(self._failures)
+
+    def has_idle_server(self) -> bool:
+        return any(not self._call_counts[c] and c not in self._failures for c in self._clients)
 
     def get_outage_error(self) -> FidsyncError | None:
         """Return the cause if no server is available."""
@@ -47,7 +53,8 @@ class ServerPool:
         errors: dict[Client, FidsyncError] = {}
         while client := self._acquire_client(errors):
             try:
-                return client.call(request)
+                check_server = partial(self._check_busy_server, client, time.monotonic())
+                return client.send_request(request).receive_reply(check_server)
             except self._server_errors as error:
                 errors[client] = error
                 self._suspend_client(client, error)
@@ -66,6 +73,33 @@ class ServerPool:
             self._call_counts[client] += 1
             return client
 
+    def _check_busy_server(self, client: Client, call_start_time: float) -> None:
+        """End a long call to an isolated server, whose heartbeats can still arrive.
+
+        If all servers fail the probe, the call continues, so that it keeps its progress.
+        """
+        if time.monotonic() - max(call_start_time, self._check_times[client]) < _LONG_CALL_SECONDS:
+            return
+        others = [
+            other for other in self._clients if other != client and other not in self._failures
+        ]
+        # Probe it twice, because an outage of all servers can end between two probes.
+        if (
+            others
+            and self._get_probe_error(client)
+            and not all(map(self._get_probe_error, others))
+            and (error := self._get_probe_error(client))
+        ):
+            raise UnreachableError(f"abandoned a call to {client.address}: {error}")
+        self._check_times[client] = time.monotonic()
+
+    def _get_probe_error(self, client: Client) -> FidsyncError | None:
+        try:
+            client.call(self._probe)
+        except FidsyncError as error:
+            return error
+        return None
+
     def _suspend_client(self, client: Client, error: FidsyncError) -> None:
         with self._lock:
             if client not in self._failures:
@@ -76,11 +110,9 @@ class ServerPool:
         client.close()  # Its idle connections have probably failed too.
         while True:
             time.sleep(_PROBE_INTERVAL_SECONDS)
-            try:
-                client.call(self._probe)
+            if not (error := self._get_probe_error(client)):
                 break
-            except FidsyncError as error:
-                self._failures[client] = error
+            self._failures[client] = error
         with self._lock:
             del self._failures[client]
 

@@ -15,7 +15,7 @@ import ssl
 import struct
 import time
 import typing
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -111,7 +111,9 @@ def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") ->
 
 
 def receive_frame(
-    connection: socket.socket, sends_heartbeats: bool = False
+    connection: socket.socket,
+    sends_heartbeats: bool = False,
+    on_heartbeat: Callable[[], None] | None = None,
 ) -> tuple[int, bytearray]:
     """Return the kind and the body of the next frame that is not a heartbeat."""
     while True:
@@ -120,6 +122,8 @@ def receive_frame(
             raise CorruptDataError(f"frame length {length} exceeds the limit of {MAX_FRAME_BYTES}")
         if kind != FrameKind.HEARTBEAT:
             return kind, _receive_bytes(connection, length, sends_heartbeats)
+        if on_heartbeat:
+            on_heartbeat()
 
 
 def is_readable(connection: socket.socket) -> bool:

@@ -97,7 +97,7 @@ class Dispatcher:
                 start_times[queued_indexes[0]] = now
                 started_indexes.add(queued_indexes.popleft())
             # Duplicates would only add load unless a server is idle.
-            if len(start_times) < server_count and not self.uplink.max_bytes_per_second:
+            if pool.has_idle_server() and not (started_indexes or self.uplink.max_bytes_per_second):
                 slow_indexes = {i for i, start in start_times.items() if now > start + slow_seconds}
                 started_indexes |= slow_indexes - duplicated_indexes
                 duplicated_indexes |= slow_indexes
