@@ -39,3 +39,23 @@ second sends 25% more than three, for half of the age, and uses 2% of a 10 Gb/s 
 
 A barrier took 12–30 ms at a fixed interval of one second, which is over the 1% budget. The default
 configuration therefore also derives a minimum interval from the measured barrier durations.
+
+## What counts as frozen time
+
+The coordinator first timed a barrier from its freeze call to the start of its thaw call, and added
+15%. With 400 storage servers or 64 shards, the servers then reported 1.06–1.6% of frozen time. I blamed
+the lag of the mean, and considered carrying a debt from cut to cut. [Timing the
+phases](simulator-event-loop.md) showed a constant error instead: the first servers to thaw release a
+burst of client work, which delays the thaw of the others, so clients waited about 30% longer than the
+coordinator counted. On Lustre the count also missed reading the indexes and `lctl barrier_thaw`.
+
+Counting the whole thaw call would include the sync that follows it, and on Lustre the copy of the
+configuration logs. So `thaw` now returns the blocked time: each simulated server measures its own, and
+the Lustre adapter times from before the freeze command to after the thaw command.
+
+| One run each | Until the thaw call, plus 15% | Reported, plus 20% |
+|---|---|---|
+| 400 storage servers: frozen; p99 age | 1.06%; 6.4 s | 0.82%; 9.8 s |
+| 64 shards | 1.17%; 7.6 s | 0.54%; 9.3 s |
+
+The maximum over servers is already conservative, so the margin became 10%.
