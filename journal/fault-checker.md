@@ -164,7 +164,7 @@ only above 8 storage servers. `--rare-paths --storage-nodes 9` forces all three.
 |---|---|---|
 | Reading; reproduced | A manifest with reversed key bounds, or a bound of 2^64 - 1, ended `ls`, `restore` and `verify` with a traceback. | Fixed in 1997b5c |
 | Reading; reproduced | After an error reply, `resolve_path` closed a connection that was already back in the shared pool, and the next call failed with a `ValueError`. | Fixed in 1997b5c |
-| Seed 11506; reproduced with default thresholds | No window was published for 124 s while one of two senders was in a one-way partition. | See below. |
+| Seed 11506; reproduced with default thresholds | No window was published for 124 s while one of two senders was in a one-way partition. | Fixed in 1cc4bb2 |
 
 **Seed 11506.** The sender received nothing, but the heartbeats of its running tasks still reached the
 coordinator. It could not probe a peer either, so it assumed a link outage and waited 120 s. A second
@@ -172,6 +172,12 @@ attempt required fewer running tasks than available senders, which is false if o
 tasks or is suspended. With a bandwidth limit there was no second attempt at all. The defect is older
 than these changes; the partition must begin during a task, and small tasks made that more likely.
 The first guess, a walk that was slower than the load, was wrong.
+
+A call now probes its server every 10 s, and moves if that server alone fails. The regression test
+timed out after 60 s on the old code, with and without a bandwidth limit. Its first version also
+counted the reads of its own `verify --against-source` as a rescan, so it now checks the history before
+that command. By reading, a sender that is the last to notice the end of a link outage can lose a
+running task to a peer, which costs only time.
 
 | Run at 1997b5c, on 32 cores | Seeds | Faults | Points | Clears | Maximum point age | Violations |
 |---|---|---|---|---|---|---|
