@@ -195,3 +195,38 @@ as strict on fidsync as before: the workload, seed and assertions are the same, 
 mounts keep the default. Stacks and controls prove that Lustre deadlocks without fidsync. That this
 caused the original eviction is an inference from an equal lock mode, bits and flags; that run's log
 has no stacks.
+
+## The check after the failover fix
+
+A fourth model, which wrote neither the product nor the checker, ran each campaign once with new seeds.
+It confirmed the list above of promises that recorded histories check, and found none of the brief or
+the README missing from `docs/guarantees.md`.
+
+| Run at fd95277, on 32 cores | Seeds | Faults | Points | Clears | Maximum point age | Violations |
+|---|---|---|---|---|---|---|
+| 24 clusters | 12100 to 12123 | 1,017 | 1,754 | 17,157 | 58.3 s | 0 |
+| 39,965 changes/s, `--spare-source` | 12200 | 20 | 26 | 3,538 | 48.7 s | 0 |
+| MinIO with one of 4 nodes destroyed | 12300 to 12303 | 83 | 108 | 2,417 | 72.5 s | 0 |
+| Outage, 1 million files | 12400 | | | | | 0 |
+| `--rare-paths --storage-nodes 9` | 12500 to 12511 | 247 | 413 | 6,010 | 61.8 s | 0 |
+
+Every published point was checked, and 132 of the faults were one-way partitions. The first run had a
+fault at 184 of 246 steps. In the outage, the longest log had 11,397 records at a cap of 10,000, and
+the resync read 40,585 inodes.
+
+**Point ages.** All four maxima are higher than in any earlier run of the same kind, and the cause is
+not established. The last three runs shared the machine and its disk with each other and with the four
+test cases below, whereas at 1997b5c they ran one at a time. The first two ran alone. Steal time was
+not measured per run, and passing trials keep no history, so these runs cannot separate the effects of
+the seeds, the host and 1cc4bb2.
+
+**Review of 1cc4bb2.** Reading found no defect. An abandoned call closes its connection and is repeated
+like one that timed out, so the fix needs no idempotence that the pool did not already require. The
+dispatcher's unit test replaces `has_idle_server` with a constant, and no test calls it directly.
+
+**Changed test.** `test_failover.py` checks its history before `verify --against-source`. For failover
+that is as strict: the fault, the timeout of 60 s and the comparison with the source are the same, and
+the checked history includes the partition and a point after it. It omits only the events during
+`verify`, which takes a cut of its own. `Trial.finish` covers those by clearing `idle_fids` before
+`verify`. A copy of the test with that order passed both cases. With the probe and the dispatcher
+change reverted, both cases of the committed test timed out after 60 s.
