@@ -71,6 +71,10 @@ class Deployment:
     def read_snapshot_tree(self, name):
         self.site.source.open_snapshot(name).read_inodes(BitMap64([ROOT_FID]))  # Mounts it.
         path = RUNTIME_DIRECTORY / self.config.source.file_system / "client" / name
+        # Without its locks, the client repeats no stale attribute that it gave the agent.
+        file_system = self.site.client.run_command("lfs", "getname", path).partition("-")[0]
+        parameter = f"ldlm.namespaces.{file_system}-*-mdc-*.lru_size"
+        self.site.client.run_command("lctl", "set_param", f"{parameter}=clear")
         return self.site.client.call(read_tree, path)
 
     def verify_point(self, point_id, expected):

@@ -1,6 +1,7 @@
 """Behavior that only a real Lustre file system has."""
 
 import os
+import re
 from contextlib import closing
 
 import polars as pl
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.fid import ROOT_FID, parse_fid
 from fidsync.errors import ConfigurationError
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.factory import open_source
@@ -64,6 +65,20 @@ def test_partly_migrated_directory_has_one_fid(lustre_site):
     assert sorted(entries.rows()) == sorted(expected)
     assert snapshot.list_parents(BitMap64(entries["fid"])) == BitMap64([new_fid])
     client.call(workload.complete_migration, client.get_path(directory), 1)
+
+
+def test_striped_directory_has_its_times_after_a_lookup_of_its_stripes(lustre_site):
+    site, client, directory = lustre_site, lustre_site.client, f"{lustre_site.create_directory()}/a"
+    client.run_command("lfs", "mkdir", "-c", 2, path := client.get_path(directory))
+    client.write_file(f"{directory}/file", b"")
+    layout = client.run_command("lfs", "getdirstripe", path)
+    stripe_fids = BitMap64(map(parse_fid, re.findall(r"\[0x\S+\]", layout)))
+    assert len(stripe_fids) == 2
+    snapshot = site.source.open_snapshot(site.create_snapshot())
+    assert snapshot.read_inodes(stripe_fids).is_empty()
+    inodes = snapshot.read_inodes(BitMap64([site.get_fid(directory)]))
+    expected = (2, client.call(os.stat, path).st_mtime_ns)
+    assert inodes.select("link_count", "mtime_ns").rows() == [expected]
 
 
 def test_unreadable_stripe_is_not_listed_as_empty(lustre_site):

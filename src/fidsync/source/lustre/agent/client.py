@@ -77,7 +77,9 @@ class ClientService:
             if name not in self._readers:
                 self._unmount_client(name)  # A previous process may have deactivated the mount.
                 mount_device(device, self._mount_directory / name, "lustre", "ro,nodev,user_xattr")
-                self._readers[name] = SnapshotReader(self._mount_directory / name)
+                self._readers[name] = SnapshotReader(
+                    self._mount_directory / name, lambda: self._cancel_locks(name)
+                )
 
     def unmount_snapshot(self, request: messages.UnmountClient) -> None:
         with self._node.lock_for_destruction(_CLIENT, request.snapshot_name):
@@ -101,6 +103,11 @@ class ClientService:
     def count_inodes(self, _request: messages.CountInodes) -> int:
         statistics = os.statvfs(self._node.get_client_mount().path)
         return statistics.f_files - statistics.f_ffree
+
+    def _cancel_locks(self, name: str) -> None:
+        file_system = self._node.get_snapshot_file_system(name)
+        for path in find_parameters(f"ldlm/namespaces/{file_system}-*-mdc-*/lru_size"):
+            path.write_text("clear")
 
     def _unmount_client(self, name: str) -> None:
         reader = self._readers.pop(name, None)

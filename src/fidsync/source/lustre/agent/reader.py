@@ -7,7 +7,7 @@ import itertools
 import os
 import secrets
 import stat
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -24,6 +24,7 @@ from fidsync.source.lustre.messages import ByteRange, Entry, EntryPage, Inode
 
 _THREAD_COUNT = 16  # Each system call waits for a server.
 _PAGE_ENTRY_COUNT = 50_000
+_STAT_ATTEMPT_COUNT = 5  # Another thread can use or take a lock while it should be cancelled.
 _MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the OST for its holes.
 
 # These describe where Lustre stores the inode, and are meaningless on another file system.
@@ -34,8 +35,9 @@ _INTERNAL_XATTRS = {
 
 
 class SnapshotReader:
-    def __init__(self, mount_path: Path) -> None:
+    def __init__(self, mount_path: Path, cancel_locks: Callable[[], None]) -> None:
         self._mount_path = mount_path
+        self._cancel_locks = cancel_locks
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
         self._listings: dict[str, Generator[Entry]] = {}
 
@@ -118,7 +120,7 @@ class SnapshotReader:
         with self._open_inode(fid) as (_, descriptor):
             if descriptor is None:
                 return None
-            status = os.fstat(descriptor)
+            status = stat_descriptor(descriptor, self._cancel_locks)
         if llapi.convert_inode_number(status.st_ino) != fid:
             raise InvalidFidError(f"inode number {status.st_ino:#x} is not FID {format_fid(fid)}")
         return status if status.st_nlink else None
@@ -239,6 +241,22 @@ class SnapshotReader:
                 yield descriptor, layout
             finally:
                 os.close(descriptor)
+
+
+def stat_descriptor(descriptor: int, cancel_locks: Callable[[], None]) -> os.stat_result:
+    """Like `os.fstat`, but with the attributes of every stripe of a directory.
+
+    A client does not fetch those of a stripe whose lock it has cached, as after a refused lookup
+    or the eviction of the inode. The stripe's times then count as 0, and the link count is 1.
+    """
+    for _ in range(_STAT_ATTEMPT_COUNT):
+        status = os.fstat(descriptor)
+        if not stat.S_ISDIR(status.st_mode) or status.st_nlink != 1:
+            return status
+        cancel_locks()
+    if not status.st_ctime_ns:
+        raise OSError(errno.ESTALE, "the directory's stripes report no attributes")
+    return status  # The stored link count is wrong.
 
 
 @contextmanager
