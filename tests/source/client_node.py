@@ -12,7 +12,7 @@ import sys
 
 
 def run_command(*arguments):
-    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True)
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, errors="replace")
     if result.returncode:
         raise OSError(f"{arguments} exited with {result.returncode}: {result.stderr}")
     return result.stdout
