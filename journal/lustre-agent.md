@@ -60,19 +60,53 @@ again (`ofd_object_ff_update`), and the test passed on the old code.
 
 On a busy host, a point took up to five minutes, and the guest spent 68% of its CPU in the kernel
 while the agent answered polls. I suspected the RPC server's thread switch interval of 0.2 ms, and
-started the agent with 20 ms for the later runs. The host's load fell at the same time, so the gain
-is not measured.
+started the agent with 20 ms for the later runs. The host's load fell at the same time, so those
+runs do not measure the gain.
 
 That restart failed one test: it ended the cut that a `sync` had requested, and a request advances
 only one cut. The next was an hour away, so the request timed out.
 
+I later alternated the interval within one agent process. Each point had 30 rewritten files, and its
+time includes the restore and the comparison. Other jobs shared the host's two cores.
+
+| | 0.2 ms | 5 ms, Python's default |
+|---|---|---|
+| Seconds per point | 62, 103, 85 | 49, 55, 77 |
+| Agent's CPU seconds | 26, 52, 40 | 16, 20, 32 |
+| Guest's context switches, thousands | 176, 221, 219 | 79, 85, 116 |
+| Host's load average | 1.2, 8.2, 2.0 | 1.3, 3.6, 1.3 |
+| Without emulation: 4 MiB replies beside a listing, MB/s | 293, 307, 400 | 318, 410, 372 |
+| That listing of a local directory, thousand entries/s | 477, 488, 644 | 565, 723, 670 |
+
+The host's load favored 5 ms in the second and third pair, so only the first compares the times
+fairly. The short interval helps a server that receives large requests, which an agent does not, and
+the last two rows show no loss without it. The agent now keeps the default.
+
 ## Runs of commit 979e8fd
 
 The load test ran twice. The first run failed after one verified point: MDT0000 evicted the live
-client when a lock callback timed out after 102 s, and the workload got ESHUTDOWN. I did not find the
-cause. That guest still had a snapshot mounted from a test that I had killed after its window, the
-first after an LFSCK, had run for six minutes. On new guests both tests passed: 2,225 operations, 12
-consecutive points equal to their snapshots, and the last equal to the live tree.
+client when a lock callback timed out after 102 s, and the workload got ESHUTDOWN. The likely cause
+is in [a separate entry](lustre-eviction.md). That guest still had a snapshot mounted from a test
+that I had killed after its window, the first after an LFSCK, had run for six minutes. On new guests
+both tests passed: 2,225 operations, 12 consecutive points equal to their snapshots, and the last
+equal to the live tree.
 
 `test_lustre.py`, the contract suite and a failback passed too. One contract test failed first,
 because the failback's change log user kept the records that the test had cleared.
+
+## Later runs
+
+All used the unmodified agent. Each load test ran once, on a new guest, without batched statahead on
+the live mount. Neither had an eviction.
+
+| Commit | Tests | Result |
+|---|---|---|
+| 46c6780 | Load | Passed in 19 minutes, with 1,692 operations |
+| 46c6780 | Contract | 9 passed; I stopped the run for the next commit. |
+| 1cc4bb2 | Load | **Failed** after 2,154 operations. 12 points equaled their snapshots, but the last had mtime 0 for a directory, unlike the live tree: [a defect in the agent](lustre-stripe-attributes.md), whose reader was the same in 46c6780. |
+| 1cc4bb2 | Contract, `test_lustre.py`, incomplete records | 24 passed; I stopped the run in the `lfs rm_entry` test, for the fix. |
+| d5a506e | `test_lustre.py`, contract | 22 passed. The new test of a striped directory's times fails with the agent of 1cc4bb2: link count 1, mtime 0. |
+
+The six-minute window after an LFSCK is not explained, but nothing points to LFSCK. Its cut took 76 s
+to become a plan, and polls timed out after 5 s. An earlier window of that run had taken 83 s for that
+step, and four minutes in all, on a busy host. On a new guest, the window after the LFSCK took 54 s.
