@@ -57,3 +57,5 @@ out after about 20 of 52; the [release review](release-review.md) ran them all.
 At 6055499, a new user with Debian's Python 3.11 cloned the repository. `make demo` passed in 79 s,
 installation included. `make test` passed 644 tests and skipped 61 that need root, FUSE, MinIO or
 Lustre. The demo also passed from a wheel in another environment, in 50 s.
+
+The same three checks passed with the source of d5a506e: the demo in 73 s, and 667 tests, with 62 skipped.

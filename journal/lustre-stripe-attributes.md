@@ -35,4 +35,7 @@ guess, a race between its threads, was wrong.
 | Cancel the mount's locks and read again if the link count is 1 | Chosen. One unfetched stripe makes the count 1, and cancelling corrected both cases above. |
 
 A count that stays 1 is accepted if the directory has a ctime, because a damaged count must not stop
-replication. The load test now cancels the locks before it reads a snapshot.
+replication. If other threads kept one of several stripes unfetched through all five attempts, that
+directory's mtime could still be too old; I have not seen that.
+
+The load test now cancels the locks before it reads a snapshot.
