@@ -60,7 +60,7 @@ Each commit has its own simulator, so part of the gain is the simulator's.
   CPU-seconds to other tenants and had a p99 of 22.6 s. The same commit on another machine lost 220 to
   440, and had 4.8–6.6 s.
 
-## Missed targets
+## Missed targets at c8e7c6e
 
 | Target | Result | Measured cause | Tried |
 |---|---|---|---|
@@ -71,3 +71,23 @@ Each commit has its own simulator, so part of the gain is the simulator's.
 | Frozen under 1% with 400 storage servers or 64 shards | 1.1–1.6% | Barriers take 60–200 ms with more servers than cores. The interval lags them and discounts outliers. | 75 s instead of 15 with 64 shards: from 1.3–1.9%, while p99 age rose from 5.4–6.7 s to 13–26. |
 | 40,000 changes/s with half on one shard | 33,000–38,700 | That simulated shard uses its whole core. | Nothing. |
 | Simulator at 100,000 changes/s | 85,000–89,000 | 84 µs of metadata server CPU per change, on 8 cores. | See [the event loop](simulator-event-loop.md). |
+
+## The same targets at fd95277
+
+The changes were [interleaved tasks](sender-throughput.md#task-order), [log writes on the simulator's
+event loop](simulator-event-loop.md), [an exact count of frozen time](cut-interval.md), and control
+commands that import neither Polars nor NumPy. Those entries give each change's own gain, except for
+the last: `fidsync resume` went from about 0.8 s to 0.3–0.5 s.
+
+| Target | Result | What remains |
+|---|---|---|
+| 400 storage servers or 64 shards | Met: frozen 0.76–0.90%, p99 6.7–9.4 s | Runs of 75 and 90 s, on 100,000 files |
+| Half of the load on one shard | p99 1.8–2.7 s at 38,800–39,700 changes/s | Measured on tmpfs. The shard still uses its whole core. |
+| Six hours of backlog | Met as a projection: 28–35 minutes | |
+| 6 times with 8 nodes | 3.9 times | Eight storage servers instead of four ended their saturation, but one sender gained too. I did not isolate the 1.0–1.5 s between the end of the outage and the cut; without it, the ratio is about 4.7. Five tasks per sender gained nothing. |
+| 90% of the link | 82.4, 86.8 and 89.9% | The method changed: it counts file data instead of link bytes, and no longer includes starting the nodes. The copy step has 88–94%. |
+| 10 times the fastest peer | [9.8 times on ext4, 0.7 on tmpfs](peers.md) | Of 1.2 s, `resume` and the cut take 0.35, the scan 0.2 and the inode step 0.5. |
+
+The ten-minute runs had a p99 of 8.4, 5.2 and 4.7 s, and lost 983, 175 and 232 CPU-seconds to other
+tenants. The first of them, the first large-file run and the first run of the commands were at 1997b5c,
+which lacks only the probe of long calls and changes to the Lustre agent.
