@@ -97,7 +97,7 @@ because the failback's change log user kept the records that the test had cleare
 ## Later runs
 
 All used the unmodified agent. Each load test ran once, on a new guest, without batched statahead on
-the live mount. Neither had an eviction.
+the live mount. None had an eviction.
 
 | Commit | Tests | Result |
 |---|---|---|
@@ -106,6 +106,8 @@ the live mount. Neither had an eviction.
 | 1cc4bb2 | Load | **Failed** after 2,154 operations. 12 points equaled their snapshots, but the last had mtime 0 for a directory, unlike the live tree: [a defect in the agent](lustre-stripe-attributes.md), whose reader was the same in 46c6780. |
 | 1cc4bb2 | Contract, `test_lustre.py`, incomplete records | 24 passed; I stopped the run in the `lfs rm_entry` test, for the fix. |
 | d5a506e | `test_lustre.py`, contract | 22 passed. The new test of a striped directory's times fails with the agent of 1cc4bb2: link count 1, mtime 0. |
+| d5a506e | Load | **Failed** after 9 equal points: the harness could not decode a file name in an error message of `lfs migrate`. |
+| 1fb260d | Load | Passed with that decoding fixed: 2,598 operations, 12 points, and no directory with a link count of 1 and times of 0. |
 
 The six-minute window after an LFSCK is not explained, but nothing points to LFSCK. Its cut took 76 s
 to become a plan, and polls timed out after 5 s. An earlier window of that run had taken 83 s for that
