@@ -230,3 +230,7 @@ the checked history includes the partition and a point after it. It omits only t
 `verify`, which takes a cut of its own. `Trial.finish` covers those by clearing `idle_fids` before
 `verify`. A copy of the test with that order passed both cases. With the probe and the dispatcher
 change reverted, both cases of the committed test timed out after 60 s.
+
+To test whether 1cc4bb2 had raised the point ages of those campaigns, its author ran the `faults`
+benchmark three times at fd95277. The maximum age was 6.5 s after a kill and 15.9 s after a pause,
+against 6.5 and 14.8 s before. That covers single faults only, so the cause of the rise remains unknown.
