@@ -108,6 +108,7 @@ the live mount. None had an eviction.
 | d5a506e | `test_lustre.py`, contract | 22 passed. The new test of a striped directory's times fails with the agent of 1cc4bb2: link count 1, mtime 0. |
 | d5a506e | Load | **Failed** after 9 equal points: the harness could not decode a file name in an error message of `lfs migrate`. |
 | 1fb260d | Load | Passed with that decoding fixed: 2,598 operations, 12 points, and no directory with a link count of 1 and times of 0. |
+| 1fb260d | `lfs rm_entry` | Passed |
 
 The six-minute window after an LFSCK is not explained, but nothing points to LFSCK. Its cut took 76 s
 to become a plan, and polls timed out after 5 s. An earlier window of that run had taken 83 s for that
