@@ -17,8 +17,8 @@ import typer
 from benchmarks.testbed import TIMEOUT_SECONDS, create_testbed
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.encoding import encode_msgpack
-from fidsync.sender.flags import FlagStore, IndexRange, fold_records
-from fidsync.sender.segments import SEGMENT_RECORD_COUNT, read_segment, split_range
+from fidsync.sender.backlog.segments import SEGMENT_RECORD_COUNT, read_segment, split_range
+from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, summarize_records
 from fidsync.sim.load.generator import LoadGenerator, populate_files
 from fidsync.sim.load.workload import WorkloadSettings
 from fidsync.sim.stats import read_stats
@@ -45,15 +45,15 @@ def fill_logs(config, file_count):
 def fold_shard(config, segment_count, shard_index):
     """Return the duration in seconds and the bytes of the flags."""
     shard = open_source(config).shards[shard_index]
-    flags = FlagStore(shard, CONSUMER)
+    flags = SummaryStore(shard, CONSUMER)
     index_ranges = list(split_range(IndexRange(0, segment_count * SEGMENT_RECORD_COUNT)))
     start_time = time.monotonic()
     for index_range in index_ranges:
         records, _ = read_segment(shard, CONSUMER, LOGGED_RANGE)
-        flags.write_flag(index_range, fold_records(records))
+        flags.write_summary(index_range, summarize_records(records))
     seconds = time.monotonic() - start_time
 
-    stored_flags = [flags.read_flag(index_range) for index_range in index_ranges]
+    stored_flags = [flags.read_summary(index_range) for index_range in index_ranges]
     assert all(flag == stored_flags[0] for flag in stored_flags)
     assert set(records["fid"]) - {0} <= set(stored_flags[0].dirty.fids)
     return seconds, len(encode_msgpack(stored_flags))

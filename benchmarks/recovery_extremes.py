@@ -13,7 +13,7 @@ import typer
 from benchmarks.recovery import measure_fidsync
 from benchmarks.testbed import create_testbed
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.format.packs import CHUNK_BYTES
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 

@@ -20,10 +20,10 @@ import typer
 
 from benchmarks.testbed import TIMEOUT_SECONDS, Testbed, create_testbed, restrict_cores
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
-from fidsync.changelog.fid import unite_bitmaps
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
-from fidsync.repository.tables import CHUNKS, ENTRIES
+from fidsync.repository.format.tables import CHUNKS, ENTRIES
 from fidsync.sim.load.generator import LoadGenerator, populate_files
 from fidsync.sim.load.workload import CHECKPOINT_PATH, WorkloadSettings
 from fidsync.sim.stats import read_stats
@@ -263,7 +263,7 @@ def measure_new_chunks(repository, base_point_id):
             pages = repository.scanner.scan_versions(table, view.list_runs(table))
             return (page.filter(predicate, ~pl.col("deleted")) for page in pages)
 
-        fids = unite_bitmaps(
+        fids = union_bitmaps(
             to_bitmap(page["fid"]) for page in scan_versions(ENTRIES, is_checkpoint)
         )
         data_bytes, checkpoint_counts = 0, Counter()

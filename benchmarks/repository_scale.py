@@ -24,13 +24,13 @@ import typer
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
-from fidsync.repository import compaction
-from fidsync.repository.maintenance import run_maintenance
-from fidsync.repository.manifest import encode_manifest, generate_key
+from fidsync.repository.format.manifest import encode_manifest, generate_key
+from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, TABLES
+from fidsync.repository.maintenance import compaction
+from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import encode_run
-from fidsync.repository.store import open_store
-from fidsync.repository.tables import CHUNKS, ENTRIES, INODES, TABLES
+from fidsync.repository.store.base import open_store
 from tests.repository.model import Window, create_maintenance, list_runs
 from tests.support.waiting import wait_until
 
@@ -76,7 +76,7 @@ def write_runs(url, plan_id, point_id, indexes):
     runs = []
     for table in (ENTRIES, INODES, CHUNKS):
         run, data = encode_run(table, rows, generate_key(plan_id, f"{table.name}.parquet"))
-        open_store(url).put(run.key, data)
+        open_store(url).put(run.object_key, data)
         runs.append(run)
     return runs
 

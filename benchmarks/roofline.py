@@ -16,12 +16,12 @@ from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.dirty import compute_dirty_set
 from fidsync.changelog.merge import compute_weights
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository.packs import CHUNK_BYTES, encode_pack, hash_chunks
-from fidsync.repository.runs import encode_run
-from fidsync.repository.store import compute_checksum
-from fidsync.repository.tables import CHUNKS, WEIGHTS
+from fidsync.repository.format.packs import CHUNK_BYTES, encode_pack, hash_chunks
+from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import CHUNKS, WEIGHTS
+from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.protocol import create_tls_context
-from fidsync.sender.flags import fold_records
+from fidsync.sender.backlog.summaries import summarize_records
 from fidsync.source.factory import open_source
 
 DATA = os.urandom(12 << 20)
@@ -83,7 +83,7 @@ def run_benchmark(directory: Path | None = None):
         with restrict_cores([min(os.sched_getaffinity(0))]):
             tls_seconds = measure_tls_seconds(testbed.config.primary_tls)
             scan_seconds = measure_seconds(lambda: scan_records(log))
-            fold_seconds = measure_seconds(lambda: fold_records(decode_records(log)))
+            fold_seconds = measure_seconds(lambda: summarize_records(decode_records(log)))
             small_seconds = tls_seconds + measure_seconds(lambda: pack_files(SMALL_FILE_BYTES))
             large_seconds = tls_seconds + measure_seconds(lambda: pack_files(CHUNK_BYTES))
             creation_seconds = measure_file_creation_seconds(testbed.directory)

@@ -17,7 +17,7 @@ import typer
 
 from benchmarks.testbed import TIMEOUT_SECONDS, create_testbed
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository.tables import CHUNKS
+from fidsync.repository.format.tables import CHUNKS
 from fidsync.sim.client import SimulatorClient
 from tests.repository.model import read_table
 from tests.support.waiting import wait_until

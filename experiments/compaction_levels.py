@@ -9,8 +9,8 @@ import itertools
 import numpy as np
 import typer
 
-from fidsync.repository import levels
-from fidsync.repository.runs import Run
+from fidsync.repository.format.runs import Run
+from fidsync.repository.maintenance import levels
 
 SCALE = 256
 WINDOW_ROWS = 33_333 // SCALE
@@ -27,8 +27,8 @@ class Table:
 
     def add_run(self, keys, point_ids, level):
         run = Run(
-            first_key=(int(keys[0]),),
-            last_key=(int(keys[-1]),),
+            first_row_key=(int(keys[0]),),
+            last_row_key=(int(keys[-1]),),
             min_point_id=min(point_ids),
             max_point_id=max(point_ids),
             row_count=len(keys),
@@ -40,7 +40,7 @@ class Table:
             footer_checksum="",
             level=level,
         )
-        self.runs[run.key], self.keys[run.key] = run, keys
+        self.runs[run.object_key], self.keys[run.object_key] = run, keys
 
     def publish_window(self, indexes, interval_seconds):
         self.add_run(np.sort((indexes % 8 << 50) + indexes // 8), [next(self.ids)], 0)
@@ -55,8 +55,8 @@ class Table:
         self.start_jobs()
         while self.jobs and self.jobs[0][0] <= end_time:
             self.time, _, merge = heapq.heappop(self.jobs)
-            keys = np.sort(np.concatenate([self.keys.pop(run.key) for run in merge.inputs]))
-            inputs = [self.runs.pop(run.key) for run in merge.inputs]
+            keys = np.sort(np.concatenate([self.keys.pop(run.object_key) for run in merge.inputs]))
+            inputs = [self.runs.pop(run.object_key) for run in merge.inputs]
             point_ids = [bound for run in inputs for bound in (run.min_point_id, run.max_point_id)]
             for start in range(0, len(keys), levels.RUN_ROWS):
                 self.add_run(keys[start : start + levels.RUN_ROWS], point_ids, merge.output_level)
@@ -66,7 +66,7 @@ class Table:
     def start_jobs(self):
         while merge := levels.choose_merge(
             self.runs.values(),
-            {run.key for _, _, job in self.jobs for run in job.inputs},
+            {run.object_key for _, _, job in self.jobs for run in job.inputs},
             NO_RECLAIM,
             level_0_only=len(self.jobs) >= WORKER_COUNT,
         ):

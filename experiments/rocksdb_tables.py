@@ -15,10 +15,10 @@ import rocksdict
 import typer
 from pyroaring import BitMap64
 
-from fidsync.repository.manifest import generate_key
+from fidsync.repository.format.manifest import generate_key
+from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import INODES
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import encode_run
-from fidsync.repository.tables import INODES
 from tests.repository.model import Window, create_maintenance, list_runs
 
 ROWS_PER_WINDOW = 40_000
@@ -34,7 +34,7 @@ class ParquetTable:
     def write_window(self, rows: pl.DataFrame) -> None:
         window = Window(self.repository)
         run, data = encode_run(INODES, rows, generate_key(window.plan_id, "inodes.parquet"))
-        self.repository.store.put(run.key, data)
+        self.repository.store.put(run.object_key, data)
         window.runs = [run]
         window.publish()
         while self.maintenance.compact_once():

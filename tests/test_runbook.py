@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from fidsync.recovery.restore import restore_point
-from fidsync.repository.manifest import get_manifest_key
+from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.support.cli import build_command, start_fidsync
 from tests.support.trees import (

@@ -2,7 +2,7 @@ import polars as pl
 import pytest
 
 from fidsync.changelog.decoder import decode_records
-from fidsync.changelog.dirty import compute_dirty_set, unite_dirty_sets
+from fidsync.changelog.dirty import compute_dirty_set, union_dirty_sets
 from fidsync.changelog.merge import MissingRecordsError, compute_weights, merge_weights
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType, encode_record
 from tests.changelog.capture import apply_changes, load_entries, load_window_records
@@ -38,7 +38,7 @@ def test_missing_lustre_records_are_detected():
 @pytest.mark.parametrize(("start", "end"), WINDOWS[1:5])
 def test_dirty_set_agrees_with_lustre_listings(start, end):
     records = load_window_records(CAPTURE, start, end)
-    dirty = unite_dirty_sets([compute_dirty_set(part) for part in records.iter_slices(500)])
+    dirty = union_dirty_sets([compute_dirty_set(part) for part in records.iter_slices(500)])
     before, after = load_entries(CAPTURE, start), load_entries(CAPTURE, end)
     for (parent_fid, _), fid in before.items() ^ after.items():
         assert parent_fid in dirty.directories

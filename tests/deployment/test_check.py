@@ -4,7 +4,7 @@ import pytest
 
 from fidsync.cluster.certificates import create_certificates
 from fidsync.deployment.checks import check_deployment
-from fidsync.repository.manifest import get_manifest_key
+from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
 
 
@@ -23,7 +23,7 @@ def test_check_passes_and_then_reports_each_fault(cluster):
     assert set(results.values()) == {"ok"}
     assert {"source", "repository", "backup_tls", "oss1", "receiver0"} < results.keys()
 
-    Repository.open(cluster.config.repository).promote()
+    Repository.open(cluster.config.repository).promote_backup()
     assert "error source: the backup was promoted" in list_problems(cluster, "primary")
 
     cluster.update_settings({"repository": "other"})

@@ -40,8 +40,8 @@ IGNORED_STEP_SUFFIXES = ("Status", "Stats", "Ping", "ProbeSites", "RenewLease", 
 # Module, constant and value. A step otherwise needs 25,000 inodes per sender to have more tasks
 # than senders, and the volumes that lose power sync too slowly for log writes on the event loop.
 RARE_PATH_THRESHOLDS = [
-    ("fidsync.sender.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
-    ("fidsync.sender.steps", "_INODES_PER_TASK", (1, 6)),
+    ("fidsync.sender.coordinator.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
+    ("fidsync.sender.coordinator.steps", "_INODES_PER_TASK", (1, 6)),
     ("fidsync.sim.segments", "_MAX_INLINE_SYNC_SECONDS", math.inf),
 ]
 
@@ -173,7 +173,7 @@ class Probes:
                 self._record_event(
                     events.WindowSubmitted(position.cut.snapshot_name, position.walk is None)
                 )
-                self._confirm_objects([run.key for run in request.runs])
+                self._confirm_objects([run.object_key for run in request.runs])
 
     def _record_reply(self, request, reply, start_ns):
         match get_request_name(request):
@@ -239,7 +239,7 @@ class Probes:
             record.created = get_time_ns() / 1e9  # The logs of all nodes stay comparable.
 
     def _probe_lease(self):
-        from fidsync.sender.lease import Lease
+        from fidsync.sender.coordinator.lease import Lease
 
         # A paused coordinator overlaps with its successor only briefly. This prolongs the overlap.
         @wrap_function(Lease, "renew_or_acquire")
@@ -247,8 +247,8 @@ class Probes:
             return lease._held.set() if self.state.ignores_lease else original(lease)
 
     def _probe_store(self):
-        from fidsync.repository.directory_store import DirectoryStore
-        from fidsync.repository.s3_store import S3Store
+        from fidsync.repository.store.directory import DirectoryStore
+        from fidsync.repository.store.s3 import S3Store
 
         def modify_object(original, store, key, *arguments):
             step = f"{original.__name__} {key.partition('/')[0]}"

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT, ClientPool
+from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool
 from fidsync.sim.stats import read_stats
 from tests.support.cluster import Cluster
 

@@ -12,7 +12,7 @@ from tests.faults.wrapping import wrap_function
 
 
 def clear_before_publish():
-    from fidsync.sender import cycle
+    from fidsync.sender.coordinator import cycle
 
     @wrap_function(cycle, "replicate_window")
     def replicate_window(original, steps, base, source, settings):
@@ -31,7 +31,7 @@ def omit_fsync(is_omitted_type):
 
 
 def cut_without_barrier():
-    from fidsync.source.simulator import SimulatorSource
+    from fidsync.source.simulator.adapter import SimulatorSource
 
     # The simulator takes no snapshot without a barrier, so only the indexes are read outside it.
     @wrap_function(SimulatorSource, "freeze")
@@ -43,22 +43,22 @@ def cut_without_barrier():
 def ignore_open_files():
     from pyroaring import BitMap64
 
-    from fidsync.source.simulator import SimulatorSource
+    from fidsync.source.simulator.adapter import SimulatorSource
 
     wrap_function(SimulatorSource, "list_open_files")(lambda _original, _source: BitMap64())
 
 
 def ignore_carried_fids():
-    from fidsync.sender import cycle
+    from fidsync.sender.coordinator import cycle
 
     @wrap_function(cycle, "replicate_window")
     def replicate_window(original, *arguments):
         position = original(*arguments)
-        return replace(position, carried_fids=position.cut.open_fids)
+        return replace(position, recheck_fids=position.cut.open_fids)
 
 
 def purge_before_flag():
-    from fidsync.sender import backlog
+    from fidsync.sender.backlog import limiter as backlog
 
     @wrap_function(backlog, "read_segment")
     def read_segment(original, shard, consumer, index_range):

@@ -11,7 +11,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
-from fidsync.repository.packs import read_chunk_data
+from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.repository import Repository
 from tests.faults.consistency import list_differences
 from tests.faults.history import (

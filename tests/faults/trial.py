@@ -15,7 +15,7 @@ from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.reader import StatusReader
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sender.state import SourceState
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source

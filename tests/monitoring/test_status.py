@@ -12,7 +12,7 @@ from fidsync.monitoring.observer import Observation, Probe, ShardObservation, So
 from fidsync.monitoring.report import format_status
 from fidsync.monitoring.service import ChangeDetector
 from fidsync.monitoring.status import evaluate_status
-from fidsync.sender.flags import IndexRange
+from fidsync.sender.backlog.summaries import IndexRange
 from fidsync.sender.state import Controls, Publication, RecordLoss, WalkProgress
 from fidsync.source.interface import Consumer, LogState
 

@@ -13,8 +13,8 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.repository.packs import CHUNK_BYTES
-from fidsync.repository.tables import ENTRIES, INODES
+from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import ENTRIES, INODES
 from tests.repository.model import Window
 from tests.support.trees import add_first_links
 
@@ -149,7 +149,7 @@ class Model:
 
     def begin_epoch(self):
         """Return an empty model whose FIDs collide with this one's."""
-        self.repository.promote()
+        self.repository.promote_backup()
         self.repository.begin_epoch("source", "fidsync")
         return Model(self.repository, self.random.random())
 

@@ -12,10 +12,10 @@ from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.verification.compare import compare_with_snapshot
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.format.packs import CHUNK_BYTES
 from fidsync.repository.repository import Repository
-from fidsync.sender.control import hold_snapshot, request_sync
-from fidsync.sim.client_fid import Handle
+from fidsync.sender.client import hold_snapshot, request_sync
+from fidsync.sim.client.fid_api import Handle
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs
 

@@ -10,14 +10,14 @@ from fidsync.recovery.export import read_directory
 from fidsync.recovery.failback import FailbackError, check_entry_count, fill_source
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
-from fidsync.repository.manifest import Manifest
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client_pool import ClientPool
-from fidsync.source import simulator_writer
+from fidsync.sim.client.pool import ClientPool
 from fidsync.source.factory import open_source
-from fidsync.source.simulator_writer import SimulatorWriter
+from fidsync.source.simulator import writer as simulator_writer
+from fidsync.source.simulator.writer import SimulatorWriter
 from tests.support.trees import assert_restored_tree_equal, assert_trees_equal, read_source_tree
 from tests.support.waiting import wait_until
 
@@ -66,7 +66,7 @@ def test_a_tree_far_smaller_than_the_last_point_is_refused(tree):
 
 def test_allow_smaller_accepts_the_refused_tree(create_cluster, model, tmp_path):
     model.publish()
-    model.repository.promote()
+    model.repository.promote_backup()
     cluster = create_cluster(
         shards=1, storage_nodes=1, senders=0, receivers=0, repository=model.repository.store.url
     )

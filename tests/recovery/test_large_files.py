@@ -7,9 +7,9 @@ from typing import NamedTuple
 import pytest
 
 from fidsync.recovery.restore import restore_point
-from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.format.packs import CHUNK_BYTES
 from fidsync.repository.repository import Repository
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 
 DATA = random.Random(0).randbytes(16 * CHUNK_BYTES)

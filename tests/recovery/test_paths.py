@@ -6,8 +6,8 @@ from pyroaring import BitMap64
 
 from fidsync.recovery import paths
 from fidsync.recovery.paths import PathFinder
-from fidsync.repository import runs
-from fidsync.repository.runs import RunReader
+from fidsync.repository.format import runs
+from fidsync.repository.format.runs import RunReader
 from tests.repository.model import create_maintenance
 
 

@@ -12,7 +12,7 @@ from fidsync.cli.main import create_app
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.times import parse_time
 from fidsync.recovery.tree import PathNotFoundError
-from fidsync.repository.catalog import PointMissingError
+from fidsync.repository.format.catalog import PointMissingError
 
 
 @pytest.fixture

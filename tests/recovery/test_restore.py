@@ -13,7 +13,7 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.tree import PathNotFoundError
-from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.format.packs import CHUNK_BYTES
 from fidsync.repository.repository import Repository
 from tests.recovery.model import ACL_755, Model, Node
 from tests.support.cli import run_fidsync, run_fidsync_json

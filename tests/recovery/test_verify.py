@@ -10,11 +10,11 @@ from fidsync.recovery.tree import read_inode
 from fidsync.recovery.verification import scrub
 from fidsync.recovery.verification.verify import Verifier
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository import catalog
-from fidsync.repository.packs import CHUNK_BYTES
+from fidsync.repository.format import catalog
+from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.position import Walk
+from fidsync.repository.format.tables import INODES
 from fidsync.repository.repository import Repository
-from fidsync.repository.tables import INODES
-from fidsync.repository.window import Walk
 from tests.recovery.model import corrupt_packs
 from tests.repository.model import Window
 from tests.support.cli import run_fidsync

@@ -7,16 +7,16 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import FidsyncError
-from fidsync.repository.runs import Bounds
-from fidsync.repository.tables import ENTRIES
+from fidsync.repository.format.runs import Bounds
+from fidsync.repository.format.tables import ENTRIES
 from tests.sim.file_system import FileSystem
 
 
 @pytest.mark.parametrize(("first_fid", "last_fid"), [(0, (1 << 64) - 1), (1 << 62, ROOT_FID)])
 def test_extreme_key_bounds_are_invalid_or_comparable(first_fid, last_fid):
     bounds = Bounds(
-        first_key=(first_fid, b"a"),
-        last_key=(last_fid, b"z"),
+        first_row_key=(first_fid, b"a"),
+        last_row_key=(last_fid, b"z"),
         min_point_id=1,
         max_point_id=1,
         row_count=2,

@@ -11,9 +11,9 @@ import pytest
 
 from fidsync.config import read_settings
 from fidsync.monitoring.reader import StatusReader
-from fidsync.repository.manifest import get_manifest_key
+from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 from tests.faults.history import IdleSubtreeRead
 from tests.faults.trial import Trial, TrialOptions
@@ -108,7 +108,7 @@ def test_corrupt_manifest(scenario):
 
 def test_repository_of_another_source(scenario, tmp_path):
     foreign = Repository.open(str(tmp_path / "foreign"), create=True)
-    foreign.promote()
+    foreign.promote_backup()
     foreign.begin_epoch("another-identity", scenario.config.replication.consumer)
     with replace_repository(scenario, tmp_path / "foreign"):
         assert_stopped(scenario, "belongs to another source")

@@ -14,7 +14,7 @@ import tempfile
 from pathlib import Path
 
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository.manifest import FORMAT_VERSION
+from fidsync.repository.format.manifest import FORMAT_VERSION
 from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from tests.repository.format_fixture import FIXTURE_DIRECTORY

@@ -4,7 +4,9 @@ import stat
 
 import pytest
 
-from fidsync.repository import catalog, levels, runs, scan
+from fidsync.repository.format import catalog, runs
+from fidsync.repository.maintenance import levels
+from fidsync.repository.query import scanner as scan
 from fidsync.repository.repository import Repository
 from tests.repository.s3_server import run_s3_server
 

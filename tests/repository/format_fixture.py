@@ -9,10 +9,10 @@ import tempfile
 from pathlib import Path
 
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository import catalog
-from fidsync.repository.manifest import FORMAT_VERSION
+from fidsync.repository.format import catalog
+from fidsync.repository.format.manifest import FORMAT_VERSION
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import prune_points
 from fidsync.sim.client import SimulatorClient
 from tests.repository.model import KEEP_NOTHING, create_maintenance
 from tests.support.cluster import Cluster

@@ -9,12 +9,12 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
-from fidsync.repository.maintenance import Maintenance
-from fidsync.repository.manifest import WindowStats, generate_key
-from fidsync.repository.packs import encode_pack, hash_chunks, read_chunk_data
-from fidsync.repository.runs import encode_run
-from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
-from fidsync.repository.window import Cut, Plan, Position
+from fidsync.repository.format.manifest import WindowStats, generate_key
+from fidsync.repository.format.packs import encode_pack, hash_chunks, read_chunk_data
+from fidsync.repository.format.position import Cut, Plan, ResumePosition
+from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.maintenance.runner import Maintenance
 
 KEEP_NOTHING = RetentionConfig(keep_all_seconds=0, keep_hourly_seconds=0, keep_daily_seconds=0)
 # Adjacent FIDs above 2^53 are equal as floats, and those above 2^63 are negative if signed.
@@ -41,7 +41,7 @@ class Window:
             snapshot_name=f"cut-{manifest.sequence}",
             time_ns=time_ns,
             indexes=[self.point_id],
-            carry_indexes=[0],
+            recheck_indexes=[0],
             registration_ids=[1],
             open_fids=BitMap64(),
             unlogged_cursor=b"",
@@ -105,7 +105,7 @@ class Window:
             if rows:
                 frame = pl.DataFrame(list(rows.values()), table.schema)
                 run, data = encode_run(table, frame, generate_key(self.plan_id, "parquet"))
-                store.put(run.key, data)
+                store.put(run.object_key, data)
                 self.runs.append(run)
                 rows.clear()
 
@@ -114,13 +114,13 @@ class Window:
         defaults = {
             "point_id": self.point_id,
             "cut": self.plan.cut,
-            "carried_fids": BitMap64(),
+            "recheck_fids": BitMap64(),
             "walk": None,
             "directory_aliases": {},
         }
-        position = Position(**defaults | position_fields)
+        position = ResumePosition(**defaults | position_fields)
         stats = stats or WindowStats()
-        manifest = self.repository.publish(self.plan_id, position, self.runs, stats)
+        manifest = self.repository.publish_window(self.plan_id, position, self.runs, stats)
         if is_held:
             self.repository.add_hold(f"point-{self.point_id}", self.point_id)
         return manifest

@@ -7,15 +7,16 @@ from pathlib import Path
 import pytest
 
 from fidsync.errors import CorruptDataError
-from fidsync.repository import collector, pins
-from fidsync.repository.compaction import CompactionJob
-from fidsync.repository.levels import Merge
-from fidsync.repository.manifest import get_plan_prefix
-from fidsync.repository.repair import repair_packs
+from fidsync.repository import pins
+from fidsync.repository.format.manifest import get_plan_prefix
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.maintenance import collector
+from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.maintenance.levels import Merge
+from fidsync.repository.maintenance.repair import repair_packs
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import prune_points
-from fidsync.repository.store import ObjectMissingError
-from fidsync.repository.tables import CHUNKS
+from fidsync.repository.store.base import ObjectMissingError
 from tests.repository.model import (
     KEEP_NOTHING,
     History,

@@ -3,13 +3,14 @@ import threading
 import pytest
 
 from fidsync.errors import CorruptDataError
-from fidsync.repository import levels, maintenance
-from fidsync.repository.compaction import CompactionJob
-from fidsync.repository.levels import Merge
+from fidsync.repository.format.runs import read_run
+from fidsync.repository.format.tables import CHUNKS, ENTRIES
+from fidsync.repository.maintenance import levels
+from fidsync.repository.maintenance import runner as maintenance
+from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.maintenance.levels import Merge
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import prune_points
-from fidsync.repository.runs import read_run
-from fidsync.repository.tables import CHUNKS, ENTRIES
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
 
 

@@ -13,11 +13,15 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.manifest import UnsupportedFormatError, decode_manifest, encode_manifest
-from fidsync.repository.packs import CHUNK_BYTES, encode_pack, hash_chunks, read_chunk_data
-from fidsync.repository.runs import encode_run, read_run
-from fidsync.repository.store import compute_checksum
-from fidsync.repository.tables import CHUNKS, WEIGHTS
+from fidsync.repository.format.manifest import (
+    UnsupportedFormatError,
+    decode_manifest,
+    encode_manifest,
+)
+from fidsync.repository.format.packs import CHUNK_BYTES, encode_pack, hash_chunks, read_chunk_data
+from fidsync.repository.format.runs import encode_run, read_run
+from fidsync.repository.format.tables import CHUNKS, WEIGHTS
+from fidsync.repository.store.base import compute_checksum
 from tests.repository.model import FIDS, NAMES, History
 
 WEIGHT_ROWS = sorted((fid, name, 1, 1) for fid in FIDS[::4] for name in NAMES * 2)
@@ -47,7 +51,7 @@ def build_run():
 
 def test_run_returns_any_key_range(repository, small_limits):
     run, data = build_run()
-    repository.store.put(run.key, data)
+    repository.store.put(run.object_key, data)
     bounds = [None, (0,), (FIDS[4],), (FIDS[4], b"a\x01"), (FIDS[4] + 1, b""), (2**64 - 1,)]
     for start in bounds:
         for end in bounds:
@@ -58,7 +62,7 @@ def test_run_returns_any_key_range(repository, small_limits):
 def test_any_damage_to_a_run_is_detected(repository, tmp_path):
     run, data = build_run()
     for damaged in generate_damaged_copies(data[4:], 300):  # Nothing reads the magic number.
-        (tmp_path / "repository" / run.key).write_bytes(data[:4] + damaged)
+        (tmp_path / "repository" / run.object_key).write_bytes(data[:4] + damaged)
         with pytest.raises(CorruptDataError):
             read_run(repository.store, run)
 

@@ -6,17 +6,17 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError
-from fidsync.repository.catalog import PointMissingError
 from fidsync.repository.chain import KEPT_MANIFEST_COUNT, RepositoryMissingError
-from fidsync.repository.manifest import encode_manifest
+from fidsync.repository.format.catalog import PointMissingError
+from fidsync.repository.format.manifest import encode_manifest
+from fidsync.repository.format.position import Walk
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import (
     PromotedError,
     Repository,
     SourceMismatchError,
     StalePlanError,
 )
-from fidsync.repository.retention import prune_points
-from fidsync.repository.window import Walk
 from tests.repository.model import (
     KEEP_NOTHING,
     History,
@@ -121,7 +121,7 @@ def test_promotion_fences_the_source_and_a_new_epoch_keeps_history(repository):
     late_window = Window(repository)
     with pytest.raises(SourceMismatchError):
         repository.begin_epoch("new", "fidsync")
-    assert repository.promote() == repository.promote()
+    assert repository.promote_backup() == repository.promote_backup()
     with pytest.raises(StalePlanError):
         late_window.publish()
     with pytest.raises(PromotedError):

@@ -5,9 +5,14 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync.config import RetentionConfig
-from fidsync.repository.manifest import WindowStats
+from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.maintenance.retention import (
+    DAY_NS,
+    HOUR_NS,
+    prune_points,
+    select_expired_points,
+)
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import DAY_NS, HOUR_NS, prune_points, select_expired_points
 from tests.repository.model import KEEP_NOTHING, History, Window
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from fidsync.errors import ConfigurationError, CorruptDataError
-from fidsync.repository.store import ObjectMissingError, StoreError, open_store
+from fidsync.repository.store.base import ObjectMissingError, StoreError, open_store
 
 
 @pytest.fixture

@@ -3,10 +3,10 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.repository.packs import read_chunk_data
+from fidsync.repository.format.packs import read_chunk_data
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import prune_points
-from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
 from tests.repository.model import FIDS, KEEP_NOTHING, NAMES, History, Window, create_maintenance
 
 

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source

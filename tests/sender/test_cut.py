@@ -8,7 +8,7 @@ import pytest
 
 from fidsync.config import ReplicationConfig
 from fidsync.errors import UnreachableError
-from fidsync.sender.cut import SourceController
+from fidsync.sender.coordinator.cut import SourceController
 from fidsync.source.factory import open_source
 
 

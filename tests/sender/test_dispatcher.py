@@ -6,9 +6,9 @@ import pytest
 from fidsync.errors import UnreachableError
 from fidsync.receiver.messages import ListKeys
 from fidsync.receiver.tasks import TaskResult
-from fidsync.repository.manifest import WindowStats
+from fidsync.repository.format.manifest import WindowStats
 from fidsync.rpc.protocol import Request
-from fidsync.sender import dispatcher
+from fidsync.sender.coordinator import dispatcher
 
 
 class CountTask(Request[TaskResult]):

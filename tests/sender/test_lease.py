@@ -2,9 +2,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from fidsync.sender import lease as lease_module
-from fidsync.sender.lease import Lease
-from fidsync.sender.state import LeaseClaim, Register
+from fidsync.sender.coordinator import lease as lease_module
+from fidsync.sender.coordinator.lease import Lease
+from fidsync.sender.state import CasRegister, LeaseClaim
 
 
 class MemoryStateStore(dict):
@@ -22,7 +22,7 @@ class MemoryStateStore(dict):
 
 def test_stale_writer_cannot_replace_newer_value():
     store = MemoryStateStore()
-    register = Register(store, "value/", str)
+    register = CasRegister(store, "value/", str)
     for version, value in enumerate("abc"):
         assert register.swap_value(version, value)
     assert not register.swap_value(2, "stale")
@@ -32,7 +32,7 @@ def test_stale_writer_cannot_replace_newer_value():
 
 
 def create_leases(connected_names):
-    register = Register(MemoryStateStore(), "lease/", LeaseClaim)
+    register = CasRegister(MemoryStateStore(), "lease/", LeaseClaim)
 
     def create_lease(name):
         def is_connected():
@@ -74,7 +74,7 @@ def test_disconnected_holder_loses_lease_only_to_connected_peer(poll_leases):
 
 
 def test_renewal_during_probe_does_not_prevent_takeover(poll_leases):
-    register = Register(MemoryStateStore(), "lease/", LeaseClaim)
+    register = CasRegister(MemoryStateStore(), "lease/", LeaseClaim)
     first = Lease(register, "first", 4, lambda: False, lambda: False)
 
     def probe_slowly():

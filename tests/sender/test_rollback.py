@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import pytest
 
 from fidsync.errors import FidsyncError
-from fidsync.sender.control import request_sync
-from fidsync.sender.rollback import record_cut
+from fidsync.sender.client import request_sync
+from fidsync.sender.coordinator.rollback import record_cut
 from fidsync.sim.client import SimulatorClient
 from tests.sender.test_lease import MemoryStateStore
 from tests.support.waiting import wait_until

@@ -5,9 +5,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.repository.packs import CHUNK_BYTES
-from fidsync.sender.spans import count_data_bytes, list_spans, partition_spans
-from fidsync.sender.tasks import Span
+from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.sender.tasks.messages import Span
+from fidsync.sender.tasks.spans import count_data_bytes, list_spans, partition_spans
 
 FILE_SCHEMA = {
     "fid": pl.UInt64,

@@ -8,9 +8,9 @@ import stat
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.repository import Repository
-from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sender.state import SourceState
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.errors import ConsumerMissingError

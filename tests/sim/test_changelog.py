@@ -8,8 +8,9 @@ import msgspec
 import pytest
 
 from fidsync.changelog.records import RecordType
-from fidsync.sim import database, metadata_service, segments
+from fidsync.sim import database, segments
 from fidsync.sim.messages import ClientEvictedError
+from fidsync.sim.metadata import service as metadata_service
 from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.interface import Consumer
 from tests.sim.file_system import CONSUMER, read_records

@@ -9,9 +9,10 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import UnreachableError
-from fidsync.sim import database, segments, shard_reader
+from fidsync.sim import database, segments
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
+from fidsync.sim.metadata import reader as shard_reader
 from fidsync.sim.stats import read_stats
 from fidsync.source.errors import BarrierError, SnapshotMissingError, UnreadableFileError
 from tests.sim.file_system import read_content, read_entries, read_inode, take_cut, take_snapshot

@@ -16,7 +16,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import compute_weights
 from fidsync.errors import UnreachableError
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.coordinator import Coordinator
+from fidsync.sim.metadata.coordinator import Coordinator
 from fidsync.source.factory import open_source
 from tests.sim.file_system import CONSUMER, read_entries, read_records, take_cut, take_snapshot
 from tests.support.waiting import wait_until
@@ -93,7 +93,7 @@ def test_snapshot_includes_commits_that_participants_have_not_received(file_syst
     ("failing_step", "expected_path"),
     [
         ("fidsync.sim.service.Service.apply_operations", "/1"),
-        ("fidsync.sim.coordinator.Coordinator._send_decisions", "/2"),
+        ("fidsync.sim.metadata.coordinator.Coordinator._send_decisions", "/2"),
     ],
 )
 def test_restart_resolves_prepared_rename(file_system, client, failing_step, expected_path):

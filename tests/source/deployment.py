@@ -13,7 +13,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.process import Node, stop_nodes
 from fidsync.cluster.topology import find_free_addresses
 from fidsync.config import load_config
-from fidsync.sender.control import hold_snapshot
+from fidsync.sender.client import hold_snapshot
 from fidsync.source.lustre.agent.service import RUNTIME_DIRECTORY
 from tests.support.cli import build_command, run_fidsync, start_fidsync
 from tests.support.trees import assert_trees_equal, read_tree

@@ -6,7 +6,7 @@ import os
 import stat
 
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client_tree import read_all_files
+from fidsync.sim.client.tree import read_all_files
 
 _BLOCK_BYTES = 1 << 20
 

@@ -7,7 +7,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.changelog.fid import unite_bitmaps
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import CREATING_TYPES, UNLINKING_TYPES, has_record_type
 from fidsync.changelog.records import (
     CLF_LAST_LINK,
@@ -70,11 +70,11 @@ def compute_dirty_set(records: pl.DataFrame) -> DirtySet:
     )
 
 
-def unite_dirty_sets(dirty_sets: Sequence[DirtySet]) -> DirtySet:
+def union_dirty_sets(dirty_sets: Sequence[DirtySet]) -> DirtySet:
     return DirtySet(
         migrations={old: new for dirty in dirty_sets for old, new in dirty.migrations.items()},
         **{
-            field: unite_bitmaps(getattr(dirty, field) for dirty in dirty_sets)
+            field: union_bitmaps(getattr(dirty, field) for dirty in dirty_sets)
             for field in ("fids", "directories", *_TARGET_FILTERS)
         },
     )

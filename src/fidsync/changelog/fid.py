@@ -46,7 +46,7 @@ def parse_fid(text: str) -> int:
     return pack_fid(sequence, object_id)
 
 
-def unite_bitmaps(bitmaps: Iterable[BitMap64]) -> BitMap64:
+def union_bitmaps(bitmaps: Iterable[BitMap64]) -> BitMap64:
     return BitMap64().union(*bitmaps)
 
 

@@ -23,9 +23,9 @@ from fidsync.errors import FidsyncError
 from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS, StatusReader
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client_tree import read_all_files
+from fidsync.sim.client.tree import read_all_files
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.load.generator import LoadGenerator
 from fidsync.sim.load.workload import WorkloadSettings

@@ -9,9 +9,9 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
-from fidsync.sender.control import apply_controls
-from fidsync.sender.cut import SourceController
-from fidsync.sender.flags import FlagStore
+from fidsync.sender.backlog.summaries import SummaryStore
+from fidsync.sender.client import apply_controls
+from fidsync.sender.coordinator.cut import SourceController
 
 
 def run_command(
@@ -31,7 +31,7 @@ def run_command(
         apply_controls(config)
         for shard in source.shards:
             shard.deregister_consumer(consumer)
-            FlagStore(shard, consumer).delete_flags(sys.maxsize)
+            SummaryStore(shard, consumer).delete_summaries(sys.maxsize)
         SourceController(source, config.replication).destroy_snapshots()
         source.release_unlogged_changes(None)
         state.publication.delete_value()

@@ -12,13 +12,13 @@ from fidsync.errors import ConfigurationError
 from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.export import read_directory, read_point
 from fidsync.recovery.failback import check_entry_count, check_filled, fill_source, needs_failback
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.view import View
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT, ClientPool
+from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Source
-from fidsync.source.simulator_writer import SimulatorWriter
+from fidsync.source.simulator.writer import SimulatorWriter
 
 DirectoryOption = Annotated[
     Path | None,

@@ -9,9 +9,9 @@ from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_table
 from fidsync.config import load_config
 from fidsync.recovery.times import format_time
-from fidsync.repository.maintenance import Maintenance
+from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import prune_points
 
 
 def run_command(

@@ -7,7 +7,7 @@ import typer
 
 from fidsync.cli.options import ConfigOption
 from fidsync.config import load_config
-from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT
+from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT
 from fidsync.sim.replay.executor import replay_trace
 
 

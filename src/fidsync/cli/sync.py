@@ -7,7 +7,7 @@ import typer
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.config import load_config
-from fidsync.sender.control import request_sync
+from fidsync.sender.client import request_sync
 
 
 def run_command(

@@ -27,7 +27,7 @@ from fidsync.recovery.verification.compare import OpenSnapshot
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.verify import Verification, Verifier
 from fidsync.recovery.workers import WorkerPool
-from fidsync.sender.control import hold_snapshot
+from fidsync.sender.client import hold_snapshot
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot
 from fidsync.text import parse_rate

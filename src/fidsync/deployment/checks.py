@@ -16,7 +16,7 @@ from fidsync.cluster.certificates import read_expiry_time
 from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig, TlsConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver.messages import GetManifest
-from fidsync.repository.manifest import Manifest
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository, check_source
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping, create_tls_context

@@ -8,7 +8,7 @@ import time
 import msgspec
 
 from fidsync.monitoring.model import PointSummary
-from fidsync.repository.manifest import Manifest, MassDeletion
+from fidsync.repository.format.manifest import Manifest, MassDeletion
 from fidsync.repository.repository import Repository
 from fidsync.rpc.protocol import CrossSiteRequest
 from fidsync.rpc.router import Handlers

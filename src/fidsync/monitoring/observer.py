@@ -18,7 +18,7 @@ from fidsync.monitoring.model import NodeStatus
 from fidsync.receiver.messages import GetReceiverStatus
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
-from fidsync.sender.flags import FlagStore, IndexRange
+from fidsync.sender.backlog.summaries import IndexRange, SummaryStore
 from fidsync.sender.messages import GetSenderStatus
 from fidsync.sender.state import Controls, Publication, SourceState, WalkProgress
 from fidsync.source.factory import open_source
@@ -166,7 +166,9 @@ def _query_state(source: Source, consumer: str) -> SourceObservation:
 
 
 def _query_shard(shard: Shard, consumer: str) -> ShardObservation:
-    return ShardObservation(shard.get_log_state(consumer), FlagStore(shard, consumer).list_ranges())
+    return ShardObservation(
+        shard.get_log_state(consumer), SummaryStore(shard, consumer).list_ranges()
+    )
 
 
 def _query_sender(client: Client, name: str) -> _NodeReply:

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping
 from pyroaring import BitMap64
 
 from fidsync.monitoring.model import Subtree
-from fidsync.sender.flags import Flag, FlagStore
+from fidsync.sender.backlog.summaries import DirtySummary, SummaryStore
 from fidsync.source.interface import Source
 
 MAX_SUBTREE_COUNT = 100
@@ -67,10 +67,10 @@ def find_flagged_subtrees(
     return [*(subtree for subtree in subtrees if subtree.path != b"/"), WHOLE_TREE]
 
 
-def _read_flags(source: Source, consumer: str) -> Iterator[Flag]:
+def _read_flags(source: Source, consumer: str) -> Iterator[DirtySummary]:
     for shard in source.shards:
-        store = FlagStore(shard, consumer)
-        yield from filter(None, map(store.read_flag, store.list_ranges()))
+        store = SummaryStore(shard, consumer)
+        yield from filter(None, map(store.read_summary, store.list_ranges()))
 
 
 def roll_up_paths(change_counts: Mapping[bytes, int], max_count: int) -> list[Subtree]:

@@ -5,9 +5,9 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.receiver.tasks import TaskResult, WindowId
-from fidsync.repository.manifest import Manifest, WindowStats
-from fidsync.repository.runs import Run
-from fidsync.repository.window import Plan, Position
+from fidsync.repository.format.manifest import Manifest, WindowStats
+from fidsync.repository.format.position import Plan, ResumePosition
+from fidsync.repository.format.runs import Run
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 
 EntryKey = tuple[int, bytes]  # Parent FID and name.
@@ -43,7 +43,7 @@ class OpenPlan(Request[Manifest]):
 
 class Publish(Request[Manifest]):
     plan_id: int
-    position: Position
+    position: ResumePosition
     runs: list[Run]
     stats: WindowStats
 

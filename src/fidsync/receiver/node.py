@@ -12,18 +12,23 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.changelog.fid import unite_bitmaps
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver import messages
 from fidsync.receiver.predecessors import find_predecessors
 from fidsync.receiver.reduce import reduce_weights
-from fidsync.repository.maintenance import run_maintenance
-from fidsync.repository.manifest import DATA_PREFIX, Manifest, get_plan_prefix
+from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, get_plan_prefix
+from fidsync.repository.format.tables import INODES
+from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store import ObjectMissingError, StoreError, open_store, verify_checksum
-from fidsync.repository.tables import INODES
-from fidsync.repository.view import View
+from fidsync.repository.store.base import (
+    ObjectMissingError,
+    StoreError,
+    open_store,
+    verify_checksum,
+)
 from fidsync.rpc.router import Handlers
 from fidsync.rpc.server import Server
 
@@ -101,20 +106,22 @@ def _put_object(repository: Repository, request: messages.PutObject) -> None:
     # The primary site must not be able to overwrite history. A retry finds its own object.
     if not repository.store.create(request.key, request.data):
         verify_checksum(request.key, repository.store.get(request.key), request.checksum)
-        repository.store.sync(request.key)
+        repository.store.fsync_object(request.key)
 
 
 def _publish_window(repository: Repository, request: messages.Publish) -> Manifest:
     if repository.read_manifest().plan_id == request.plan_id:
         _check_outputs(repository, request)
-    manifest = repository.publish(request.plan_id, request.position, request.runs, request.stats)
+    manifest = repository.publish_window(
+        request.plan_id, request.position, request.runs, request.stats
+    )
     return _strip_catalog(manifest)
 
 
 def _check_outputs(repository: Repository, request: messages.Publish) -> None:
     """Detect a repository that was rolled back while the plan was open."""
     prefix = get_plan_prefix(request.plan_id)
-    keys = {run.key for run in request.runs}
+    keys = {run.object_key for run in request.runs}
     for run in request.runs:
         if run.pack_key_range:
             pack_keys = repository.scanner.open_run(run).read_pack_usage()["pack_key"]
@@ -132,7 +139,7 @@ def _list_walked_inodes(repository: Repository, request: messages.ListWalkedInod
     view = repository.open_plan_view(request.plan_id)
     point = view.manifest.newest_point
     pages = view.scan_changes(INODES, point.point_id if point else 0)
-    return unite_bitmaps(to_bitmap(page.filter(~pl.col("deleted"))["fid"]) for page in pages)
+    return union_bitmaps(to_bitmap(page.filter(~pl.col("deleted"))["fid"]) for page in pages)
 
 
 def _lookup_chunks(repository: Repository, request: messages.LookupChunks) -> bytes:

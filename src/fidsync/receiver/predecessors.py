@@ -9,9 +9,9 @@ import difflib
 import polars as pl
 
 from fidsync.receiver.messages import EntryKey, FindPredecessors, Predecessor
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import Run
-from fidsync.repository.tables import ENTRIES
 
 _MAX_CANDIDATES = 32
 

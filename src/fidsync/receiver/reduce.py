@@ -13,9 +13,9 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.receiver.messages import ReduceResult, ReduceTask, encode_frame
 from fidsync.receiver.tasks import TaskOutput
+from fidsync.repository.format.runs import Run, read_run
+from fidsync.repository.format.tables import ENTRIES, WEIGHTS
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import Run, read_run
-from fidsync.repository.tables import ENTRIES, WEIGHTS
 
 _MAX_BUFFERED_ROWS = 500_000
 

@@ -10,9 +10,9 @@ from collections.abc import Callable
 import msgspec
 import polars as pl
 
-from fidsync.repository.manifest import WindowStats, generate_key
-from fidsync.repository.runs import Run, encode_run
-from fidsync.repository.tables import Table
+from fidsync.repository.format.manifest import WindowStats, generate_key
+from fidsync.repository.format.runs import Run, encode_run
+from fidsync.repository.format.tables import Table
 
 _MAX_RUN_MEMORY_BYTES = 64 << 20  # A run must fit in one message.
 

@@ -11,8 +11,8 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.paths import PathFinder
 from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes, resolve_path
-from fidsync.repository.tables import ENTRIES, INODES
-from fidsync.repository.view import View
+from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.view import View
 from fidsync.text import escape_text
 
 

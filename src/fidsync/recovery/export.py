@@ -14,12 +14,12 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import has_file_type
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import FidsyncError
-from fidsync.recovery.destination.directories import close_descriptor
+from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.tree import Inode, iterate_inodes, read_inode, walk_directories
-from fidsync.repository.packs import CHUNK_BYTES, read_chunk_data
-from fidsync.repository.store import Store
-from fidsync.repository.view import View
+from fidsync.repository.format.packs import CHUNK_BYTES, read_chunk_data
+from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
 from fidsync.source.tree import TreeEntry
 from fidsync.text import escape_text
 
@@ -106,7 +106,7 @@ def _walk_directory(root: Path) -> Iterator[tuple[bytes, bytes, os.stat_result]]
         name = escape_text(str(error.filename))
         raise FidsyncError(f"cannot list {name} below {root}: {error.strerror}") from error
 
-    with close_descriptor(os.open(root, os.O_RDONLY | os.O_DIRECTORY)) as root_descriptor:
+    with closing_descriptor(os.open(root, os.O_RDONLY | os.O_DIRECTORY)) as root_descriptor:
         yield b"", b"/proc/self/fd/%d/." % root_descriptor, os.fstat(root_descriptor)
         staging_name = os.fsencode(Destination(root, root_descriptor).staging_path.name)
         directories = os.fwalk(b".", onerror=raise_error, dir_fd=root_descriptor)
@@ -133,7 +133,7 @@ def _read_xattrs(path: bytes) -> dict[bytes, bytes]:
 
 
 def _read_file(path: bytes) -> Chunks:
-    with close_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW)) as descriptor:
+    with closing_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW)) as descriptor:
         offset = 0
         while True:
             try:

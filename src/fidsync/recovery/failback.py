@@ -9,10 +9,10 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import FidsyncError
 from fidsync.recovery.progress import ReportProgress
+from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.holds import is_mass_deletion
-from fidsync.repository.manifest import Manifest, Point
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.view import View
 from fidsync.source.interface import Source
 from fidsync.source.tree import TreeEntry
 
@@ -35,7 +35,7 @@ class SourceWriter(Protocol):
 
 def promote_backup(repository: Repository) -> tuple[Point, str]:
     """Fence the primary. Return its last point and the label of a hold on it. Idempotent."""
-    point = repository.catalog.find_point(repository.promote(), None)
+    point = repository.catalog.find_point(repository.promote_backup(), None)
     label = f"end-of-epoch-{point.epoch}"
     repository.add_hold(label, point.point_id, move=True)
     return point, label

@@ -17,14 +17,14 @@ from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import FidsyncError
 from fidsync.recovery.tree import Inode, list_directory, read_inode
-from fidsync.repository.packs import (
+from fidsync.repository.format.packs import (
     CHUNK_BYTES,
     SHARED_FRAME_BYTES,
     read_chunk_data,
     read_intact_chunks,
 )
-from fidsync.repository.store import Store
-from fidsync.repository.view import View
+from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
 
 _CACHED_ENTRY_COUNT = 200_000
 _CHUNK_CACHE_BYTES = 256 << 20

@@ -3,8 +3,8 @@
 import functools
 from typing import NamedTuple
 
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.view import View
 
 
 class ViewHandle(NamedTuple):

@@ -10,10 +10,10 @@ import polars as pl
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.tree import Inode, iterate_inodes, split_path
-from fidsync.repository.manifest import Point
+from fidsync.repository.format.manifest import Point
+from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.tables import ENTRIES, INODES
-from fidsync.repository.view import View
 
 T = TypeVar("T")
 

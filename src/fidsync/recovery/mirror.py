@@ -31,10 +31,10 @@ from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.recovery.tree import normalize_path, read_inode, resolve_path
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.catalog import get_point_ids
-from fidsync.repository.manifest import Manifest
+from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.view import View
 from fidsync.text import escape_text
 
 

@@ -21,9 +21,9 @@ from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.filesystem import PointFileSystem
 from fidsync.recovery.tree import read_inode
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store import Store, StoreError
-from fidsync.repository.view import View
+from fidsync.repository.store.base import Store, StoreError
 
 _CACHE_SECONDS = 86400  # A point never changes.
 _BASE_FILE_NAME = "base.json"

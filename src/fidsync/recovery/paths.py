@@ -11,11 +11,11 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.changelog.fid import ROOT_FID, unite_bitmaps
+from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.recovery.tree import Link, normalize_path, resolve_path
-from fidsync.repository.runs import Bounds, RowGroup, Run
-from fidsync.repository.tables import ENTRIES
-from fidsync.repository.view import View
+from fidsync.repository.format.runs import Bounds, RowGroup, Run
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.query.view import View
 
 # Walking more than this share of the entry table costs more than indexing all of it.
 _MAX_WALKED_FRACTION = 0.1
@@ -71,7 +71,7 @@ class PathFinder:
             fids = to_bitmap(entries["parent_fid"])
 
     def _read_child_fids(self, view: View, run: Run, group: RowGroup) -> BitMap64:
-        key = run.key, group.index
+        key = run.object_key, group.index
         if key not in self._child_fids:
             reader = view.scanner.open_run(run)
             fids = reader.decode_fids([group], reader.fetch_groups([group]), "fid")
@@ -89,7 +89,7 @@ def _list_subtree_groups(view: View, root_fid: int) -> list[tuple[Run, RowGroup]
         if row_budget < 0 or root_fid == ROOT_FID:
             return _list_groups(view, None)
         pages = view.list_entries(level_fids)
-        level_fids = unite_bitmaps(to_bitmap(page["fid"].drop_nulls()) for page in pages)
+        level_fids = union_bitmaps(to_bitmap(page["fid"].drop_nulls()) for page in pages)
     return _list_groups(view, subtree_fids)
 
 

@@ -30,8 +30,8 @@ from fidsync.recovery.paths import PathFinder
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.recovery.tree import Inode, normalize_path, resolve_path
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.view import View
 from fidsync.text import escape_text
 
 

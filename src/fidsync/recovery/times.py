@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from datetime import UTC, datetime, time, timedelta
 
 from fidsync.errors import ConfigurationError
-from fidsync.repository.catalog import PointMissingError
-from fidsync.repository.manifest import Point
+from fidsync.repository.format.catalog import PointMissingError
+from fidsync.repository.format.manifest import Point
 from fidsync.text import parse_duration
 
 _EPOCH = datetime.fromtimestamp(0, UTC)

@@ -16,7 +16,7 @@ from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import OBJECT_ID_BITS, ROOT_FID, SEQUENCE_BITS, format_fid
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.view import View
+from fidsync.repository.query.view import View
 from fidsync.text import escape_text
 
 # Inode lookups decode whole row groups, so large batches are much cheaper per row.

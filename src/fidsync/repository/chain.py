@@ -10,7 +10,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.manifest import (
+from fidsync.repository.format.manifest import (
     DATA_PREFIX,
     MANIFEST_PREFIX,
     Manifest,
@@ -19,7 +19,7 @@ from fidsync.repository.manifest import (
     get_manifest_key,
     parse_sequence,
 )
-from fidsync.repository.store import ObjectMissingError, Store, StoreError
+from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
 
 # A manifest is deleted only when the chain is at least this far past it.
 KEPT_MANIFEST_COUNT = 8
@@ -98,7 +98,7 @@ class ManifestChain:
     def sync_manifest(self, manifest: Manifest) -> None:
         """Make `manifest` durable. It is visible slightly earlier, and its writer can crash."""
         if manifest is not self._last_synced:
-            self._store.sync(get_manifest_key(manifest.sequence))
+            self._store.fsync_object(get_manifest_key(manifest.sequence))
             self._last_synced = manifest
 
     def commit(self, update: Callable[[Manifest], Manifest]) -> Manifest:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError
-from fidsync.repository.manifest import Manifest, MassDeletion, Point
+from fidsync.repository.format.manifest import Manifest, MassDeletion, Point
 
 MAX_LABEL_LENGTH = 100
 MASS_DELETION_LABEL_PREFIX = "mass-deletion-"

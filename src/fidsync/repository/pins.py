@@ -17,9 +17,9 @@ from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
 from fidsync.files import TEMPORARY_SUFFIX
 from fidsync.repository.chain import ManifestChain
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.liveness import AgeTracker, renew_periodically
-from fidsync.repository.manifest import Manifest
-from fidsync.repository.store import ObjectMissingError, Store, StoreError
+from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
 
 PIN_PREFIX = "pins/"
 PIN_RENEWAL_SECONDS = 60.0

@@ -10,16 +10,16 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
-from fidsync.repository.catalog import Catalog
 from fidsync.repository.chain import ManifestChain
+from fidsync.repository.format.catalog import Catalog
+from fidsync.repository.format.manifest import Manifest, Point, WindowStats, get_plan_prefix
+from fidsync.repository.format.position import Plan, ResumePosition
+from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import hold_before_mass_deletion, validate_label
-from fidsync.repository.manifest import Manifest, Point, WindowStats, get_plan_prefix
 from fidsync.repository.pins import pin_newest_manifest
-from fidsync.repository.runs import Run
-from fidsync.repository.scan import Scanner
-from fidsync.repository.store import ObjectMissingError, Store, open_store
-from fidsync.repository.view import View
-from fidsync.repository.window import Plan, Position
+from fidsync.repository.query.scanner import Scanner
+from fidsync.repository.query.view import View
+from fidsync.repository.store.base import ObjectMissingError, Store, open_store
 
 
 class StalePlanError(FidsyncError):
@@ -108,10 +108,10 @@ class Repository:
 
         return self.chain.commit(update)
 
-    def publish(
+    def publish_window(
         self,
         plan_id: int,
-        position: Position,
+        position: ResumePosition,
         runs: Sequence[Run],
         stats: WindowStats,
     ) -> Manifest:
@@ -143,7 +143,7 @@ class Repository:
 
         return self.chain.commit(update)
 
-    def promote(self) -> Manifest:
+    def promote_backup(self) -> Manifest:
         """End the epoch, so that its source can never publish again. Idempotent."""
         return self.chain.commit(
             lambda manifest: replace(manifest, promoted=True, plan=None, plan_id=None)
@@ -203,7 +203,7 @@ class Repository:
         return self.catalog.add_runs(manifest, runs, plan_id)
 
     def _add_point(
-        self, manifest: Manifest, plan_id: int, position: Position, stats: WindowStats
+        self, manifest: Manifest, plan_id: int, position: ResumePosition, stats: WindowStats
     ) -> Manifest:
         cut, previous, clock_ns = position.cut, manifest.newest_point, self.chain.read_clock()
         if previous and previous.point_id == position.point_id:
@@ -255,7 +255,7 @@ def _count_entries(manifest: Manifest, stats: WindowStats) -> int:
 
 
 def _validate_window(
-    manifest: Manifest, plan_id: int, position: Position, runs: Sequence[Run]
+    manifest: Manifest, plan_id: int, position: ResumePosition, runs: Sequence[Run]
 ) -> None:
     """Refuse a window that would alter a published point or move the position backward."""
     plan, base = _get_open_plan(manifest, plan_id), manifest.position
@@ -271,5 +271,5 @@ def _validate_window(
         )
     for run in runs:
         has_point_id = run.min_point_id == run.max_point_id == plan.point_id
-        if not has_point_id or not run.key.startswith(get_plan_prefix(plan_id)):
-            raise CorruptDataError(f"run {run.key} is not an output of plan {plan_id}")
+        if not has_point_id or not run.object_key.startswith(get_plan_prefix(plan_id)):
+            raise CorruptDataError(f"run {run.object_key} is not an output of plan {plan_id}")

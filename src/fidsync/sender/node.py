@@ -11,22 +11,23 @@ from typing import Any, NoReturn
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.receiver.messages import AddHold
-from fidsync.repository.catalog import PointMissingError
+from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.repository import StalePlanError
-from fidsync.repository.store import StoreError
+from fidsync.repository.store.base import StoreError
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.server import Server
-from fidsync.sender import messages, tasks
-from fidsync.sender.attempt import Attempt
-from fidsync.sender.backlog import BacklogLimiter
-from fidsync.sender.chunks import copy_chunks
-from fidsync.sender.cycle import Coordinator
-from fidsync.sender.dispatcher import Dispatcher, Progress
-from fidsync.sender.inodes import copy_inodes
-from fidsync.sender.lease import Lease
-from fidsync.sender.scan import list_directories, scan_segment
+from fidsync.sender import messages
+from fidsync.sender.backlog.limiter import BacklogLimiter
+from fidsync.sender.coordinator.cycle import Coordinator
+from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
+from fidsync.sender.coordinator.lease import Lease
 from fidsync.sender.state import SourceState
+from fidsync.sender.tasks import messages as tasks
+from fidsync.sender.tasks.chunks import copy_chunks
+from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.inodes import copy_inodes
+from fidsync.sender.tasks.log_scan import list_directories, scan_segment
 from fidsync.sender.uplink import Uplink
 from fidsync.source.interface import Source
 
@@ -211,9 +212,9 @@ class Sender:
             self._check_coordinator,
         )
 
-    def _execute_task(self, execute: Callable[[Attempt, Any], object], task: Any) -> object:
+    def _execute_task(self, execute: Callable[[TaskContext, Any], object], task: Any) -> object:
         consumer = self._config.replication.consumer
-        return execute(Attempt(task.window, self._source, consumer, self._uplink), task)
+        return execute(TaskContext(task.window, self._source, consumer, self._uplink), task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
         def run_loop() -> NoReturn:

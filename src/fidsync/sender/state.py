@@ -11,7 +11,7 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
-from fidsync.repository.window import Walk
+from fidsync.repository.format.position import Walk
 from fidsync.source.interface import Source, StateStore
 
 T = TypeVar("T")
@@ -72,7 +72,7 @@ class LeaseClaim(msgspec.Struct, frozen=True):
     is_connected: bool  # To both sites, as far as the holder knows.
 
 
-class Register(Generic[T]):
+class CasRegister(Generic[T]):
     """A mutable value with compare-and-swap, built from immutable numbered versions."""
 
     def __init__(self, store: StateStore, prefix: str, value_type: type[T]) -> None:
@@ -114,9 +114,9 @@ class Register(Generic[T]):
 class SourceState:
     def __init__(self, source: Source, consumer: str) -> None:
         store = source.shards[0].state_store
-        self.lease = Register(store, f"{consumer}/lease/", LeaseClaim)
-        self.publication = Register(store, f"{consumer}/publication/", Publication)
-        self._controls = Register(store, f"{consumer}/controls/", Controls)
+        self.lease = CasRegister(store, f"{consumer}/lease/", LeaseClaim)
+        self.publication = CasRegister(store, f"{consumer}/publication/", Publication)
+        self._controls = CasRegister(store, f"{consumer}/controls/", Controls)
 
     def read_publication(self) -> Publication | None:
         return self.publication.read_version()[1]

@@ -7,8 +7,8 @@ from collections.abc import Callable
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
 from fidsync.receiver.messages import GetManifest, PutObject
-from fidsync.repository.packs import CHUNK_BYTES
-from fidsync.repository.store import StoreError, compute_checksum
+from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.store.base import StoreError, compute_checksum
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import Ping, ReplyT, Request

@@ -15,8 +15,8 @@ import mfusepy
 
 from fidsync.errors import FidsyncError
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client_driver import T, Task
-from fidsync.sim.client_fid import Handle
+from fidsync.sim.client.driver import T, Task
+from fidsync.sim.client.fid_api import Handle
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.sim.operations import Inode, create_os_error
 

@@ -12,9 +12,9 @@ from fidsync.errors import FidsyncError
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.database import Database
 from fidsync.sim.disk import format_label
-from fidsync.sim.metadata_service import MetadataService
+from fidsync.sim.metadata.service import MetadataService
 from fidsync.sim.service import PeriodicTask, Service
-from fidsync.sim.storage_service import StorageService
+from fidsync.sim.storage.service import StorageService
 from fidsync.sim.transport import Peer, serve_requests
 
 logger = logging.getLogger(__name__)

@@ -2,7 +2,7 @@
 
 from fidsync.config import Config, SimulatorConfig
 from fidsync.source.interface import Source
-from fidsync.source.simulator import SimulatorSource
+from fidsync.source.simulator.adapter import SimulatorSource
 
 
 def open_source(config: Config) -> Source:

@@ -5,7 +5,7 @@ import os
 import stat
 from collections import Counter
 
-from fidsync.recovery.destination.directories import close_descriptor
+from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.tree import Inode
 
 # The caller lacks a privilege, or the destination file system lacks a feature.
@@ -41,7 +41,7 @@ class AttributeWriter:
             os.chmod(target, mode)
         elif not stat.S_ISLNK(inode.mode):
             # glibc before 2.32 has no `chmod` that leaves a symlink unfollowed.
-            with close_descriptor(os.open(target, os.O_PATH | os.O_NOFOLLOW)) as handle:
+            with closing_descriptor(os.open(target, os.O_PATH | os.O_NOFOLLOW)) as handle:
                 os.chmod(f"/proc/self/fd/{handle}", mode)
         os.utime(target, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=follow)
 

@@ -9,8 +9,8 @@ import numpy as np
 import polars as pl
 
 from fidsync.recovery.syscalls import punch_hole
-from fidsync.repository.packs import CHUNK_BYTES, read_chunk_data
-from fidsync.repository.store import Store
+from fidsync.repository.format.packs import CHUNK_BYTES, read_chunk_data
+from fidsync.repository.store.base import Store
 
 _BLOCK_BYTES = 4096
 

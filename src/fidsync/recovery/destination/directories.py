@@ -19,7 +19,7 @@ _MAX_DESCRIPTOR_COUNT = 512  # Half of the usual RLIMIT_NOFILE.
 
 
 @contextmanager
-def close_descriptor(descriptor: int) -> Iterator[int]:
+def closing_descriptor(descriptor: int) -> Iterator[int]:
     try:
         yield descriptor
     finally:
@@ -115,7 +115,7 @@ class TargetDirectories(Directories):
         with suppress(FileNotFoundError):
             return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
         # Attaching may open other directories, and evict `parent` from the cache.
-        with close_descriptor(os.dup(parent)) as parent:
+        with closing_descriptor(os.dup(parent)) as parent:
             with suppress(FileExistsError, FileNotFoundError):  # Another worker attached it.
                 self._attach_directory(parent, name, fid)
             return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
@@ -136,6 +136,6 @@ class TargetDirectories(Directories):
             os.rename(get_staged_name(fid), name, src_dir_fd=self.staging, dst_dir_fd=parent)
         elif disposal == Disposal.RENAME:
             old_parent = self.open_writable(old_parent_fid)
-            with close_descriptor(os.open(old_name, DIRECTORY_FLAGS, dir_fd=old_parent)) as moved:
+            with closing_descriptor(os.open(old_name, DIRECTORY_FLAGS, dir_fd=old_parent)) as moved:
                 make_writable(moved)
             os.rename(old_name, name, src_dir_fd=old_parent, dst_dir_fd=parent)

@@ -20,7 +20,7 @@ from fidsync.recovery.destination.content import (
 )
 from fidsync.recovery.destination.directories import (
     Directories,
-    close_descriptor,
+    closing_descriptor,
     get_staged_name,
     make_writable,
 )
@@ -97,7 +97,7 @@ def write_range(task: RangeTask) -> FailureCounts:
     chunks = load_chunks(store, rows, is_in_base(update) & (not task.is_new))[task.fid]
     with open_destination(update, update.target) as (index, directories):
         link = index.list_links("pending", task.fid)[0]
-        with close_descriptor(open_file(directories, link)) as descriptor:
+        with closing_descriptor(open_file(directories, link)) as descriptor:
             if not task.is_new:
                 discard_stale_data(descriptor, task.start, task.end, chunks)
             write_chunks(descriptor, task.end, chunks)
@@ -107,7 +107,7 @@ def write_range(task: RangeTask) -> FailureCounts:
 def open_file(directories: Directories, link: Link) -> int:
     """Open an existing file for writing. The caller resets its mode."""
     parent = directories.open_directory(link.parent_fid)
-    with close_descriptor(os.open(link.name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as handle:
+    with closing_descriptor(os.open(link.name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as handle:
         # A tampered repository can claim that an existing device node is now a regular file.
         if not stat.S_ISREG(os.fstat(handle).st_mode):
             raise OSError(errno.EINVAL, "Not a regular file", link.name)
@@ -161,7 +161,7 @@ def _create_first_link(
 
 
 def _add_links(directories: Directories, existing: Link, links: list[Link]) -> None:
-    with close_descriptor(os.dup(directories.open_directory(existing.parent_fid))) as source:
+    with closing_descriptor(os.dup(directories.open_directory(existing.parent_fid))) as source:
         for parent_fid, name in links:
             parent = directories.open_writable(parent_fid)
             with suppress(FileNotFoundError):
@@ -197,7 +197,7 @@ def _patch_file(
     chunks: list[Chunk],
     attributes: AttributeWriter,
 ) -> None:
-    with close_descriptor(open_file(directories, link)) as descriptor:
+    with closing_descriptor(open_file(directories, link)) as descriptor:
         os.ftruncate(descriptor, inode.size)
         if inode.size <= TASK_BYTES:
             discard_stale_data(descriptor, 0, inode.size, chunks)

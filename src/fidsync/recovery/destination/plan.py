@@ -29,8 +29,8 @@ from fidsync.recovery.tree import (
     read_valid_inodes,
     walk_directories,
 )
-from fidsync.repository.tables import ENTRIES, INODES
-from fidsync.repository.view import View
+from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.view import View
 
 _ROWS_PER_STATEMENT = 199  # SQLite before 3.32 allows 999 variables.
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 from pyroaring import BitMap64
 
 from fidsync.recovery.destination.attributes import AttributeWriter
-from fidsync.recovery.destination.directories import close_descriptor, get_staged_name
+from fidsync.recovery.destination.directories import closing_descriptor, get_staged_name
 from fidsync.recovery.destination.files import open_file, write_files, write_range
 from fidsync.recovery.destination.index import Disposal, Index, Key, Origin
 from fidsync.recovery.destination.tasks import (
@@ -96,7 +96,7 @@ def write_deferred_attributes(task: EntryTask) -> FailureCounts:
                 attributes.write_attributes(directories.open_writable(inode.fid), inode)
                 continue
             link = index.list_links("pending", inode.fid)[0]
-            with close_descriptor(open_file(directories, link)) as descriptor:
+            with closing_descriptor(open_file(directories, link)) as descriptor:
                 attributes.write_attributes(descriptor, inode)
     return attributes.failure_counts
 

@@ -15,7 +15,7 @@ from fidsync.recovery.destination.directories import (
     BaseDirectories,
     Directories,
     TargetDirectories,
-    close_descriptor,
+    closing_descriptor,
 )
 from fidsync.recovery.destination.index import (
     DestinationError,
@@ -26,8 +26,8 @@ from fidsync.recovery.destination.index import (
     open_index,
 )
 from fidsync.recovery.handle import ViewHandle, open_cached_view
-from fidsync.repository.packs import CHUNK_BYTES
-from fidsync.repository.tables import CHUNKS
+from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import CHUNKS
 
 # The data of one task. A larger file is written by several tasks.
 TASK_BYTES = 64 << 20
@@ -110,7 +110,7 @@ def open_destination(update: Update, tree: Tree) -> Iterator[tuple[Index, Direct
     """Open the index, and the directories of `tree`: the base or the target of `update`."""
     with ExitStack() as stack:
         index = stack.enter_context(open_index(update.index_path))
-        root = stack.enter_context(close_descriptor(os.open(update.destination, DIRECTORY_FLAGS)))
+        root = stack.enter_context(closing_descriptor(os.open(update.destination, DIRECTORY_FLAGS)))
         staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
         stack.callback(os.close, staging)
         directories_class = TargetDirectories if tree == update.target else BaseDirectories

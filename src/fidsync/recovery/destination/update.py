@@ -16,7 +16,7 @@ from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
-    close_descriptor,
+    closing_descriptor,
     make_writable,
 )
 from fidsync.recovery.destination.index import FIRST_KEY, DestinationError, Index, State
@@ -27,7 +27,7 @@ from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.syscalls import sync_file_system
 from fidsync.recovery.tree import Inode
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.manifest import Point
+from fidsync.repository.format.manifest import Point
 
 CHECKPOINT_INTERVAL_SECONDS = 30.0
 
@@ -160,7 +160,7 @@ def lock_destination(path: Path) -> Iterator[Destination]:
     if path.exists() and not path.is_dir():
         raise DestinationError(f"destination {path} is not a directory")
     path.mkdir(0o700, parents=True, exist_ok=True)
-    with close_descriptor(os.open(path, DIRECTORY_FLAGS)) as descriptor:
+    with closing_descriptor(os.open(path, DIRECTORY_FLAGS)) as descriptor:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

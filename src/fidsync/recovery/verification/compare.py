@@ -26,9 +26,9 @@ from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
 from fidsync.recovery.verification.scrub import split_by_length
 from fidsync.recovery.verification.structure import Problems
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.packs import CHUNK_BYTES, hash_chunks
-from fidsync.repository.tables import CHUNKS, INODES
-from fidsync.repository.view import View
+from fidsync.repository.format.packs import CHUNK_BYTES, hash_chunks
+from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.repository.query.view import View
 from fidsync.source.interface import Snapshot
 
 # Called for each batch in worker processes, so it must be picklable and should cache its result.

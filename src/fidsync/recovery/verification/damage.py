@@ -8,18 +8,18 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
-from fidsync.changelog.fid import ROOT_FID, format_fid, unite_bitmaps
+from fidsync.changelog.fid import ROOT_FID, format_fid, union_bitmaps
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.paths import PathFinder
 from fidsync.recovery.verification.scrub import find_damaged_chunks, split_by_length
-from fidsync.repository.catalog import get_point_ids
-from fidsync.repository.manifest import Manifest
-from fidsync.repository.packs import read_chunk_data
+from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.packs import read_chunk_data
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import Run
-from fidsync.repository.store import Store, StoreError
-from fidsync.repository.tables import CHUNKS
-from fidsync.repository.view import View
+from fidsync.repository.store.base import Store, StoreError
 
 # Finding paths walks a whole point. Files that none of these points contains are named by FID.
 _MAX_SEARCHED_POINT_COUNT = 8
@@ -39,7 +39,7 @@ def describe_damaged_runs(
     points = repository.catalog.list_points(manifest)
     return [
         Damage(
-            key=run.key,
+            key=run.object_key,
             error=f"{error}; it holds {run.row_count} rows of table {run.table}",
             point_ids=[
                 point.point_id
@@ -60,7 +60,7 @@ def read_damaged_rows(
     A row is in the retained points from its `point_id` to its `last_point_id`. The last window of
     a walk counts as a point, because the next point inherits its rows.
     """
-    fids = unite_bitmaps(damaged_fids.values())
+    fids = union_bitmaps(damaged_fids.values())
     is_selected = is_in_bitmap(fids)
     states = {(point.epoch, point.point_id) for point in repository.catalog.list_points(manifest)}
     states.add((manifest.epoch, manifest.last_point_id))
@@ -100,7 +100,7 @@ def describe_damaged_packs(
     for rows in damaged_rows.sort("pack_key").partition_by("pack_key"):
         key = rows["pack_key"][0]
         spans = rows.select("point_id", "last_point_id").unique().iter_rows()
-        point_ids = unite_bitmaps(BitMap64(range(first, last + 1)) for first, last in spans)
+        point_ids = union_bitmaps(BitMap64(range(first, last + 1)) for first, last in spans)
         damages.append(
             Damage(
                 key=key,

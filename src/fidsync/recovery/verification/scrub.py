@@ -20,12 +20,12 @@ from fidsync.files import write_file_atomically
 from fidsync.recovery.handle import open_cached_repository
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.packs import read_intact_chunks
+from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import Run
-from fidsync.repository.store import Store, StoreError, verify_checksum
-from fidsync.repository.tables import CHUNKS
-from fidsync.repository.view import View
+from fidsync.repository.store.base import Store, StoreError, verify_checksum
 
 BATCH_BYTES = 64 << 20
 CHECKPOINT_INTERVAL_SECONDS = 10.0
@@ -65,7 +65,9 @@ class Scrubber:
             self._report_progress("Checking tables", index, len(runs))
             self._limit_rate(run.size)
             try:
-                verify_checksum(run.key, self._repository.store.get(run.key), run.checksum)
+                verify_checksum(
+                    run.object_key, self._repository.store.get(run.object_key), run.checksum
+                )
             except (CorruptDataError, StoreError) as error:
                 errors[run] = str(error)
         return errors

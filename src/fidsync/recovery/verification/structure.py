@@ -20,9 +20,9 @@ from fidsync.recovery.tree import (
     iterate_inodes,
 )
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.packs import CHUNK_BYTES
-from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
-from fidsync.repository.view import View
+from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.query.view import View
 
 _MIN_BACKGROUND_ENTRY_COUNT = 100_000  # A smaller tree is checked before a worker has started.
 _FILE_TYPES = (

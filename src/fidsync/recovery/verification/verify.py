@@ -8,7 +8,7 @@ import msgspec
 import polars as pl
 
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap
-from fidsync.changelog.fid import unite_bitmaps
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import get_excluded_fids
@@ -23,13 +23,13 @@ from fidsync.recovery.verification.damage import (
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.structure import Problems, start_structure_check
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.manifest import Manifest
-from fidsync.repository.packs import hash_chunks
-from fidsync.repository.repair import repair_packs
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.packs import hash_chunks
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.maintenance.repair import repair_packs
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.runs import Run
-from fidsync.repository.tables import CHUNKS, ENTRIES, INODES
-from fidsync.repository.view import View
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Snapshot
 
@@ -162,7 +162,7 @@ def _list_excluded_files(view: View) -> list[bytes]:
 
 def _describe_problems(view: View, problems: Problems) -> list[Problem]:
     examples = {description: fids[:_MAX_EXAMPLE_COUNT] for description, fids in problems.items()}
-    names = name_files(view, unite_bitmaps(examples.values()))
+    names = name_files(view, union_bitmaps(examples.values()))
     return [
         Problem(
             description,

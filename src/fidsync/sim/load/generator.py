@@ -17,8 +17,8 @@ import msgspec
 
 from fidsync.config import Config
 from fidsync.errors import ConfigurationError
-from fidsync.sim.client_driver import Task
-from fidsync.sim.client_pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
+from fidsync.sim.client.driver import Task
+from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.load.workload import Workload, WorkloadSettings
 from fidsync.sim.stats import read_stats

@@ -17,8 +17,8 @@ import msgspec
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client_driver import T, Task
-from fidsync.sim.client_fid import Handle
+from fidsync.sim.client.driver import T, Task
+from fidsync.sim.client.fid_api import Handle
 
 CHECKPOINT_PATH = b"/jobs/checkpoint"
 CHECKPOINT_BYTES = 1 << 20

@@ -7,10 +7,10 @@ from functools import partial
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import Config
-from fidsync.sim.client_driver import Task
-from fidsync.sim.client_fid import FidApi
-from fidsync.sim.client_path import PathApi
-from fidsync.sim.client_pool import ClientPool, Worker, partition_by_weight
+from fidsync.sim.client.driver import Task
+from fidsync.sim.client.fid_api import FidApi
+from fidsync.sim.client.path_api import PathApi
+from fidsync.sim.client.pool import ClientPool, Worker, partition_by_weight
 from fidsync.sim.layout import is_directory
 from fidsync.sim.replay import trace
 from fidsync.sim.replay.trace import TraceError, TraceOperation

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import unite_bitmaps
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.config import LustreConfig, TlsConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
@@ -193,7 +193,7 @@ class LustreSource:
 
     def list_open_files(self) -> BitMap64:
         router = self._router
-        return unite_bitmaps(router.call_targets(router.metadata_targets, messages.ListOpenFiles))
+        return union_bitmaps(router.call_targets(router.metadata_targets, messages.ListOpenFiles))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         next_cursor = self._changes.create_cursor(snapshot_name)

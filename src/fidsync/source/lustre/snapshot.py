@@ -8,7 +8,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
-from fidsync.changelog.fid import unite_bitmaps
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
@@ -44,7 +44,7 @@ class LustreSnapshot:
             page = self._wait_for_read(self._router.executor.submit(agent.call, request))
 
     def list_parents(self, fids: BitMap64) -> BitMap64:
-        return unite_bitmaps(self._read_batches(messages.ListParents, fids))
+        return union_bitmaps(self._read_batches(messages.ListParents, fids))
 
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         replies = self._read_batches(messages.ResolveMigrations, fids)

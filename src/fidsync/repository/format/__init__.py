@@ -1,0 +1,1 @@
+"""The encodings of manifests, pages, runs and packs."""

@@ -1,0 +1,294 @@
+"""Runs: immutable Parquet files of rows sorted by key.
+
+The descriptor of a run holds the checksum of its footer, and the footer holds the bounds and the
+checksum of each row group. A partial read is therefore verified before Parquet decodes it.
+"""
+
+import base64
+import contextlib
+import io
+from collections.abc import Iterator, Sequence
+from typing import Annotated, Any, cast
+
+import msgspec
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+from pyroaring import BitMap64
+
+from fidsync.encoding import decode_json, encode_json
+from fidsync.errors import CorruptDataError
+from fidsync.repository.format.tables import CHUNKS, TABLES, Key, Table
+from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
+
+ROW_GROUP_ROWS = 8192
+ROW_GROUP_MEMORY_BYTES = 4 << 20  # Reached only by rows with large xattrs.
+
+_ROW_GROUPS_FIELD = b"fidsync.row_groups"
+_PACK_USAGE_FIELD = b"fidsync.pack_usage"
+
+UInt63 = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class Bounds(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The inclusive key and point ranges of some rows."""
+
+    first_row_key: Key = msgspec.field(name="first_key")
+    last_row_key: Key = msgspec.field(name="last_key")
+    min_point_id: UInt63
+    max_point_id: UInt63
+    row_count: int
+
+    @property
+    def first_fid(self) -> int:
+        return cast(int, self.first_row_key[0])
+
+    @property
+    def last_fid(self) -> int:
+        return cast(int, self.last_row_key[0])
+
+    def has_valid_keys(self, table: Table) -> bool:
+        keys = self.first_row_key, self.last_row_key
+        return all(map(table.is_valid_key, keys)) and self.first_row_key <= self.last_row_key
+
+    def overlaps_fids(self, fids: BitMap64) -> bool:
+        return self.last_fid in fids or fids.range_cardinality(self.first_fid, self.last_fid) > 0
+
+    def overlaps_range(self, start: Key | None, end: Key | None) -> bool:
+        return (start is None or start <= self.last_row_key) and (
+            end is None or self.first_row_key < end
+        )
+
+
+class RowGroup(Bounds, frozen=True, kw_only=True):
+    index: int
+    offset: int
+    length: int
+    checksum: str
+    memory_bytes: int
+
+
+class Run(Bounds, frozen=True, kw_only=True):
+    table: str
+    object_key: str = msgspec.field(name="key")
+    size: int
+    checksum: str  # Of the whole object.
+    footer_length: int
+    footer_checksum: str
+    pack_key_range: tuple[str, str] | None = None  # Inclusive bounds of the referenced packs.
+    epoch: int = 0  # Assigned on publication.
+    level: int = 0
+    clock_ns: int = 0  # Repository clock when the run was published or last compacted.
+
+    def __post_init__(self) -> None:
+        if self.table not in TABLES:
+            raise ValueError(f"run {self.object_key} has unknown table {self.table!r}")
+        if not self.has_valid_keys(TABLES[self.table]):
+            raise ValueError(f"key bounds of run {self.object_key} do not match table {self.table}")
+
+
+class RunWriter:
+    """Encodes one run in memory from batches of sorted rows."""
+
+    def __init__(self, table: Table) -> None:
+        self.row_count = 0
+        self._table = table
+        self._buffer = io.BytesIO()
+        self._groups: list[RowGroup] = []
+        self._pack_usage: list[pl.DataFrame] = []
+        encodings: dict[str, Any] = {
+            name: "DELTA_BINARY_PACKED" if dtype.is_integer() else "DELTA_BYTE_ARRAY"
+            for name, dtype in table.schema.items()
+            if dtype != pl.Boolean
+        }
+        encodings["hash"] = "DELTA_LENGTH_BYTE_ARRAY"  # Hashes share no prefixes.
+        self._writer = pq.ParquetWriter(
+            self._buffer,
+            table.schema.to_frame().to_arrow().schema,
+            compression="zstd",
+            compression_level=1,
+            use_dictionary=False,
+            column_encoding=encodings,
+            write_statistics=table.key_columns[:1],  # For other Parquet readers.
+            store_schema=False,
+        )
+
+    @property
+    def size(self) -> int:
+        return self._buffer.tell()
+
+    def write_rows(self, rows: pl.DataFrame) -> None:
+        """Append at least one row."""
+        row_bytes = int(rows.estimated_size()) // rows.height + 1
+        group_rows = min(ROW_GROUP_ROWS, ROW_GROUP_MEMORY_BYTES // row_bytes + 1)
+        for group in rows.iter_slices(group_rows):
+            offset = self.size
+            self._writer.write_table(group.to_arrow())
+            point_ids = group.get_column("point_id", default=pl.Series([0])).to_numpy()
+            self._groups.append(
+                RowGroup(
+                    first_row_key=self._table.get_key(group, 0),
+                    last_row_key=self._table.get_key(group, -1),
+                    min_point_id=int(point_ids.min()),
+                    max_point_id=int(point_ids.max()),
+                    row_count=group.height,
+                    index=len(self._groups),
+                    offset=offset,
+                    length=self.size - offset,
+                    checksum=compute_checksum(bytes(self._buffer.getbuffer()[offset:])),
+                    memory_bytes=group.height * row_bytes,
+                )
+            )
+        self.row_count += rows.height
+        if self._table is CHUNKS and not rows["deleted"].all():
+            self._pack_usage.append(_measure_pack_usage(rows))
+
+    def finish_run(self, key: str) -> tuple[Run, bytes]:
+        footer_offset = self.size
+        fields = {_ROW_GROUPS_FIELD: encode_json(self._groups)}
+        pack_key_range = None
+        if self._pack_usage:
+            usage = sum_pack_usage(self._pack_usage).sort("pack_key")
+            pack_key_range = usage["pack_key"][0], usage["pack_key"][-1]
+            stream = usage.write_ipc_stream(None, compression="zstd")
+            fields[_PACK_USAGE_FIELD] = base64.b64encode(stream.getvalue())
+        self._writer.add_key_value_metadata(cast(Any, fields))
+        self._writer.close()
+        data = self._buffer.getvalue()
+        run = Run(
+            first_row_key=self._groups[0].first_row_key,
+            last_row_key=self._groups[-1].last_row_key,
+            min_point_id=min(group.min_point_id for group in self._groups),
+            max_point_id=max(group.max_point_id for group in self._groups),
+            row_count=self.row_count,
+            table=self._table.name,
+            object_key=key,
+            size=len(data),
+            checksum=compute_checksum(data),
+            footer_length=len(data) - footer_offset,
+            footer_checksum=compute_checksum(data[footer_offset:]),
+            pack_key_range=pack_key_range,
+        )
+        return run, data
+
+
+class RunReader:
+    """The verified footer of one run, and access to its row groups. Thread-safe."""
+
+    def __init__(self, store: Store, run: Run) -> None:
+        self.run = run
+        self._store = store
+        self._table = TABLES[run.table]
+        footer = store.get_range(run.object_key, run.size - run.footer_length, run.footer_length)
+        verify_checksum(run.object_key, footer, run.footer_checksum)
+        with self._translate_errors():
+            self._metadata = pq.read_metadata(pa.BufferReader(footer))
+            self.groups = decode_json(
+                self._get_field(_ROW_GROUPS_FIELD),
+                list[RowGroup],
+                f"footer of run {run.object_key}",
+            )
+            for index, group in enumerate(self.groups):
+                if group.index != index or not group.has_valid_keys(self._table):
+                    raise ValueError(f"row group {index} has invalid bounds")
+            self.first_fids = np.array([group.first_fid for group in self.groups], np.uint64)
+            self.last_fids = np.array([group.last_fid for group in self.groups], np.uint64)
+
+    def read_groups(self, groups: Sequence[RowGroup]) -> pl.DataFrame:
+        return self.decode_rows(groups, self.fetch_groups(groups))
+
+    def fetch_groups(self, groups: Sequence[RowGroup]) -> bytes:
+        """Return the verified bytes of consecutive row groups, with one request."""
+        start, end = groups[0].offset, groups[-1].offset + groups[-1].length
+        data = self._store.get_range(self.run.object_key, start, end - start)
+        for group in groups:
+            group_data = memoryview(data)[group.offset - start :][: group.length]
+            verify_checksum(self.run.object_key, group_data, group.checksum)
+        return data
+
+    def decode_rows(self, groups: Sequence[RowGroup], data: bytes) -> pl.DataFrame:
+        with self._translate_errors():
+            rows = pl.DataFrame(self._decode_columns(groups, data, None))
+        if rows.schema != self._table.schema:
+            raise CorruptDataError(
+                f"run {self.run.object_key} lacks the schema of table {self.run.table}"
+            )
+        return rows
+
+    def decode_fids(
+        self, groups: Sequence[RowGroup], data: bytes, name: str | None = None
+    ) -> NDArray[np.uint64]:
+        """Decode only the column `name`, by default the first key column. Nulls are omitted."""
+        name = name or self._table.key_columns[0]
+        with self._translate_errors():
+            column = pl.Series(self._decode_columns(groups, data, [name])[name])
+            return np.asarray(column.drop_nulls(), np.uint64)
+
+    def read_pack_usage(self) -> pl.DataFrame:
+        """Return `pack_key`, `pack_data_bytes` and `live_bytes`. Requires `run.pack_key_range`."""
+        with self._translate_errors():
+            return pl.read_ipc_stream(base64.b64decode(self._get_field(_PACK_USAGE_FIELD)))
+
+    def _decode_columns(
+        self, groups: Sequence[RowGroup], data: bytes, names: list[str] | None
+    ) -> pa.Table:
+        # Parquet needs the data at its offset in the file. The rest is never touched.
+        image = pa.allocate_buffer(groups[0].offset + len(data))
+        memoryview(image).cast("B")[groups[0].offset :] = data
+        source = pa.BufferReader(image)
+        file = pq.ParquetFile(source, metadata=self._metadata, pre_buffer=False)
+        return file.read_row_groups([group.index for group in groups], names, use_threads=False)
+
+    def _get_field(self, name: bytes) -> bytes:
+        return (self._metadata.metadata or {})[name]
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (
+            pa.ArrowException,
+            pl.exceptions.PolarsError,
+            OSError,
+            LookupError,
+            ValueError,
+        ) as error:
+            raise CorruptDataError(f"run {self.run.object_key} is malformed: {error}") from error
+
+
+def encode_run(table: Table, rows: pl.DataFrame, key: str) -> tuple[Run, bytes]:
+    """Sort and encode at least one row. Columns are completed by `Table.conform_rows`."""
+    writer = RunWriter(table)
+    writer.write_rows(table.conform_rows(rows).sort(table.key_columns))
+    return writer.finish_run(key)
+
+
+def read_run(
+    store: Store, run: Run, start: Key | None = None, end: Key | None = None
+) -> pl.DataFrame:
+    """Return the rows with `start <= key < end`, reading only the row groups that hold them."""
+    table = TABLES[run.table]
+    if run.overlaps_range(start, end):
+        reader = RunReader(store, run)
+        if groups := [group for group in reader.groups if group.overlaps_range(start, end)]:
+            return table.slice_range(reader.read_groups(groups), start, end)
+    return table.schema.to_frame()
+
+
+def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
+    return (
+        pl.concat(frames)
+        .group_by("pack_key")
+        .agg(pl.first("pack_data_bytes"), pl.sum("live_bytes"))
+    )
+
+
+def _measure_pack_usage(chunks: pl.DataFrame) -> pl.DataFrame:
+    # Rows share a location when a file reuses the chunks of the file that it replaces.
+    location = pl.col("pack_key").hash() ^ pl.col("frame_offset").hash(1)
+    location ^= pl.col("offset_in_frame").hash(2)
+    live_bytes = pl.col("length") * location.is_first_distinct()
+    usage = chunks.select("pack_key", "pack_data_bytes", live_bytes=live_bytes)
+    return sum_pack_usage([usage]).drop_nulls("pack_key")

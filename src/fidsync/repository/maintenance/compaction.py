@@ -1,0 +1,191 @@
+"""One compaction: claim input runs, merge them, and replace them in a single commit."""
+
+import itertools
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterator, Set
+from typing import Self
+
+import polars as pl
+from msgspec.structs import replace
+
+from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
+from fidsync.repository.format.runs import Run, RunWriter
+from fidsync.repository.format.tables import CHUNKS, TABLES
+from fidsync.repository.liveness import renew_periodically
+from fidsync.repository.maintenance import levels
+from fidsync.repository.maintenance.levels import Merge
+from fidsync.repository.maintenance.versions import VersionFilter
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import ObjectMissingError
+
+CLAIM_RENEWAL_SECONDS = 5.0
+CLAIM_TIMEOUT_SECONDS = 20.0
+
+logger = logging.getLogger(__name__)
+
+# Receives the manifest, its live runs and the keys of the claimed runs.
+MergeChooser = Callable[[Manifest, list[Run], Set[str]], Merge | None]
+# Receives `chunks` rows and the compaction ID. Returns the rows, and the bytes written to packs.
+ChunkMover = Callable[[pl.DataFrame, int], tuple[pl.DataFrame, int]]
+
+
+class CompactionJob:
+    def __init__(self, repository: Repository, base: Manifest, merge: Merge) -> None:
+        self.merge = merge
+        self.input_keys = frozenset(run.object_key for run in merge.inputs)
+        self._repository = repository
+        self._base = base
+        self._id = base.sequence
+        self._table, self._epoch = TABLES[merge.inputs[0].table], merge.inputs[0].epoch
+        self._view = View(
+            repository.catalog, repository.scanner, base, self._epoch, base.last_point_id
+        )
+        runs = self._view.list_runs(self._table)
+        self._other_runs = [run for run in runs if run.object_key not in self.input_keys]
+        self._filter = VersionFilter(self._table, list(get_point_ids(base)), self._other_runs)
+        self._has_changes = len(merge.inputs) > 1
+        self._is_claimed = True
+        self._repacked_bytes = 0
+
+    @classmethod
+    def claim(
+        cls, repository: Repository, choose_merge: MergeChooser, node_index: int | None
+    ) -> Self | None:
+        """Claim the inputs of the merge that `choose_merge` returns, if any."""
+        merge = None
+
+        def add_claim(manifest: Manifest) -> Manifest:
+            nonlocal merge
+            claimed_keys = {key for claim in manifest.compactions for key in claim.input_keys}
+            merge = choose_merge(manifest, repository.catalog.list_runs(manifest), claimed_keys)
+            if merge is None:
+                return manifest
+            claim = Compaction(
+                compaction_id=manifest.sequence + 1,
+                node_index=node_index,
+                input_keys=frozenset(run.object_key for run in merge.inputs),
+            )
+            return replace(manifest, compactions=[*manifest.compactions, claim])
+
+        manifest = repository.chain.commit(add_claim)
+        return None if merge is None else cls(repository, manifest, merge)
+
+    def execute(self, move_chunks: ChunkMover, stop: threading.Event) -> list[Run]:
+        """Merge, commit and return the outputs, unless `stop` is set or the claim expires first.
+
+        After an error the claim remains until it expires, which delays the next attempt.
+        """
+        start_time = time.monotonic()
+        batches = itertools.takewhile(
+            lambda _: self._is_claimed and not stop.is_set(), self._merge_inputs(move_chunks)
+        )
+        try:
+            with renew_periodically(CLAIM_RENEWAL_SECONDS, self._renew_claim):
+                outputs = list(self._write_runs(batches))
+        except ObjectMissingError:
+            self._renew_claim()
+            if self._is_claimed:
+                raise
+            return []  # The inputs were collected after the claim expired.
+        if stop.is_set() or not self._is_claimed:
+            self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._id}))
+            return []
+        result = self._repository.chain.commit(lambda base: self._replace_inputs(base, outputs))
+        logger.info(
+            "runs compacted",
+            extra={
+                "table": self._table.name,
+                "output_level": self.merge.output_level,
+                "input_run_count": len(self.merge.inputs),
+                "input_row_count": sum(run.row_count for run in self.merge.inputs),
+                "output_row_count": sum(run.row_count for run in outputs),
+                "repacked_bytes": self._repacked_bytes,
+                "write_amplification": round(result.totals.write_amplification, 2),
+                "seconds": round(time.monotonic() - start_time, 3),
+            },
+        )
+        return outputs
+
+    def _merge_inputs(self, move_chunks: ChunkMover) -> Iterator[pl.DataFrame]:
+        scanner = self._repository.scanner
+        batches = scanner.scan_versions(self._table, self.merge.inputs, use_cache=False)
+        rows = next(batches, None)
+        while rows is not None:
+            next_rows = next(batches, None)
+            next_fid = None if next_rows is None else next_rows.item(0, 0)
+            kept_rows = self._filter.filter_batch(rows, self._find_earlier_resets(rows), next_fid)
+            if self._table is CHUNKS:
+                kept_rows, written_bytes = move_chunks(kept_rows, self._id)
+                self._repacked_bytes += written_bytes
+            self._has_changes = self._has_changes or not kept_rows.equals(rows)
+            yield kept_rows
+            rows = next_rows
+
+    def _find_earlier_resets(self, rows: pl.DataFrame) -> list[int]:
+        if self._table is not CHUNKS or rows["offset"][0] == 0:
+            return []
+        versions = self._view.list_versions(CHUNKS, (rows["fid"][0], 0))
+        return versions.filter("resets_file")["point_id"].to_list()
+
+    def _write_runs(self, batches: Iterator[pl.DataFrame]) -> Iterator[Run]:
+        writer = RunWriter(self._table)
+        for rows in filter(len, batches):
+            is_full = writer.row_count >= levels.RUN_ROWS or writer.size >= levels.RUN_BYTES
+            if is_full and len(self.merge.inputs) > 1:
+                yield self._store_run(writer)
+                writer = RunWriter(self._table)
+            writer.write_rows(rows)
+        if not self._has_changes:
+            yield self.merge.inputs[0]
+        elif writer.row_count:
+            yield self._store_run(writer)
+
+    def _store_run(self, writer: RunWriter) -> Run:
+        run, data = writer.finish_run(generate_key(self._id, f"{self._table.name}.parquet"))
+        self._repository.store.put(run.object_key, data)
+        return run
+
+    def _renew_claim(self) -> None:
+        def update(manifest: Manifest) -> Manifest:
+            claims = [
+                replace(claim, renewal_count=claim.renewal_count + 1)
+                if claim.compaction_id == self._id
+                else claim
+                for claim in manifest.compactions
+            ]
+            return replace(manifest, compactions=claims)
+
+        self._is_claimed = self._id in self._repository.chain.commit(update).open_ids
+
+    def _replace_inputs(self, manifest: Manifest, outputs: list[Run]) -> Manifest:
+        claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
+        if claims.get(self._id) != self.input_keys:
+            return manifest
+        written_bytes = sum(run.size for run in outputs if run.object_key not in self.input_keys)
+        totals = replace(
+            manifest.totals,
+            compacted_run_bytes=manifest.totals.compacted_run_bytes + written_bytes,
+            repacked_bytes=manifest.totals.repacked_bytes + self._repacked_bytes,
+        )
+        unmatched_count = manifest.unmatched_delete_count + self._filter.unmatched_delete_count
+        manifest = replace(manifest, totals=totals, unmatched_delete_count=unmatched_count)
+        catalog = self._repository.catalog
+        manifest = catalog.remove_runs(cancel_claims(manifest, {self._id}), self.input_keys)
+        return catalog.add_runs(manifest, [self._assign_level(run) for run in outputs], self._id)
+
+    def _assign_level(self, output: Run) -> Run:
+        level, clocks_ns = self.merge.output_level, [self._base.clock_ns]
+        lower_runs = (run for run in self._other_runs if run.level > level)
+        if levels.find_overlapping(lower_runs, [output]):
+            # Frequent merges into this level must not postpone the descent of its tombstones.
+            clocks_ns += [run.clock_ns for run in self.merge.inputs if run.level == level]
+        return replace(output, epoch=self._epoch, level=level, clock_ns=min(clocks_ns))
+
+
+def cancel_claims(manifest: Manifest, compaction_ids: Set[int]) -> Manifest:
+    claims = [claim for claim in manifest.compactions if claim.compaction_id not in compaction_ids]
+    return replace(manifest, compactions=claims)

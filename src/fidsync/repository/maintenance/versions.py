@@ -1,0 +1,120 @@
+"""Which row versions a compaction keeps. No I/O.
+
+The rules hold for any choice of input runs. The retained point IDs divide all IDs into intervals,
+and no reader can distinguish two versions in one interval.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from fidsync.repository.format.runs import Bounds
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, LOCATION_COLUMNS, Table
+
+Mask = NDArray[np.bool_]
+
+
+class VersionFilter:
+    """Filters batches of the input runs. `other_runs` are the table's remaining live runs."""
+
+    def __init__(
+        self, table: Table, retained_ids: Sequence[int], other_runs: Sequence[Bounds]
+    ) -> None:
+        self.unmatched_delete_count = 0
+        self._table = table
+        self._retained_ids = np.array(retained_ids, np.int64)
+        self._other_runs = other_runs
+
+    def filter_batch(
+        self, rows: pl.DataFrame, first_file_reset_ids: Sequence[int], next_fid: int | None
+    ) -> pl.DataFrame:
+        """Return the needed versions among `rows`, which are sorted by key and point ID.
+
+        The chunks of a file can span batches and runs. `first_file_reset_ids` are the point IDs
+        of the first file's resets that precede `rows`, and `next_fid` starts the next batch.
+        """
+        has_next = self._table.match_next_key(rows)
+        if self._table is ENTRIES:
+            rows = self._check_deletes(rows, has_previous=np.roll(has_next, 1))
+        intervals = self._retained_ids.searchsorted(rows["point_id"].to_numpy())
+        is_superseded = has_next & (intervals == np.roll(intervals, -1))
+        if self._table is CHUNKS:
+            is_hidden = self._find_reset_rows(rows, intervals, first_file_reset_ids)
+            # A superseded reset must still hide older chunks at other offsets.
+            is_marker = is_superseded & rows["resets_file"].to_numpy() & ~is_hidden
+            rows = _convert_to_tombstones(rows, is_marker, ["length", "hash", *LOCATION_COLUMNS])
+            is_superseded = (is_superseded & ~is_marker) | is_hidden
+        rows = rows.filter(~is_superseded)
+        return self._drop_tombstones(rows, next_fid) if rows["deleted"].any() else rows
+
+    def _check_deletes(self, rows: pl.DataFrame, has_previous: Mask) -> pl.DataFrame:
+        """Count the tombstones that match no entry, and clear the FID of each one checked."""
+        deleted, fids = rows["deleted"].to_numpy(), rows["fid"].fill_null(0).to_numpy()
+        is_unchecked = deleted & (fids != 0)
+        if not is_unchecked.any():
+            return rows
+        is_matched = has_previous & ~np.roll(deleted, 1) & (fids == np.roll(fids, 1))
+        is_unmatched = ~is_matched & ~self._may_have_older_rows(rows)
+        self.unmatched_delete_count += int((is_unchecked & is_unmatched).sum())
+        return _convert_to_tombstones(rows, is_unchecked & (is_matched | is_unmatched), ["fid"])
+
+    def _find_reset_rows(
+        self, rows: pl.DataFrame, intervals: NDArray[np.intp], first_file_reset_ids: Sequence[int]
+    ) -> Mask:
+        """Match the rows whose file is reset later in their interval."""
+        point_ids, is_reset = rows["point_id"].to_numpy(), rows["resets_file"].to_numpy()
+        file_indexes = rows["fid"].rle_id().to_numpy().astype(np.int64)
+        scopes = file_indexes * (len(self._retained_ids) + 1) + intervals
+        earlier_ids = np.array([-1, *first_file_reset_ids])  # -1 hides nothing.
+        reset_ids = np.append(earlier_ids, point_ids[is_reset])
+        reset_scopes = np.append(self._retained_ids.searchsorted(earlier_ids), scopes[is_reset])
+        order = np.lexsort((reset_ids, reset_scopes))
+        newest = order[reset_scopes[order].searchsorted(scopes, "right") - 1]
+        is_hidden: Mask = (reset_scopes[newest] == scopes) & (point_ids < reset_ids[newest])
+        return is_hidden
+
+    def _drop_tombstones(self, rows: pl.DataFrame, next_fid: int | None) -> pl.DataFrame:
+        is_live = ~rows["deleted"].to_numpy()
+        follows_live_row = np.roll(self._table.match_next_key(rows) & is_live, 1)
+        is_needed = is_live | follows_live_row | self._may_have_older_rows(rows)
+        if self._table is CHUNKS:
+            point_ids, file_indexes = rows["point_id"].to_numpy(), rows["fid"].rle_id().to_numpy()
+            oldest_live_ids = np.full(file_indexes[-1] + 1, np.iinfo(np.int64).max)
+            np.minimum.at(oldest_live_ids, file_indexes[is_live], point_ids[is_live])
+            if next_fid == rows["fid"][-1]:
+                oldest_live_ids[-1] = -1
+            may_hide_rows = oldest_live_ids[file_indexes] < point_ids
+            may_hide_rows |= self._may_have_older_rows(rows, key_length=1)
+            is_needed |= rows["resets_file"].to_numpy() & may_hide_rows
+        return rows.filter(is_needed)
+
+    def _may_have_older_rows(self, rows: pl.DataFrame, key_length: int | None = None) -> Mask:
+        """Match the rows for which another run can hold an older row with the same key prefix."""
+        point_ids = rows["point_id"].to_numpy()
+        first_row_key, last_row_key = (
+            self._table.get_key(rows, index)[:key_length] for index in (0, -1)
+        )
+        mask = np.zeros(rows.height, np.bool_)
+        for run in self._other_runs:
+            start_key, end_key = run.first_row_key[:key_length], run.last_row_key[:key_length]
+            if (
+                start_key <= last_row_key
+                and first_row_key <= end_key
+                and run.min_point_id < point_ids.max()
+            ):
+                start = self._table.find_key(rows, start_key).start
+                end = self._table.find_key(rows, end_key).stop
+                mask[start:end] |= run.min_point_id < point_ids[start:end]
+        return mask
+
+
+def _convert_to_tombstones(rows: pl.DataFrame, mask: Mask, columns: list[str]) -> pl.DataFrame:
+    """Set `deleted`, and clear `columns`, in the rows that `mask` selects."""
+    if not mask.any():
+        return rows
+    is_selected = pl.Series(mask)
+    return rows.with_columns(
+        pl.when(~is_selected).then(pl.col(columns)), pl.col("deleted") | is_selected
+    )

@@ -1,0 +1,1 @@
+"""Reading the tables at a point."""

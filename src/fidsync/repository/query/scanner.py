@@ -1,0 +1,125 @@
+"""Reading many runs of one table as a single sorted sequence of row versions."""
+
+import functools
+import heapq
+import itertools
+import threading
+from collections.abc import Callable, Iterable, Iterator
+
+import cachetools
+import polars as pl
+
+from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
+from fidsync.repository.format.tables import Key, Table
+from fidsync.repository.store.base import Store
+
+BATCH_MEMORY_BYTES = 16 << 20
+CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
+
+_FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
+_ROW_CACHE_BYTES = 256 << 20
+
+BoundsFilter = Callable[[Bounds], bool]
+RowFilter = Callable[[pl.DataFrame], pl.DataFrame]
+
+
+class CachedGroup:
+    """A row group that is decoded on demand. Its FIDs cost a twentieth of its rows."""
+
+    def __init__(self, open_run: Callable[[], RunReader], group: RowGroup) -> None:
+        reader = open_run()  # Not retained, so that the footer cache can evict it.
+        data = reader.fetch_groups([group])
+        self.fids = reader.decode_fids([group], data)
+        self.decode_rows = functools.cache(lambda: open_run().decode_rows([group], data))
+        # The estimate in `group` omits `fids`, two 16-byte binary views per row, and overhead.
+        self.memory_bytes = len(data) + group.memory_bytes + 40 * group.row_count + (16 << 10)
+
+
+class Scanner:
+    """Reads runs through LRU caches of footers and decoded row groups. Thread-safe."""
+
+    def __init__(self, store: Store) -> None:
+        @cachetools.cached(
+            cachetools.TTLCache(
+                _FOOTER_CACHE_BYTES,
+                CACHE_SECONDS,
+                getsizeof=lambda reader: reader.run.footer_length,
+            ),
+            key=lambda run: (run.object_key, run.checksum),
+            lock=threading.Lock(),
+        )
+        def open_run(run: Run) -> RunReader:
+            return RunReader(store, run)
+
+        @cachetools.cached(
+            cachetools.TTLCache(
+                _ROW_CACHE_BYTES, CACHE_SECONDS, getsizeof=lambda group: group.memory_bytes
+            ),
+            key=lambda run, group: (run.checksum, group.index),
+            lock=threading.Lock(),
+        )
+        def read_group(run: Run, group: RowGroup) -> CachedGroup:
+            return CachedGroup(lambda: open_run(run), group)
+
+        self.open_run = open_run
+        self.read_group = read_group
+
+    def scan_versions(
+        self,
+        table: Table,
+        runs: Iterable[Run],
+        may_match: BoundsFilter = lambda _: True,
+        filter_rows: RowFilter = lambda rows: rows,
+        *,
+        use_cache: bool = True,
+    ) -> Iterator[pl.DataFrame]:
+        """Yield non-empty batches sorted by key and point ID. No key spans two batches.
+
+        `may_match` selects the runs and row groups to read. `filter_rows` receives sorted rows.
+        """
+        frames: list[pl.DataFrame] = []
+        for groups_by_run, end in self._plan_batches(filter(may_match, runs), may_match):
+            for run, groups in groups_by_run.items():
+                frames += map(filter_rows, self._read_groups(run, groups, use_cache))
+            heads = [table.slice_range(frame, None, end) for frame in frames]
+            frames = [
+                frame.slice(head.height)
+                for frame, head in zip(frames, heads, strict=True)
+                if head.height < frame.height
+            ]
+            rows = table.concat_rows(heads)
+            if rows.height:
+                yield sort_versions(table, rows)
+
+    def _plan_batches(
+        self, runs: Iterable[Run], may_match: BoundsFilter
+    ) -> Iterator[tuple[dict[Run, list[RowGroup]], Key | None]]:
+        """Yield row groups by ascending first key, with the first key of those that remain."""
+        tiebreakers = itertools.count()
+        heap: list[tuple[Key, int, Run, RowGroup | None]]
+        heap = sorted((run.first_row_key, next(tiebreakers), run, None) for run in runs)
+        batch: dict[Run, list[RowGroup]] = {}
+        memory_bytes = 0
+        while heap:
+            first_row_key, _, run, group = heapq.heappop(heap)
+            if memory_bytes >= BATCH_MEMORY_BYTES:
+                yield batch, first_row_key
+                batch, memory_bytes = {}, 0
+            if group is None:  # A footer is read only when the scan reaches its run.
+                for group in filter(may_match, self.open_run(run).groups):
+                    heapq.heappush(heap, (group.first_row_key, next(tiebreakers), run, group))
+            else:
+                batch.setdefault(run, []).append(group)
+                memory_bytes += group.memory_bytes
+        yield batch, None
+
+    def _read_groups(self, run: Run, groups: list[RowGroup], use_cache: bool) -> list[pl.DataFrame]:
+        # A sequential read takes one request, and does not evict the row groups of lookups.
+        is_consecutive = groups[-1].index - groups[0].index == len(groups) - 1
+        if is_consecutive and (len(groups) > 2 or not use_cache):
+            return [self.open_run(run).read_groups(groups)]
+        return [self.read_group(run, group).decode_rows() for group in groups]
+
+
+def sort_versions(table: Table, rows: pl.DataFrame) -> pl.DataFrame:
+    return rows.sort(*table.key_columns, "point_id") if rows.height > 1 else rows

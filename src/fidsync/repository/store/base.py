@@ -1,0 +1,103 @@
+"""The object store under a repository."""
+
+import abc
+from collections.abc import Iterator
+from pathlib import Path
+
+from blake3 import blake3
+
+from fidsync.encoding import Buffer
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+from fidsync.files import TEMPORARY_SUFFIX
+
+HASH_BYTES = 16
+
+
+class StoreError(FidsyncError):
+    """The storage failed. A write may or may not have taken effect."""
+
+
+class ObjectMissingError(StoreError):
+    """No object has the requested key."""
+
+
+class Store(abc.ABC):
+    """Objects under slash-separated keys. Thread-safe; writes are atomic and durable on return."""
+
+    url: str
+
+    @abc.abstractmethod
+    def initialize(self) -> None:
+        """Prepare the location for writing."""
+
+    @abc.abstractmethod
+    def put(self, key: str, data: Buffer) -> None:
+        """Create or replace an object."""
+
+    @abc.abstractmethod
+    def create(self, key: str, data: Buffer) -> bool:
+        """Create an object. Return False, and change nothing, if `key` exists."""
+
+    @abc.abstractmethod
+    def fsync_object(self, key: str) -> None:
+        """Make a visible object durable, in case its writer crashed before the write returned."""
+
+    @abc.abstractmethod
+    def get(self, key: str) -> bytes: ...
+
+    @abc.abstractmethod
+    def get_range(self, key: str, offset: int, length: int) -> bytes:
+        """Return exactly `length` bytes. Raises `CorruptDataError` if the object is too short."""
+
+    @abc.abstractmethod
+    def scan_keys(self, prefix: str) -> Iterator[str]:
+        """Yield the keys that start with `prefix`, including those of unfinished writes.
+
+        They are usually in order, which only the speed of garbage collection depends on.
+        """
+
+    @abc.abstractmethod
+    def delete(self, key: str) -> None:
+        """Delete an object if it exists. A power loss can undo the deletion."""
+
+    def list_keys(self, prefix: str) -> list[str]:
+        """Return the keys of the complete objects that start with `prefix`, sorted."""
+        return sorted(key for key in self.scan_keys(prefix) if not key.endswith(TEMPORARY_SUFFIX))
+
+
+def open_store(url: str) -> Store:
+    """Open a directory path or an `s3://bucket/prefix` URL, without accessing it."""
+    # The backends import this module.
+    if url.startswith("s3://"):
+        from fidsync.repository.store.s3 import S3Store
+
+        return S3Store(url)
+    path = url.removeprefix("file://")
+    if not path or "://" in path:
+        raise ConfigurationError(f"repository {url!r} is not a directory or s3://BUCKET/PREFIX")
+    from fidsync.repository.store.directory import DirectoryStore
+
+    return DirectoryStore(Path(path).absolute())
+
+
+def validate_key(key: str) -> str:
+    """Return `key` unless it could escape the store. Keys arrive in messages and manifests."""
+    if "\0" in key or not {"", ".", ".."}.isdisjoint(key.split("/")):
+        raise CorruptDataError(f"object key {key!r} is not a normalized relative path")
+    return key
+
+
+def validate_range(key: str, offset: int, length: int, size: int) -> None:
+    if not 0 <= offset < offset + length <= size:
+        raise CorruptDataError(
+            f"object {key} of {size} bytes has no range of length {length} at offset {offset}"
+        )
+
+
+def compute_checksum(data: Buffer) -> str:
+    return blake3(data).hexdigest(HASH_BYTES)
+
+
+def verify_checksum(key: str, data: Buffer, expected: str) -> None:
+    if (actual := compute_checksum(data)) != expected:
+        raise CorruptDataError(f"object {key} is corrupt: checksum {actual}, expected {expected}")

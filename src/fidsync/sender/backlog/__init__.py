@@ -1,0 +1,1 @@
+"""Reading the change logs, and keeping them below the backlog cap."""

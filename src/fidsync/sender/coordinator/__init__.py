@@ -1,0 +1,1 @@
+"""What the sender that holds the lease does. Start reading at `cycle`."""

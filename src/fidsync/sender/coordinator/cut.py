@@ -1,0 +1,170 @@
+"""Takes consistent cuts, and limits the share of time for which they freeze the source."""
+
+import logging
+import statistics
+import time
+import uuid
+from collections import deque
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+from pyroaring import BitMap64
+
+from fidsync.config import ReplicationConfig
+from fidsync.repository.format.position import Cut
+from fidsync.sender.backlog.segments import require_consumer
+from fidsync.sender.backlog.summaries import SummaryStore
+from fidsync.sender.coordinator.rollback import record_cut
+from fidsync.source.errors import BarrierError, ConsumerMissingError
+from fidsync.source.interface import Consumer, Shard, Source
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_INTERVAL_MARGIN = 1.1  # The mean lags a rising load, and clips long barriers.
+_MIN_CLIPPED_INTERVAL_SECONDS = 10.0
+_FAILED_BARRIER_BACKOFF_FACTOR = 3
+_MAX_CLOCK_SKEW_NS = 10 * 10**9
+
+
+class _RecheckMark(NamedTuple):
+    recheck_index: int
+    consumer: Consumer
+
+
+class CutResult(NamedTuple):
+    cut: Cut
+    cleared_indexes: list[int]
+    unlogged_fids: BitMap64 | None  # Changed without a record since the previous cut, if known.
+
+
+class SourceController:
+    """The coordinator's operations on the whole source: cuts, snapshots and clears."""
+
+    def __init__(self, source: Source, settings: ReplicationConfig) -> None:
+        self.next_cut_time = 0.0  # On the monotonic clock.
+        self._source = source
+        self._settings = settings
+        self._consumer = settings.consumer
+        self._snapshot_prefix = f"{settings.consumer}-"
+        self._barrier_durations = deque([0.0], maxlen=9)
+        self._max_barrier_seconds = 0.0  # Includes failed barriers.
+        self._executor = ThreadPoolExecutor(len(source.shards))
+
+    def register_consumer(self) -> None:
+        self._map_shards(lambda _, shard: shard.register_consumer(self._consumer))
+
+    def generate_snapshot_name(self) -> str:
+        return self._snapshot_prefix + uuid.uuid4().hex[-16:]
+
+    def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
+        self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
+
+        # The order matters. A time-only change is unlogged if its file has had a record since
+        # the last clear, and a write is unlogged always. After the repeated clear, each such
+        # file has a record past the carry index or is in the list of open files.
+        recheck_marks = self._map_shards(self._set_recheck_mark)
+        open_fids = self._source.list_open_files()
+
+        time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
+        indexes = self._create_snapshot(snapshot_name)
+        logger.info(
+            "cut taken",
+            extra={
+                "snapshot_name": snapshot_name,
+                "indexes": indexes,
+                "start_monotonic_ns": start_monotonic_ns,
+                "end_monotonic_ns": time.monotonic_ns(),
+            },
+        )
+
+        # Without a consumer a shard logs nothing, and its indexes show no gap.
+        registration_ids = self._map_shards(self._get_registration_id)
+        if registration_ids != [point.consumer.registration_id for point in recheck_marks]:
+            raise ConsumerMissingError(f"consumer {self._consumer!r} was deregistered during a cut")
+        cut_counts = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
+        unlogged = self._source.list_unlogged_changes(
+            previous.unlogged_cursor if previous else None, snapshot_name
+        )
+        # Hide skew between senders, but do not perpetuate the time of a clock that had jumped.
+        if previous and 0 <= previous.time_ns - time_ns < _MAX_CLOCK_SKEW_NS:
+            time_ns = previous.time_ns + 1000
+        cut = Cut(
+            snapshot_name=snapshot_name,
+            time_ns=time_ns,
+            indexes=indexes,
+            recheck_indexes=[point.recheck_index for point in recheck_marks],
+            registration_ids=registration_ids,
+            cut_counts=dict(enumerate(cut_counts)),
+            open_fids=open_fids,
+            unlogged_cursor=unlogged.cursor,
+        )
+        return CutResult(cut, [point.consumer.position for point in recheck_marks], unlogged.fids)
+
+    def clear_logs(self, published: Cut) -> None:
+        """Release the records, flags and change tracking that a published cut has made obsolete."""
+
+        def clear_log(shard_index: int, shard: Shard) -> None:
+            if end_index := published.indexes[shard_index]:  # Index 0 would clear every record.
+                shard.clear_records(self._consumer, end_index)
+                logger.info(
+                    "records cleared", extra={"shard_index": shard_index, "end_index": end_index}
+                )
+                SummaryStore(shard, self._consumer).delete_summaries(end_index)
+
+        self._map_shards(clear_log)
+        self._source.release_unlogged_changes(published.unlogged_cursor)
+
+    def destroy_snapshots(self, retained_names: Collection[str] = ()) -> set[str]:
+        """Destroy this consumer's other snapshots, and return the retained ones that exist."""
+        names = {n for n in self._source.list_snapshots() if n.startswith(self._snapshot_prefix)}
+        for name in names.difference(retained_names):
+            self._source.destroy_snapshot(name)
+        return names.intersection(retained_names)
+
+    def _set_recheck_mark(self, _shard_index: int, shard: Shard) -> _RecheckMark:
+        log = shard.get_log_state(self._consumer)
+        consumer = require_consumer(log, self._consumer)
+        if consumer.position == consumer.origin_index:
+            return _RecheckMark(consumer.position, consumer)  # No clear to repeat: carry over all.
+        shard.clear_records(self._consumer, consumer.position)
+        return _RecheckMark(log.current_index, consumer)
+
+    def _get_registration_id(self, _shard_index: int, shard: Shard) -> int:
+        return require_consumer(shard.get_log_state(self._consumer), self._consumer).registration_id
+
+    def _create_snapshot(self, name: str) -> list[int]:
+        settings = self._settings
+        timeout_seconds = max(
+            settings.barrier_timeout_seconds,
+            min(3 * self._max_barrier_seconds, settings.max_barrier_timeout_seconds),
+        )
+        start_time = time.monotonic()
+        barrier = None
+        try:
+            barrier = self._source.freeze(timeout_seconds)
+            self._source.create_snapshot(name, barrier)
+        finally:
+            duration = time.monotonic() - start_time
+            self._max_barrier_seconds = max(self._max_barrier_seconds, duration)
+            self.next_cut_time = start_time + _FAILED_BARRIER_BACKOFF_FACTOR * duration
+            frozen_seconds = self._source.thaw(barrier) if barrier else None
+        if frozen_seconds is None:
+            raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
+        self._barrier_durations.append(frozen_seconds)
+        self.next_cut_time = start_time + self._compute_cut_interval()
+        return barrier.indexes
+
+    def _compute_cut_interval(self) -> float:
+        intervals = [d / self._settings.max_frozen_fraction for d in self._barrier_durations]
+        # Unclipped, one slow barrier would mean minutes without a recovery point.
+        limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
+        interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
+        return max(interval, self._settings.min_interval_seconds)
+
+    def _map_shards(self, function: Callable[[int, Shard], T]) -> list[T]:
+        shards = self._source.shards
+        return list(self._executor.map(function, range(len(shards)), shards))

@@ -1,0 +1,77 @@
+"""Finds the directories whose entries a migration changed without a record.
+
+A migration gives an inode a new FID. The children of a directory and the other hard links of a
+file follow silently, and records can name a directory's old FID until its migration completes.
+The window lists the affected directories instead of applying their weights.
+
+No record links the two FIDs if the migration began before the first cut or while records were
+lost, or if it ends by replacing the directory with its only stripe. The records then name a FID
+that is gone without a reason, and the source must report what changed.
+"""
+
+import stat
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import has_file_type, to_bitmap
+from fidsync.changelog.dirty import DirtySet
+from fidsync.changelog.fid import format_fid
+from fidsync.changelog.merge import MissingRecordsError
+from fidsync.repository.format.position import ResumePosition
+from fidsync.source.interface import Snapshot
+
+
+class MigrationEffects(NamedTuple):
+    directories: BitMap64  # To be listed and compared. Any other inode has an empty listing.
+    aliases: dict[int, int]  # Old FID to new FID of the directories that are still migrating.
+    # New FID to the FID before the window. A hard link can be added under one FID and removed
+    # under the next, and those weights cancel only after this substitution.
+    original_fids: dict[int, int]
+
+
+def find_migration_effects(
+    snapshot: Snapshot, dirty: DirtySet, base: ResumePosition | None
+) -> MigrationEffects:
+    if base is None:
+        return MigrationEffects(BitMap64(), {}, {})
+    aliases, directories, file_fids = base.directory_aliases, BitMap64(), BitMap64()
+    if new_fids := BitMap64(dirty.migrations.values()):
+        directories |= snapshot.list_parents(new_fids)
+        files = snapshot.read_inodes(new_fids).filter(~has_file_type(stat.S_IFDIR))
+        file_fids = to_bitmap(files["fid"])
+        aliases = aliases | {
+            old: new for old, new in dirty.migrations.items() if new not in file_fids
+        }
+
+    # The replacement of a directory with its stripe logs only LYOUT, which counts as touching it.
+    named_fids = directories | dirty.directories | (dirty.touched - dirty.written - file_fids)
+    named_fids -= dirty.created | dirty.removed | BitMap64([*aliases, *dirty.migrations])
+    resolved = snapshot.resolve_migrations(named_fids | BitMap64(aliases.values()))
+    unlogged = {old: new for old, new in resolved.items() if old != new and old in named_fids}
+    aliases = aliases | {old: new for old, new in unlogged.items() if new}
+    if absent_fids := [old for old, new in unlogged.items() if not new]:
+        if (changed_fids := snapshot.list_changed_inodes(base.cut.unlogged_cursor)) is None:
+            raise MissingRecordsError(
+                f"records are missing: none removes the absent inode {format_fid(min(absent_fids))}"
+            )
+        # A deleted directory appears only in the records, and can have unmatched weights too.
+        directories |= changed_fids | (dirty.fids - dirty.written)
+
+    for old, new in aliases.items():
+        if old in dirty.fids:
+            directories.update([old, new])
+    return MigrationEffects(
+        directories,
+        {old: new for old, new in aliases.items() if resolved.get(new) == new},
+        _find_original_fids(dirty.migrations),
+    )
+
+
+def _find_original_fids(migrations: dict[int, int]) -> dict[int, int]:
+    original_fids = {}
+    for original_fid in migrations.keys() - migrations.values():
+        fid = original_fid
+        while fid := migrations.get(fid, 0):
+            original_fids[fid] = original_fid
+    return dict(sorted(original_fids.items()))

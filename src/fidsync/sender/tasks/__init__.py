@@ -1,0 +1,1 @@
+"""The tasks that any sender executes for the coordinator."""

@@ -1,0 +1,100 @@
+"""The tasks that produce entry weights: from log records, and from directory listings."""
+
+import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, union_dirty_sets
+from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.merge import MissingRecordsError, compute_weights
+from fidsync.receiver.messages import EntryKey
+from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.format.tables import WEIGHTS
+from fidsync.sender.backlog.segments import read_segment
+from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
+from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.messages import ListResult, ListTask, ScanResult, ScanTask
+
+ROWS_PER_SAMPLE = 2048
+
+_MAX_BUFFERED_ROWS = 500_000
+
+
+def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
+    shard = context.source.shards[task.shard_index]
+    records, purged_index = read_segment(shard, context.consumer, task.segment)
+    context.counters["record_count"] += task.segment.end - task.segment.start
+    dirty_sets = [compute_dirty_set(records)]
+    recheck_fids = list_record_fids(records.filter(pl.col("index") > task.recheck_index))
+    flagged_directories = BitMap64()
+    for flag_range, flagged in _read_flags(context, task, purged_index).items():
+        # A flag does not say which of its records lie inside the window.
+        if flag_range.start < task.window_range.start:
+            flagged = replace(flagged, created=BitMap64())
+        if flag_range.end > task.window_range.end:
+            flagged = replace(flagged, removed=BitMap64())
+        if flag_range.end > task.recheck_index:
+            recheck_fids |= flagged.fids
+        flagged_directories |= flagged.directories
+        dirty_sets.append(flagged)
+    dirty = union_dirty_sets(dirty_sets)
+    recheck_fids |= dirty.truncated
+    sample_keys = _write_weights(context, compute_weights(records))
+    return ScanResult(
+        context.runs, context.stats, sample_keys, dirty, flagged_directories, recheck_fids
+    )
+
+
+def union_scan_results(results: list[ScanResult]) -> ScanResult:
+    """Combine everything but the `stats` of `results`."""
+    return ScanResult(
+        runs=[run for result in results for run in result.runs],
+        stats=WindowStats(),
+        sample_keys=[key for result in results for key in result.sample_keys],
+        dirty=union_dirty_sets([result.dirty for result in results]),
+        flagged_directories=union_bitmaps(result.flagged_directories for result in results),
+        recheck_fids=union_bitmaps(result.recheck_fids for result in results),
+    )
+
+
+def list_directories(context: TaskContext, task: ListTask) -> ListResult:
+    sample_keys = []
+    child_fids = BitMap64()
+    pages = []
+    for page in context.snapshot.list_directories(task.directories):
+        child_fids |= to_bitmap(page["fid"])
+        pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
+        if sum(map(len, pages)) >= _MAX_BUFFERED_ROWS:
+            sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
+            pages.clear()
+    sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
+    return ListResult(context.runs, context.stats, sample_keys, child_fids)
+
+
+def _read_flags(
+    context: TaskContext, task: ScanTask, purged_index: int
+) -> dict[IndexRange, DirtySet]:
+    """Return flags that cover the segment up to `purged_index`."""
+    start_index = task.segment.start
+    if purged_index == start_index:
+        return {}
+    store = SummaryStore(context.source.shards[task.shard_index], context.consumer)
+    flags = {
+        flag_range: flag.dirty
+        for flag_range in store.list_ranges()
+        if flag_range.start < purged_index and start_index < flag_range.end
+        if (flag := store.read_summary(flag_range))
+    }
+    if (covered_index := find_covered_end(list(flags), start_index)) < purged_index:
+        raise MissingRecordsError(
+            f"record {covered_index + 1} of shard {task.shard_index} was cleared, "
+            "but is neither published nor covered by a resync flag"
+        )
+    return flags
+
+
+def _write_weights(context: TaskContext, weights: pl.DataFrame) -> list[EntryKey]:
+    """Store `weights`, and return a sample of their keys for partitioning the reduce step."""
+    context.write_rows(WEIGHTS, weights)
+    return weights[ROWS_PER_SAMPLE // 2 :: ROWS_PER_SAMPLE, WEIGHTS.key_columns].rows()

@@ -1,0 +1,200 @@
+"""The requests and the background work of a metadata server."""
+
+import asyncio
+import functools
+import itertools
+import logging
+import time
+from array import array
+from collections import defaultdict
+from collections.abc import Sequence
+
+from fidsync.config import SimulatorConfig
+from fidsync.rpc.router import Handlers
+from fidsync.sim import messages
+from fidsync.sim.database import Database
+from fidsync.sim.layout import list_stripe_servers
+from fidsync.sim.messages import ExecuteBatch, FrozenState, ServerStats
+from fidsync.sim.metadata.reader import ShardReader
+from fidsync.sim.metadata.shard import Shard
+from fidsync.sim.metadata.state_store import StateStore
+from fidsync.sim.operations import Close, Query
+from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
+from fidsync.sim.transport import Peer, call_peers
+
+logger = logging.getLogger(__name__)
+
+# Counted in runs of the periodic task, so that a pause of this server evicts no client.
+LEASE_TIMEOUT_INTERVALS = 120
+
+_GENERATIONS_PER_START = 1 << 26
+_MAX_DESTROYED_FIDS_PER_RUN = 20_000
+_DESTROY_REQUESTS_PER_SECOND = 100
+
+
+class MetadataService(Service):
+    def __init__(
+        self,
+        database: Database,
+        source: SimulatorConfig,
+        shard_index: int,
+        metadata_servers: list[Peer],
+        storage_servers: list[Peer],
+    ) -> None:
+        super().__init__(database)
+        clock_skew_seconds = source.metadata_servers[shard_index].clock_skew_seconds
+        self._emergency_record_limit = source.emergency_record_limit
+        self._storage_servers = storage_servers
+        self._shard = Shard(database, shard_index, metadata_servers, clock_skew_seconds)
+        self._reader = ShardReader(database, self._shard, self.stats)
+        self._state_store = StateStore(database)
+        self._idle_intervals: dict[int, int] = {}
+        database.recover_tables()
+        self._shard.load_state()
+        # Generations are data versions, so they must increase even if this disk is rolled back.
+        unused_generation = database.counters.get("first_generation", 0) + _GENERATIONS_PER_START
+        database.counters.put("first_generation", max(unused_generation, time.time_ns()))
+        self._generations = itertools.count(database.counters.rows["first_generation"])
+
+    def get_handlers(self) -> Handlers:
+        return {
+            **super().get_handlers(),
+            **self._state_store.get_handlers(),
+            messages.GetLogState: self._get_log_state,
+            messages.RenewLease: lambda request: self._renew_lease(request.client_id),
+            messages.AllocateGeneration: lambda _: next(self._generations),
+            messages.ExecuteSteps: self._shard.participant.execute_steps,
+            messages.ListTransactions: lambda _: self._shard.coordinator.list_transactions(),
+            messages.RegisterConsumer: self._modify_consumer,
+            messages.DeregisterConsumer: self._modify_consumer,
+            messages.ClearRecords: self._modify_consumer,
+            messages.ReadRecords: self._read_records,
+            messages.ListOpenFiles: lambda _: list(self._shard.handles.handle_counts),
+            messages.GetLinks: self._get_links,
+            messages.ReadInodes: self._reader.read_inodes,
+            messages.ListEntries: self._reader.start_listing,
+            messages.ContinueListing: self._reader.continue_listing,
+            messages.ListParents: self._reader.list_parents,
+        }
+
+    def list_periodic_tasks(self) -> list[PeriodicTask]:
+        return [
+            self._reclaim_space,
+            self._destroy_file_data,
+            self._evict_idle_clients,
+            self._shard.coordinator.resend_decisions,
+            self._shard.participant.abort_orphaned_transactions,
+        ]
+
+    async def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
+        self._renew_lease(batch.client_id)
+        async with self._shard.coordinator.open_transaction(batch, outcomes) as transaction:
+            if self.barrier.generation:
+                self._close_without_records(batch, outcomes)
+            apply = functools.partial(self._shard.apply_operation, batch, transaction)
+            await self.apply_operations(batch, outcomes, apply)
+        self._shard.changelog.enforce_limits(self._emergency_record_limit)
+
+    async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
+        results = [try_query(self._shard.execute_query, query) for query in queries]
+        await self.database.commit()
+        return results
+
+    def get_frozen_state(self) -> FrozenState:
+        decisions = self._shard.coordinator.list_decisions()
+        return FrozenState(self._shard.changelog.current_index, decisions)
+
+    def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
+        snapshot = self._shard.open_snapshot(request.name)
+        self._shard.participant.apply_decisions(request.decisions, snapshot)
+
+    def get_stats(self) -> ServerStats:
+        self.stats.current_index = self._shard.changelog.current_index
+        self.stats.cleared_index = self._shard.changelog.get_cleared_index()
+        self.stats.inode_count = self._shard.count_inodes()
+        return super().get_stats()
+
+    async def _get_log_state(self, request: messages.GetLogState) -> object:
+        state = self._shard.changelog.get_log_state(request.consumer)
+        await self.database.commit()
+        return state
+
+    def _close_without_records(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
+        """As in Lustre, a close succeeds during a barrier, and its record is lost."""
+        for index, operation in enumerate(batch.operations):
+            if isinstance(operation, Close):
+                self._shard.handles.close_handle((batch.client_id, operation.handle_id))
+                outcomes[index] = 0
+        self.save_outcomes(batch, outcomes)
+
+    async def _modify_consumer(self, request: object) -> None:
+        await self.barrier.wait_for_thaw()
+        match request:
+            case messages.RegisterConsumer(consumer):
+                self._shard.changelog.register_consumer(consumer)
+            case messages.DeregisterConsumer(consumer):
+                self._shard.changelog.deregister_consumer(consumer)
+            case messages.ClearRecords(consumer, end_index):
+                self._shard.changelog.clear_records(consumer, end_index)
+        await self.database.commit()
+
+    async def _read_records(self, request: messages.ReadRecords) -> bytearray:
+        return await self._shard.changelog.read_records(request.start_index, request.end_index)
+
+    def _get_links(self, request: messages.GetLinks) -> dict[int, tuple[int, bytes]]:
+        return {
+            fid: (inode.parent_fid, inode.name)
+            for fid in array("q", request.fids)
+            if (inode := self._shard.namespace.get_linked_inode(fid))
+        }
+
+    def _renew_lease(self, client_id: int) -> None:
+        self._idle_intervals.pop(client_id, None)
+
+    async def _evict_idle_clients(self) -> None:
+        client_ids = {client_id for client_id, _ in self._shard.handles.list_keys()}
+        self._idle_intervals = {key: self._idle_intervals.get(key, 0) + 1 for key in client_ids}
+        for client_id in client_ids:
+            if self._idle_intervals.get(client_id, 0) <= LEASE_TIMEOUT_INTERVALS:
+                continue
+            # The files must stay listed as open until the client can no longer write to them.
+            await call_peers(self._storage_servers, messages.EvictClient(client_id))
+            await self.evict_client(client_id)
+            for key in self._shard.handles.list_keys():
+                if key[0] == client_id:
+                    self._shard.handles.close_handle(key)
+            logger.warning("client evicted", extra={"client_id": client_id})
+
+    async def _destroy_file_data(self) -> None:
+        table = self._shard.handles.destroyed_fids
+        fids = list(itertools.islice(table.rows, _MAX_DESTROYED_FIDS_PER_RUN))
+        await self.database.commit()
+        # Only the home server knows that a file is striped, so its part is destroyed last.
+        home, others = slice(0, 1), slice(1, None)
+        striped_fids = await self._destroy_objects(fids, home, includes_striped=False)
+        await self._destroy_objects(striped_fids, others, includes_striped=True)
+        await self._destroy_objects(striped_fids, home, includes_striped=True)
+        for fid in fids:
+            table.put(fid, None)
+        await asyncio.sleep(len(self._storage_servers) / _DESTROY_REQUESTS_PER_SECOND)
+
+    async def _destroy_objects(
+        self, fids: list[int], stripes: slice, includes_striped: bool
+    ) -> list[int]:
+        server_count = len(self._storage_servers)
+        fids_by_home = defaultdict(list)
+        for fid in fids:
+            fids_by_home[fid % server_count].append(fid)
+        tasks = []
+        for group in fids_by_home.values():
+            request = messages.DestroyObjects(group, includes_striped)
+            for index in list_stripe_servers(group[0], server_count)[stripes]:
+                tasks.append(asyncio.create_task(self._storage_servers[index].call(request)))
+            await self.database.slicer.yield_if_due()
+        return list(itertools.chain.from_iterable(await asyncio.gather(*tasks)))
+
+    async def _reclaim_space(self) -> None:
+        self._reader.discard_abandoned_listings()
+        for segment in await self.database.list_checkpointed_segments():
+            if segment < self._shard.changelog.get_first_segment():
+                await self.database.delete_segment(segment)

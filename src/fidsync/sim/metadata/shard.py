@@ -1,0 +1,179 @@
+"""The tables of one shard, and the effect and the record of each client operation."""
+
+import errno
+import stat
+import time
+from collections.abc import Callable
+from typing import Any
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType
+from fidsync.sim import operations
+from fidsync.sim.database import Database
+from fidsync.sim.layout import is_directory, is_regular_file
+from fidsync.sim.messages import ExecuteBatch
+from fidsync.sim.metadata import attributes
+from fidsync.sim.metadata.changelog import Changelog
+from fidsync.sim.metadata.coordinator import Coordinator, Transaction
+from fidsync.sim.metadata.handles import Handles
+from fidsync.sim.metadata.namespace import Entry, Namespace
+from fidsync.sim.metadata.participant import Participant
+from fidsync.sim.operations import Inode, NamespaceOperation, Query, create_os_error
+from fidsync.sim.tables import GroupTable, Table
+from fidsync.sim.transport import Peer
+
+# The flags of TRUNC, SETATTR and time records name the attributes that were set.
+_ATTRIBUTE_FLAGS = {"atime_ns": 0x1, "mtime_ns": 0x2, "mode": 0x10, "uid": 0x20, "gid": 0x40}
+_CTIME_FLAG = 0x4
+_TRUNCATE_FLAGS = 0xE
+_CREATION_RECORD_TYPES = {
+    stat.S_IFREG: RecordType.CREATE,
+    stat.S_IFDIR: RecordType.MKDIR,
+    stat.S_IFLNK: RecordType.SOFTLINK,
+}
+
+
+class Shard:
+    def __init__(
+        self, database: Database, shard_index: int, shards: list[Peer], clock_skew_seconds: float
+    ) -> None:
+        self._database = database
+        self._shard_index = shard_index
+        self._inodes = Table[int, Inode](int, Inode)
+        self._entries = GroupTable[bytes, int](bytes, int)
+        self._other_links = GroupTable[Entry, bool](Entry, bool)
+        database.add_table("inodes", self._inodes, in_snapshots=True)
+        database.add_table("entries", self._entries, in_snapshots=True)
+        database.add_table("other_links", self._other_links, in_snapshots=True)
+        self.changelog = Changelog(database, clock_skew_seconds)
+        self.handles = Handles(database, self._inodes)
+        self.namespace = Namespace(
+            shard_index, self._inodes, self._entries, self._other_links, self.handles.release_inode
+        )
+        self.participant = Participant(database, self.namespace, shards)
+        self.coordinator = Coordinator(database, shard_index, shards)
+        self._handlers: dict[type, Callable[[Any, ExecuteBatch], int | None]] = {
+            operations.Create: self._complete_creation,
+            operations.Link: self._log_link,
+            operations.Remove: self._log_removal,
+            operations.Rename: self._log_rename,
+            operations.Open: self._open_file,
+            operations.Close: self._close_file,
+            operations.SetAttributes: self._set_attributes,
+            operations.SetXattr: self._set_xattr,
+            operations.GrantSequence: lambda *_: database.increment_counter("grant_number"),
+        }
+
+    def load_state(self) -> None:
+        """Rebuild what is derived from the recovered tables."""
+        self.changelog.load_state()
+        self.handles.load_state()
+        self.participant.load_state()
+        if self.namespace.is_local(ROOT_FID) and not self._inodes.rows:
+            now_ns = time.time_ns()
+            root = Inode(stat.S_IFDIR | 0o755, 0, 0, 2, 0, now_ns, now_ns, now_ns, ROOT_FID, b"")
+            self._inodes.put(ROOT_FID, root)
+
+    def count_inodes(self) -> int:
+        return len(self._inodes.rows)
+
+    def open_snapshot(self, name: str) -> Namespace:
+        return Namespace(
+            self._shard_index,
+            self._inodes.snapshots[name],
+            self._entries.snapshots[name],
+            self._other_links.snapshots[name],
+            release_inode=lambda _fid: None,
+        )
+
+    def execute_query(self, query: Query) -> object:
+        match query:
+            case operations.Lookup(parent_fid, name):
+                if (parent_fid, name) in self.participant.exclusive_locks:
+                    raise create_os_error(errno.EAGAIN)
+                return self.namespace.find_entry(parent_fid, name)
+            case operations.GetInode(fid):
+                return self.namespace.get_inode(fid)
+            case operations.ListDirectory(fid):
+                self.namespace.get_directory(fid)
+                return dict(self._entries.get_group(fid))
+        raise create_os_error(errno.EOPNOTSUPP)
+
+    def apply_operation(
+        self, batch: ExecuteBatch, transaction: Transaction, index: int, operation: object
+    ) -> int | None:
+        if isinstance(operation, NamespaceOperation):
+            vote = transaction.votes.get(index)
+            if vote not in (errno.EAGAIN, errno.ESTALE):  # These would invalidate a local error.
+                self.participant.check_operation(operation)
+            if vote:
+                raise create_os_error(vote)
+            if vote == 0:
+                self.coordinator.commit_operation(transaction, index)
+            self.namespace.apply_operation(operation, batch.time_ns)
+        return self._handlers[type(operation)](operation, batch)
+
+    def _complete_creation(self, operation: operations.Create, batch: ExecuteBatch) -> None:
+        fid = operation.fid
+        record_type = _CREATION_RECORD_TYPES.get(stat.S_IFMT(operation.mode), RecordType.MKNOD)
+        self.changelog.append_record(record_type, fid, 0, operation.parent_fid, operation.name)
+        if operation.handle_id:
+            self.handles.open_handle((batch.client_id, operation.handle_id), fid, True)
+            self.changelog.append_record(RecordType.OPEN, fid, CLF_OPEN_WRITE)
+
+    def _log_link(self, operation: operations.Link, _batch: ExecuteBatch) -> None:
+        self.changelog.append_record(
+            RecordType.HARDLINK, operation.fid, 0, operation.parent_fid, operation.name
+        )
+
+    def _log_removal(self, operation: operations.Remove, _batch: ExecuteBatch) -> None:
+        fid = operation.fid
+        record_type = RecordType.RMDIR if is_directory(fid) else RecordType.UNLINK
+        flags = self._get_removal_flags(fid)
+        self.changelog.append_record(record_type, fid, flags, operation.parent_fid, operation.name)
+
+    def _log_rename(self, operation: operations.Rename, _batch: ExecuteBatch) -> None:
+        if operation.fid != operation.replaced_fid:
+            self.changelog.append_record(
+                RecordType.RENAME,
+                operation.replaced_fid,
+                self._get_removal_flags(operation.replaced_fid),
+                operation.new_parent_fid,
+                operation.new_name,
+                source=(operation.fid, operation.parent_fid, operation.name),
+            )
+
+    def _get_removal_flags(self, fid: int) -> int:
+        return CLF_LAST_LINK if fid and not self.namespace.get_linked_inode(fid) else 0
+
+    def _open_file(self, operation: operations.Open, batch: ExecuteBatch) -> None:
+        fid = operation.fid
+        self.namespace.get_inode(fid)
+        if not is_regular_file(fid):
+            raise create_os_error(errno.EISDIR if is_directory(fid) else errno.EINVAL)
+        key = batch.client_id, operation.handle_id
+        if self.handles.open_handle(key, fid, operation.is_writable):
+            self.changelog.append_record(RecordType.OPEN, fid, CLF_OPEN_WRITE)
+        if operation.truncates:
+            self.changelog.append_record(RecordType.TRUNC, fid, _TRUNCATE_FLAGS)
+
+    def _close_file(self, operation: operations.Close, batch: ExecuteBatch) -> None:
+        if fid := self.handles.close_handle((batch.client_id, operation.handle_id)):
+            self.changelog.append_record(RecordType.CLOSE, fid, CLF_OPEN_WRITE)
+
+    def _set_attributes(self, operation: operations.SetAttributes, batch: ExecuteBatch) -> None:
+        fid = operation.fid
+        inode = self.namespace.get_inode(fid)
+        self._inodes.put(fid, attributes.set_attributes(inode, operation, batch.time_ns))
+        names = {name for name in _ATTRIBUTE_FLAGS if getattr(operation, name) is not None}
+        flags = _CTIME_FLAG + sum(_ATTRIBUTE_FLAGS[name] for name in names)
+        if names - {"atime_ns", "mtime_ns"}:
+            self.changelog.append_record(RecordType.SETATTR, fid, flags)
+        else:
+            record_type = RecordType.MTIME if "mtime_ns" in names else RecordType.CTIME
+            self.changelog.append_time_record(record_type, fid, flags)
+
+    def _set_xattr(self, operation: operations.SetXattr, batch: ExecuteBatch) -> None:
+        inode = self.namespace.get_inode(operation.fid)
+        self._inodes.put(operation.fid, attributes.set_xattr(inode, operation, batch.time_ns))
+        self.changelog.append_record(RecordType.SETXATTR, operation.fid, xattr_name=operation.name)

@@ -1,0 +1,1 @@
+"""A simulated storage server."""

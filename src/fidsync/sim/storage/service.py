@@ -1,0 +1,238 @@
+"""The requests of a storage server.
+
+Each change carries the barrier generation of the latest snapshot as its data version. Generations
+increase on all servers alike, so one number, the maximum over a file's servers, separates the
+changes before a snapshot from those after it.
+"""
+
+import errno
+import functools
+import struct
+from array import array
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from fidsync.changelog.fid import format_fid
+from fidsync.encoding import Buffer
+from fidsync.rpc.protocol import Request
+from fidsync.rpc.router import Handlers
+from fidsync.sim import messages, operations
+from fidsync.sim.database import Database
+from fidsync.sim.messages import ExecuteBatch, FrozenState, Ranges
+from fidsync.sim.operations import Query, StorageOperation, create_os_error
+from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
+from fidsync.sim.storage.cleaner import Cleaner
+from fidsync.sim.storage.extents import (
+    HOLE,
+    Extent,
+    Extents,
+    StoredObject,
+    clip_extent,
+    find_overlap,
+    replace_extents,
+)
+from fidsync.sim.tables import Table
+from fidsync.sim.transport import Peer, call_peers
+from fidsync.source.errors import UnreadableFileError
+
+_BYTES_PER_SLICE = 1 << 20
+_DESTRUCTIONS_PER_SLICE = 300
+_MERGE_BLOCK_BYTES = 128 << 10
+_EMPTY_OBJECT = StoredObject()
+_OBJECT_ROW = struct.Struct(f"{len(messages.OBJECT_COLUMNS)}q")
+_RANGE = struct.Struct("3q")
+
+
+class StorageService(Service):
+    def __init__(self, database: Database, storage_servers: list[Peer]) -> None:
+        super().__init__(database)
+        self._storage_servers = storage_servers
+        self._objects = Table[int, StoredObject](int, StoredObject)
+        database.add_table("objects", self._objects, in_snapshots=True)
+        self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
+        database.recover_tables()
+        self._cleaner = Cleaner(database, self._objects)
+        self._data_version = database.counters.get("data_version", 1)
+        self.barrier.last_generation = self._data_version
+
+    def get_handlers(self) -> Handlers:
+        return {
+            **super().get_handlers(),
+            messages.RelayRequest: self._relay_request,
+            messages.EvictClient: lambda request: self.evict_client(request.client_id),
+            messages.DestroyObjects: self._destroy_objects,
+            messages.ReadObjects: self._read_objects,
+            messages.ListRanges: self._list_ranges,
+            messages.ReadData: self._read_data,
+        }
+
+    def list_periodic_tasks(self) -> list[PeriodicTask]:
+        return [self._cleaner.reclaim_space]
+
+    async def execute_modifications(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
+        await self.apply_operations(
+            batch, outcomes, lambda _, operation: self._modify_object(operation, batch.time_ns)
+        )
+
+    async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
+        objects = {
+            query.fid: self._objects.get(query.fid, _EMPTY_OBJECT)
+            for query in queries
+            if isinstance(query, StorageOperation)
+        }
+        with self._cleaner.pin_live_data():
+            await self.database.commit()  # Data is readable only once it is durable.
+        return [
+            try_query(functools.partial(self._execute_query, objects), query) for query in queries
+        ]
+
+    def get_frozen_state(self) -> FrozenState:
+        return FrozenState()
+
+    def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
+        self._data_version = max(self._data_version, request.generation)
+        self.database.counters.put("data_version", self._data_version)
+
+    async def _relay_request(self, relayed: messages.RelayRequest) -> list[Any]:
+        servers = self._storage_servers[relayed.start_index : relayed.end_index]
+        request: Request[Any] = relayed.request
+        return await call_peers(servers, request)
+
+    def _execute_query(self, objects: dict[int, StoredObject], query: Query) -> object:
+        match query:
+            case operations.GetObject(fid):
+                stored = objects[fid]
+                return stored.size, stored.write_time_ns, stored.is_striped
+            case operations.Read(fid, offset, length):
+                if fid in self._unreadable_fids.rows:
+                    raise create_os_error(errno.EIO)
+                return self._read_range(objects[fid], offset, length)
+        raise create_os_error(errno.EOPNOTSUPP)
+
+    def _modify_object(self, operation: StorageOperation, time_ns: int) -> int:
+        fid = operation.fid
+        stored = self._objects.get(fid, _EMPTY_OBJECT)
+        extents = stored.extents
+        if isinstance(operation, operations.Write):
+            extents = self._insert_extent(fid, extents, self._store_data(extents, operation))
+            size = max(stored.size, operation.offset + len(operation.data))
+        elif isinstance(operation, operations.Truncate):
+            size = operation.size
+            if extents and size < min(stored.size, extents[-1].end):
+                hole = Extent(size, extents[-1].end, HOLE, self._data_version)
+                extents = self._insert_extent(fid, extents, hole)
+        elif isinstance(operation, operations.SetUnreadable):
+            self._unreadable_fids.put(fid, operation.is_unreadable or None)
+            return 0
+        else:
+            self._objects.put(fid, replace(stored, is_striped=True))
+            return 0
+        time_ns = max(time_ns, stored.write_time_ns + 1)
+        stored = StoredObject(size, self._data_version, time_ns, stored.is_striped, extents)
+        self._objects.put(fid, stored)
+        return int(stored.is_striped)
+
+    def _insert_extent(self, fid: int, extents: Extents, extent: Extent) -> Extents:
+        overlap = find_overlap(extents, extent.start, extent.end)
+        replacement = replace_extents(extents[overlap], extent)
+        dead_parts = [clip_extent(old, extent.start, extent.end) for old in extents[overlap]]
+        self._cleaner.account_extents(fid, tuple(dead_parts), (extent,))
+        return extents[: overlap.start] + replacement + extents[overlap.stop :]
+
+    def _store_data(self, extents: Extents, write: operations.Write) -> Extent:
+        """Log the data, merged with preceding extents of similar length in the same block.
+
+        Small appends thereby leave a logarithmic number of extents per block.
+        """
+        log = self.database.log
+        start = write.offset
+        data: Buffer = write.data
+        while start % _MERGE_BLOCK_BYTES:
+            overlap = extents[find_overlap(extents, start - 1, start)]
+            if not overlap or not HOLE < overlap[0].address < log.durable_address:
+                break
+            previous = clip_extent(overlap[0], start - start % _MERGE_BLOCK_BYTES, start)
+            length = previous.end - previous.start
+            fills_block = start % _MERGE_BLOCK_BYTES + len(data) >= _MERGE_BLOCK_BYTES
+            if length > 2 * len(data) and not fills_block:
+                break
+            start, data = previous.start, bytes(log.read_payload(previous.address, length)) + data
+        return Extent(start, start + len(data), log.append_payload(data), self._data_version)
+
+    def _read_range(self, stored: StoredObject | None, start: int, length: int) -> Buffer:
+        extents, end = (stored or _EMPTY_OBJECT).extents, start + length
+        if extents and end > extents[0].end:
+            extents = extents[find_overlap(extents, start, end)]
+        if extents:
+            first = extents[0]
+            if first.start <= start and end <= first.end and first.address != HOLE:
+                return self.database.log.read_payload(first.address + start - first.start, length)
+        data = bytearray(length)
+        for extent in extents[find_overlap(extents, start, end)]:
+            if extent.address != HOLE:
+                part = clip_extent(extent, start, end)
+                payload = self.database.log.read_payload(part.address, part.end - part.start)
+                data[part.start - start : part.end - start] = payload
+        return data
+
+    async def _destroy_objects(self, request: messages.DestroyObjects) -> list[int]:
+        striped_fids = []
+        slicer = self.database.slicer
+        async for page in slicer.iterate_pages(request.fids, _DESTRUCTIONS_PER_SLICE):
+            await self.barrier.wait_for_thaw()
+            for fid in page:
+                stored = self._objects.get(fid)
+                if stored and stored.is_striped:
+                    striped_fids.append(fid)
+                if stored and (request.includes_striped or not stored.is_striped):
+                    self._objects.put(fid, None)
+                    self._cleaner.account_extents(fid, stored.extents, ())
+        await self.database.commit()
+        return striped_fids
+
+    async def _read_objects(self, request: messages.ReadObjects) -> Buffer:
+        rows = bytearray()
+        get_object = self._objects.snapshots[request.snapshot_name].get
+        fids = array("q", request.fids)
+        async for page in self.database.read_snapshot(request.snapshot_name, fids):
+            for fid in page:
+                if row := get_object(fid):
+                    rows += _OBJECT_ROW.pack(
+                        fid, row.size, row.data_version, row.write_time_ns, row.is_striped
+                    )
+        return rows
+
+    async def _list_ranges(self, request: messages.ListRanges) -> Ranges:
+        ranges = bytearray()
+        striped_fids = []
+        get_object = self._objects.snapshots[request.snapshot_name].get
+        versions = struct.iter_unpack("2q", request.versions)
+        async for page in self.database.read_snapshot(request.snapshot_name, versions):
+            for fid, version in page:
+                stored = get_object(fid) or _EMPTY_OBJECT
+                if stored.is_striped:
+                    striped_fids.append(fid)
+                for extent in stored.extents:
+                    if extent.address != HOLE if version < 0 else extent.data_version > version:
+                        ranges += _RANGE.pack(fid, extent.start, extent.end - extent.start)
+        return Ranges(bytes(ranges), striped_fids)
+
+    async def _read_data(self, request: messages.ReadData) -> Buffer:
+        await self.database.log.sync_frames(self.database.snapshots[request.snapshot_name])
+        data = bytearray()
+        slice_end = _BYTES_PER_SLICE
+        get_object = self._objects.snapshots[request.snapshot_name].get
+        ranges = _RANGE.iter_unpack(request.ranges)
+        async for page in self.database.read_snapshot(request.snapshot_name, ranges):
+            for fid, offset, length in page:
+                if fid in self._unreadable_fids.rows:
+                    raise UnreadableFileError(f"cannot read file {format_fid(fid)}: I/O error")
+                data += self._read_range(get_object(fid), offset, length)
+                if len(data) >= slice_end:
+                    slice_end = len(data) + _BYTES_PER_SLICE
+                    await self.database.slicer.yield_if_due()
+                    self.database.require_snapshot(request.snapshot_name)
+        self.stats.bytes_read += len(data)
+        return data

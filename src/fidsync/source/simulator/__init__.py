@@ -1,0 +1,1 @@
+"""The source adapter of the simulated file system."""
