@@ -10,6 +10,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 
 from fidsync.errors import ConfigurationError
+from fidsync.patterns import compile_patterns
 
 _MAX_SECONDS = 1e9  # 31 years. TOML also has `inf`, which no timer accepts.
 
@@ -76,6 +77,17 @@ class ReplicationConfig(Section, frozen=True):
     clear_above_cap: bool = True
     walk_inodes_per_window: Count = 2_000_000
     walk_bytes_per_window: Count = 64 << 30
+    window_budget_seconds: Seconds = 3.0
+    max_backfill_seconds: Seconds = 86400.0
+
+
+class PathsConfig(Section, frozen=True):
+    exclude: list[str] = []
+    priority: list[str] = []
+
+    def __post_init__(self) -> None:
+        compile_patterns(self.exclude)
+        compile_patterns(self.priority)
 
 
 class RetentionConfig(Section, frozen=True):
@@ -98,6 +110,7 @@ class Config(Section, frozen=True):
     senders: list[NodeConfig] = []
     receivers: list[NodeConfig] = []
     replication: ReplicationConfig = ReplicationConfig()
+    paths: PathsConfig = PathsConfig()
     retention: RetentionConfig = RetentionConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
 

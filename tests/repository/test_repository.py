@@ -11,12 +11,8 @@ from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import encode_manifest
 from fidsync.repository.format.position import Walk
 from fidsync.repository.maintenance.retention import prune_points
-from fidsync.repository.repository import (
-    PromotedError,
-    Repository,
-    SourceMismatchError,
-    StalePlanError,
-)
+from fidsync.repository.publication import PromotedError, SourceMismatchError, StalePlanError
+from fidsync.repository.repository import Repository
 from tests.repository.model import (
     KEEP_NOTHING,
     History,
@@ -78,14 +74,15 @@ def test_idle_refresh_adds_no_point_and_no_object(repository):
     assert len(repository.store.list_keys("")) == KEPT_MANIFEST_COUNT
 
 
-def test_walk_windows_publish_rows_but_no_point(repository):
+def test_walk_windows_publish_rows_but_no_complete_point(repository):
     window = Window(repository)
     window.set_inode(1, 1)
     pending = BitMap64([2])
     window.publish(
         walk=Walk(
             start_point_id=1, pending_fids=pending, pending_directories=pending, start_time_ns=0
-        )
+        ),
+        unread_fids=pending,
     )
     with pytest.raises(PointMissingError, match="no recovery point yet"), repository.open_point():
         pass

@@ -17,7 +17,8 @@ from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver.messages import GetManifest
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.repository import Repository, check_source
+from fidsync.repository.publication import check_source
+from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping, create_tls_context
 from fidsync.source.factory import open_source

@@ -19,7 +19,7 @@ from fidsync.receiver import messages
 from fidsync.receiver.predecessors import find_predecessors
 from fidsync.receiver.reduce import reduce_weights
 from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, get_plan_prefix
-from fidsync.repository.format.tables import INODES
+from fidsync.repository.format.tables import INODES, WEIGHTS
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -29,6 +29,7 @@ from fidsync.repository.store.base import (
     open_store,
     verify_checksum,
 )
+from fidsync.repository.store.redundancy import get_copy_key
 from fidsync.rpc.router import Handlers
 from fidsync.rpc.server import Server
 
@@ -104,9 +105,10 @@ def _put_object(repository: Repository, request: messages.PutObject) -> None:
         raise FidsyncError(f"object key {request.key!r} is outside {DATA_PREFIX}")
     verify_checksum(request.key, request.data, request.checksum)
     # The primary site must not be able to overwrite history. A retry finds its own object.
-    if not repository.store.create(request.key, request.data):
-        verify_checksum(request.key, repository.store.get(request.key), request.checksum)
-        repository.store.fsync_object(request.key)
+    is_published_run = request.key.endswith(".parquet") and WEIGHTS.name not in request.key
+    for key in [request.key, *([get_copy_key(request.key)] if is_published_run else [])]:
+        if not repository.store.create(key, request.data):
+            verify_checksum(key, repository.store.get(key), request.checksum)
 
 
 def _publish_window(repository: Repository, request: messages.Publish) -> Manifest:

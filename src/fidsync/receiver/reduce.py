@@ -4,6 +4,7 @@ A listed directory needs no separate rule. Its listing has the weight +1 and its
 base have -1, so the same sum yields the difference.
 """
 
+import functools
 from collections.abc import Iterator
 
 import polars as pl
@@ -14,14 +15,15 @@ from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.receiver.messages import ReduceResult, ReduceTask, encode_frame
 from fidsync.receiver.tasks import TaskOutput
 from fidsync.repository.format.runs import Run, read_run
-from fidsync.repository.format.tables import ENTRIES, WEIGHTS
+from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import put_redundant
 
 _MAX_BUFFERED_ROWS = 500_000
 
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
-    output = TaskOutput(task.window, repository.store.put)
+    output = TaskOutput(task.window, functools.partial(put_redundant, repository.store))
     replacements = []
     unlinked_fids = BitMap64()
     frames: list[pl.DataFrame] = []
@@ -35,14 +37,27 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
         replacements.append(changes.select("new_fid", "old_fid").filter(has_new_fid, has_old_fid))
         if task.listed_directories:
             unlinked_fids |= to_bitmap(changes.filter(has_old_fid)["old_fid"])
-        fid = pl.when(has_new_fid).then("new_fid").otherwise("old_fid")
-        frames.append(changes.select("parent_fid", "name", fid=fid, deleted=~has_new_fid))
+        frames.append(changes)
         if sum(map(len, frames)) >= _MAX_BUFFERED_ROWS:
-            output.write_rows(ENTRIES, *frames)
+            _write_changes(output, frames)
             frames.clear()
-    output.write_rows(ENTRIES, *frames)
+    _write_changes(output, frames)
     return ReduceResult(
         output.runs, output.stats, encode_frame(pl.concat(replacements)), unlinked_fids
+    )
+
+
+def _write_changes(output: TaskOutput, frames: list[pl.DataFrame]) -> None:
+    if not frames:
+        return
+    changes, key = pl.concat(frames), ENTRIES.key_columns
+    is_removed = pl.col("new_fid") == 0
+    fid = pl.when(is_removed).then("old_fid").otherwise("new_fid")
+    output.write_rows(ENTRIES, changes.select(*key, fid=fid, deleted=is_removed))
+    output.write_rows(
+        PARENTS,
+        changes.select(*key, fid="new_fid").filter(pl.col("fid") != 0),
+        changes.select(*key, fid="old_fid", deleted=True).filter(pl.col("fid") != 0),
     )
 
 

@@ -12,7 +12,7 @@ from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.receiver.messages import AddHold
 from fidsync.repository.format.catalog import PointMissingError
-from fidsync.repository.repository import StalePlanError
+from fidsync.repository.publication import StalePlanError
 from fidsync.repository.store.base import StoreError
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool

@@ -5,7 +5,7 @@ little however large the repository is. Removing an item clears a bit in the pag
 """
 
 import threading
-from collections.abc import Iterator, MutableMapping, Sequence, Set
+from collections.abc import Callable, Iterator, MutableMapping, Sequence, Set
 from typing import Any, TypeVar
 
 import cachetools
@@ -47,24 +47,24 @@ class Catalog:
         self._lock = threading.Lock()
 
     def scan_points(self, manifest: Manifest) -> Iterator[Point]:
-        """Yield the retained points, newest first."""
-        if manifest.newest_point:
-            yield manifest.newest_point
+        """Yield the retained points, complete and partial, newest first."""
+        if manifest.last_point:
+            yield manifest.last_point
         yield from reversed(manifest.inline_points)
         for page in reversed(manifest.point_pages):
             points = self._read_page(page, list[Point])
             yield from (point for point in reversed(points) if point.point_id in page.point_ids)
 
     def list_points(self, manifest: Manifest) -> list[Point]:
-        """Return the retained points, oldest first."""
+        """Return the retained points, complete and partial, oldest first."""
         return list(self.scan_points(manifest))[::-1]
 
     def find_point(self, manifest: Manifest, point_id: int | None) -> Point:
-        """Return a retained point, or the newest if `point_id` is None."""
-        if manifest.newest_point is None:
-            raise PointMissingError(f"repository {self._store.url} has no recovery point yet")
-        if point_id is None:
+        """Return a retained point, or the newest complete one if `point_id` is None."""
+        if point_id is None and manifest.newest_point:
             return manifest.newest_point
+        if point_id is None or manifest.last_point is None:
+            raise PointMissingError(f"repository {self._store.url} has no recovery point yet")
         if 0 <= point_id <= manifest.last_point_id:
             pages = [page for page in manifest.point_pages if point_id in page.point_ids]
             for point in self.scan_points(replace(manifest, point_pages=pages)):
@@ -77,14 +77,39 @@ class Catalog:
 
     def add_point(self, manifest: Manifest, point: Point, plan_id: int) -> Manifest:
         points, pages = manifest.inline_points, manifest.point_pages
-        if manifest.newest_point:
-            points = [*points, manifest.newest_point]
+        if manifest.last_point:
+            points = [*points, manifest.last_point]
         if len(points) >= POINTS_PER_PAGE:
-            point_ids = BitMap64(point.point_id for point in points)
-            key, checksum = self._write_page(points, plan_id, "points")
-            page = PointPage(key=key, checksum=checksum, point_ids=point_ids)
-            points, pages = [], [*pages, page]
-        return replace(manifest, newest_point=point, inline_points=points, point_pages=pages)
+            points, pages = [], [*pages, self._write_point_page(points, plan_id)]
+        return set_last_point(replace(manifest, inline_points=points, point_pages=pages), point)
+
+    def update_points(
+        self, manifest: Manifest, first_point_id: int, update: Callable[[Point], Point], job_id: int
+    ) -> Manifest:
+        """Apply `update` to the retained points from `first_point_id` on."""
+        newest_point = manifest.newest_point
+
+        def update_point(point: Point) -> Point:
+            nonlocal newest_point
+            point = update(point) if point.point_id >= first_point_id else point
+            if point.is_complete and (not newest_point or point.point_id > newest_point.point_id):
+                newest_point = point
+            return point
+
+        def update_page(page: PointPage) -> PointPage:
+            if page.point_ids.max() < first_point_id:
+                return page
+            points = self._read_page(page, list[Point])
+            updated = [update_point(point) for point in points if point.point_id in page.point_ids]
+            return self._write_point_page(updated, job_id)
+
+        manifest = replace(
+            manifest,
+            point_pages=list(map(update_page, manifest.point_pages)),
+            inline_points=list(map(update_point, manifest.inline_points)),
+            last_point=manifest.last_point and update_point(manifest.last_point),
+        )
+        return replace(manifest, newest_point=newest_point)
 
     def remove_points(self, manifest: Manifest, point_ids: BitMap64) -> Manifest:
         pages = [
@@ -139,6 +164,11 @@ class Catalog:
                 self._pages[page.checksum] = items
         return items
 
+    def _write_point_page(self, points: list[Point], plan_id: int) -> PointPage:
+        key, checksum = self._write_page(points, plan_id, "points")
+        point_ids = BitMap64(point.point_id for point in points)
+        return PointPage(key=key, checksum=checksum, point_ids=point_ids)
+
     def _write_page(self, items: Sequence[object], plan_id: int, kind: str) -> tuple[str, str]:
         """Return the key and the checksum of the new page."""
         key, data = generate_key(plan_id, f"{kind}.json"), encode_json(items)
@@ -146,9 +176,14 @@ class Catalog:
         return key, compute_checksum(data)
 
 
+def set_last_point(manifest: Manifest, point: Point) -> Manifest:
+    newest_point = point if point.is_complete else manifest.newest_point
+    return replace(manifest, last_point=point, newest_point=newest_point)
+
+
 def get_point_ids(manifest: Manifest) -> BitMap64:
     """Return the IDs of the retained points, without reading a page."""
-    points = filter(None, [*manifest.inline_points, manifest.newest_point])
+    points = filter(None, [*manifest.inline_points, manifest.last_point])
     point_ids = BitMap64(point.point_id for point in points)
     for page in manifest.point_pages:
         point_ids |= page.point_ids

@@ -4,15 +4,19 @@ import re
 import secrets
 
 import msgspec
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import FidsyncError
+from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.garbage import GarbageState
+from fidsync.repository.format.pending import Backfill, PendingState
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run, UInt63
 from fidsync.repository.store.base import compute_checksum, verify_checksum
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 DATA_PREFIX = "data/"
 MANIFEST_PREFIX = "manifests/"
 
@@ -33,7 +37,7 @@ class WindowStats(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):
-    """A recovery point."""
+    """The state after a window. Only a complete one is a recovery point."""
 
     point_id: UInt63
     epoch: int
@@ -46,6 +50,20 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     entry_count: int
     stats: WindowStats
     backup_time_ns: UInt63 | None = None  # The receiver's wall clock at `clock_ns`.
+    outage_ns: int = 0  # The part of `clock_ns` that passed without publication.
+    exclude_patterns: list[str] = []
+    unavailable_servers: list[str] = []
+    # Upper bounds while a backfill job is open, except in the last point.
+    pending_file_count: int = 0
+    pending_bytes: int = 0
+    # What remains pending after the job that was open at publication,
+    later_file_count: int = 0
+    later_bytes: int = 0
+    unread_file_count: int = 0  # and after a job on this point, which copies only data.
+
+    @property
+    def is_complete(self) -> bool:
+        return not (self.pending_file_count or self.unavailable_servers)
 
 
 class Page(msgspec.Struct, frozen=True, kw_only=True):
@@ -112,8 +130,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     last_point_id: UInt63 = 0
     abandoned_point_ids: BitMap64 = msgspec.field(default_factory=BitMap64)  # Lost in a rollback.
-    newest_point: Point | None = None
-    inline_points: list[Point] = []  # Between the points of `point_pages` and `newest_point`.
+    backfill: Backfill | None = None
+    pending: PendingState = PendingState()
+    newest_point: Point | None = None  # A copy of the newest complete point.
+    last_point: Point | None = None  # Complete or partial.
+    max_clock_step_ns: int = 0  # The most by which the next publication can age older points.
+    inline_points: list[Point] = []  # Between the points of `point_pages` and `last_point`.
     point_pages: list[PointPage] = []
     holds: dict[str, int] = {}  # Label to point ID.
     mass_deletion: MassDeletion | None = None
@@ -124,13 +146,24 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     run_pages: list[RunPage] = []
     compactions: list[Compaction] = []
     unmatched_delete_count: int = 0  # Found by compaction since the last full comparison.
+    has_parent_index: bool = True  # Otherwise `parents` may lack rows, until it is rebuilt.
+    damage: list[Damage] = []
+    garbage: GarbageState = GarbageState()
     totals: WriteCounters = WriteCounters()
 
     @property
     def open_ids(self) -> set[int]:
-        """The IDs of the open plan and compactions."""
+        """The IDs of the open plan, backfill job and compactions."""
         ids = {compaction.compaction_id for compaction in self.compactions}
+        if self.backfill:
+            ids.add(self.backfill.job_id)
         return ids if self.plan_id is None else ids | {self.plan_id}
+
+
+def close_writers(manifest: Manifest) -> Manifest:
+    """Fence the open plan and the backfill job. What they have not committed becomes garbage."""
+    pending = manifest.pending.close_job()
+    return replace(manifest, plan=None, plan_id=None, backfill=None, pending=pending)
 
 
 class _Envelope(msgspec.Struct):
@@ -152,12 +185,20 @@ def decode_manifest(key: str, data: bytes) -> Manifest:
     envelope = decode_json(data, _Envelope, description)
     body = bytes(envelope.manifest)
     verify_checksum(key, body, envelope.checksum)
-    if (version := decode_json(body, _Header, description).format_version) != FORMAT_VERSION:
+    if (version := decode_json(body, _Header, description).format_version) > FORMAT_VERSION:
         raise UnsupportedFormatError(
-            f"{description} has format version {version}, but this release reads only "
+            f"{description} has format version {version}, but this release reads only up to "
             f"version {FORMAT_VERSION}; upgrade fidsync"
         )
-    return decode_json(body, Manifest, description)
+    manifest = decode_json(body, Manifest, description)
+    if version == 1:
+        return replace(
+            manifest,
+            format_version=FORMAT_VERSION,
+            last_point=manifest.newest_point,
+            has_parent_index=False,
+        )
+    return manifest
 
 
 def get_manifest_key(sequence: int) -> str:

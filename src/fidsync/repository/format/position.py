@@ -12,9 +12,11 @@ class Cut(msgspec.Struct, frozen=True, kw_only=True):
     indexes: list[int]
     recheck_indexes: list[int] = msgspec.field(name="carry_indexes")
     registration_ids: list[int]
-    open_fids: BitMap64
+    open_fids: BitMap64  # Open, and written since they were opened.
     unlogged_cursor: bytes
     cut_counts: dict[int, int] = {}  # By shard index. A shard with a lower count was rolled back.
+    boot_ids: list[str] = []  # A shard with another ID has restarted, and may have lost changes.
+    unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
 
 
 class Walk(msgspec.Struct, frozen=True, kw_only=True):
@@ -29,6 +31,7 @@ class Walk(msgspec.Struct, frozen=True, kw_only=True):
     reason: str = ""
     visited_inode_count: int = 0
     listed_directory_count: int = 0
+    visited_bytes: int = 0  # Of the data that the walk has sent or made pending.
 
 
 class ResumePosition(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,6 +42,10 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True):
     recheck_fids: BitMap64 = msgspec.field(name="carried_fids")
     walk: Walk | None
     directory_aliases: dict[int, int]  # Old FID to new FID of migrated directories.
+    # The inodes that have a `pending` row of length 0, and those among them that failed to read.
+    unread_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    unreadable_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    exclude_patterns: list[str] = []
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

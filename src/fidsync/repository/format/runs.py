@@ -211,11 +211,11 @@ class RunReader:
     def decode_rows(self, groups: Sequence[RowGroup], data: bytes) -> pl.DataFrame:
         with self._translate_errors():
             rows = pl.DataFrame(self._decode_columns(groups, data, None))
-        if rows.schema != self._table.schema:
+        if not rows.schema.items() <= self._table.schema.items():
             raise CorruptDataError(
                 f"run {self.run.object_key} lacks the schema of table {self.run.table}"
             )
-        return rows
+        return self._table.conform_rows(rows)  # Format 1 has fewer columns.
 
     def decode_fids(
         self, groups: Sequence[RowGroup], data: bytes, name: str | None = None

@@ -2,11 +2,15 @@
 
 A row is one version of its key, written by the window `point_id`. The state at a point is the
 newest version of each key that is not newer than the point, unless that version is a tombstone
-(`deleted`). A `chunks` row with `resets_file` also hides every older row of its FID.
+(`deleted`). A row with `resets_file` also hides every older row of its FID.
+
+Only a `pending` key can have two versions with one point ID: a backfill job gives its rows the
+ID of an earlier window. Such a key is written once and then deleted, so the tombstone is the newer.
 """
 
 import bisect
 import dataclasses
+import enum
 
 import numpy as np
 import polars as pl
@@ -16,6 +20,8 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, 
 
 # The values of a table's key columns. As a range bound, a prefix of them is valid too.
 Key = tuple[int | bytes, ...]
+
+BLOCK_BYTES = 1 << 20  # No `chunks` row crosses a multiple of this.
 
 LOCATION_SCHEMA = pl.Schema(
     {
@@ -30,11 +36,23 @@ LOCATION_COLUMNS = LOCATION_SCHEMA.names()
 _VERSION_SCHEMA = pl.Schema({"point_id": pl.Int64, "deleted": pl.Boolean})
 
 
+class PendingReason(enum.StrEnum):
+    DEFERRED = "deferred"  # It exceeded the budget of its window.
+    UNLISTED = "unlisted"  # A walk has not reached it.
+    UNREADABLE = "unreadable"
+    UNAVAILABLE = "unavailable"  # Its storage server is down.
+
+
 @dataclasses.dataclass(frozen=True, eq=False)
 class Table:
     name: str
     schema: pl.Schema
-    key_columns: list[str]  # The first is always a FID.
+    key_columns: list[str]  # The first is always an unsigned 64-bit integer.
+
+    @property
+    def has_resets(self) -> bool:
+        """A row with `resets_file` has the value 0 in all key columns but the FID."""
+        return "resets_file" in self.schema
 
     def conform_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Select and cast this table's columns. Absent flags are false; other values are null."""
@@ -83,7 +101,17 @@ class Table:
 
 
 ENTRIES = Table("entries", pl.Schema(ENTRY_SCHEMA | _VERSION_SCHEMA), ["parent_fid", "name"])
-INODES = Table("inodes", pl.Schema(INODE_SCHEMA | _VERSION_SCHEMA), ["fid"])
+# The index from child to parent. A row is a hint, which counts only if `entries` confirms it.
+PARENTS = Table(
+    "parents",
+    pl.Schema({"fid": pl.UInt64(), **ENTRY_SCHEMA, **_VERSION_SCHEMA}),
+    ["fid", "parent_fid", "name"],
+)
+# `tail_hash` is null, or the hash of the end of a growing file. It lets a sender prove an append.
+INODES = Table(
+    "inodes", pl.Schema({**INODE_SCHEMA, "tail_hash": pl.Binary(), **_VERSION_SCHEMA}), ["fid"]
+)
+# At any point, the rows of a file are disjoint extents. Bytes that none covers are zeros.
 CHUNKS = Table(
     "chunks",
     pl.Schema(
@@ -91,13 +119,44 @@ CHUNKS = Table(
             **RANGE_SCHEMA,
             "hash": pl.Binary(),
             **LOCATION_SCHEMA,
+            # Null, unless an overwrite has left only a part of the stored chunk. The hash and the
+            # location then still describe the whole chunk, which has `chunk_length` bytes.
+            "chunk_length": pl.Int64(),
+            "offset_in_chunk": pl.Int64(),
             "resets_file": pl.Boolean(),
             **_VERSION_SCHEMA,
         }
     ),
     ["fid", "offset"],
 )
+# What a partial point lacks. A row of length 0 has the key (FID, 0, 0), and means that the inode
+# itself is pending: its attributes and, for a directory, everything below it.
+PENDING = Table(
+    "pending",
+    pl.Schema(
+        {
+            "fid": pl.UInt64(),
+            "offset": pl.Int64(),
+            "batch_id": pl.Int64(),  # Unique to the commit that adds the row. Ranges can overlap.
+            "length": pl.Int64(),
+            "has_data": pl.Boolean(),  # Otherwise the range has become a hole, or was truncated.
+            "changed_point_id": pl.Int64(),  # The file has been pending since this point.
+            "reason": pl.String(),  # A `PendingReason`.
+            "resets_file": pl.Boolean(),
+            **_VERSION_SCHEMA,
+        }
+    ),
+    ["fid", "offset", "batch_id"],
+)
+# One row per large file, which finds the original of a copy. A row is only a hint.
+CONTENTS = Table(
+    "contents",
+    pl.Schema({"fingerprint": pl.UInt64(), "fid": pl.UInt64(), **_VERSION_SCHEMA}),
+    ["fingerprint", "fid"],
+)
 # Partial sums between the scan and reduce steps of a window. Keys may repeat. Never published.
 WEIGHTS = Table("weights", WEIGHT_SCHEMA, ENTRIES.key_columns)
 
-TABLES = {table.name: table for table in (ENTRIES, INODES, CHUNKS, WEIGHTS)}
+TABLES = {
+    table.name: table for table in (ENTRIES, PARENTS, INODES, CHUNKS, PENDING, CONTENTS, WEIGHTS)
+}

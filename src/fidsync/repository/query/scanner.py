@@ -10,7 +10,7 @@ import cachetools
 import polars as pl
 
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
-from fidsync.repository.format.tables import Key, Table
+from fidsync.repository.format.tables import PENDING, Key, Table
 from fidsync.repository.store.base import Store
 
 BATCH_MEMORY_BYTES = 16 << 20
@@ -122,4 +122,5 @@ class Scanner:
 
 
 def sort_versions(table: Table, rows: pl.DataFrame) -> pl.DataFrame:
-    return rows.sort(*table.key_columns, "point_id") if rows.height > 1 else rows
+    columns = [*table.key_columns, "point_id", *(["deleted"] if table is PENDING else [])]
+    return rows.sort(columns) if rows.height > 1 else rows

@@ -42,7 +42,11 @@ class View:
         return [run for run in self._runs if run.table == table.name]
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        return self._read_files(INODES, to_series(fids).to_numpy(), lambda _: True)
+        return self.read_rows(INODES, fids)
+
+    def read_rows(self, table: Table, fids: BitMap64) -> pl.DataFrame:
+        """Return the rows whose first key column is in `fids`."""
+        return self._read_files(table, to_series(fids).to_numpy(), lambda _: True)
 
     def read_chunks(self, ranges: pl.DataFrame) -> pl.DataFrame:
         """Return the chunks whose offset is in one of the `RANGE_SCHEMA` rows."""
@@ -120,7 +124,7 @@ class View:
         self, table: Table, start: Key | None = None, end: Key | None = None
     ) -> Iterator[pl.DataFrame]:
         """Yield the rows with `start <= key < end` in pages of bounded size."""
-        reset_range = (start[:1], (start[0], 1)) if start and table is CHUNKS else (start, end)
+        reset_range = (start[:1], (start[0], 1)) if start and table.has_resets else (start, end)
         pages = self._scan_newest(
             table,
             lambda bounds: bounds.overlaps_range(start, end) or bounds.overlaps_range(*reset_range),
@@ -185,7 +189,7 @@ class View:
                 frames.append(rows)
                 point_ids = rows["point_id"].to_numpy()
                 is_final = point_ids <= self.point_id
-                if table is CHUNKS:
+                if table.has_resets:
                     is_final &= rows["resets_file"].to_numpy()
                 indexes = np.searchsorted(fids, rows["fid"].to_numpy()[is_final])
                 np.maximum.at(final_point_ids, indexes, point_ids[is_final])
@@ -207,7 +211,7 @@ class _VersionResolver:
         if rows.is_empty():
             return rows
         is_newest = ~self._table.match_next_key(rows)
-        if self._table is not CHUNKS:
+        if not self._table.has_resets:
             return _filter_rows(rows, is_newest)
 
         fids, point_ids = rows["fid"].to_numpy(), rows["point_id"].to_numpy()

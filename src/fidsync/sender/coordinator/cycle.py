@@ -14,7 +14,7 @@ from fidsync.errors import CorruptDataError
 from fidsync.receiver.messages import GetManifest, OpenPlan, Publish
 from fidsync.repository.format.manifest import Manifest, WindowStats
 from fidsync.repository.format.position import Plan
-from fidsync.repository.repository import check_source
+from fidsync.repository.publication import check_source
 from fidsync.repository.store.base import ObjectMissingError
 from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.dispatcher import Dispatcher

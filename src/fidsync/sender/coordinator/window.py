@@ -66,6 +66,7 @@ def replicate_window(
         recheck_fids=recheck_fids - dirty.removed,
         walk=walk if walk and (walk.pending_fids or walk.pending_directories) else None,
         directory_aliases=migration.aliases,
+        unread_fids=walk.pending_fids | walk.pending_directories if walk else BitMap64(),
     )
 
 

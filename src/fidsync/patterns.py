@@ -1,0 +1,118 @@
+"""Path patterns in gitignore syntax, matched one name at a time.
+
+A matcher holds what remains of each pattern below one directory. Two directories with the same
+matcher therefore treat all paths below them alike, which makes most renames free.
+"""
+
+import functools
+import re
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from wcmatch import fnmatch
+
+from fidsync.errors import ConfigurationError
+
+MAX_PATTERN_COUNT = 1000
+MAX_PATTERN_BYTES = 4096
+
+_ANY_DIRECTORIES = b"**"
+_FLAGS = fnmatch.DOTMATCH | fnmatch.CASE | fnmatch.FORCEUNIX
+
+
+class _Rule(NamedTuple):
+    components: tuple[bytes, ...]
+    is_negated: bool
+    matches_only_directories: bool
+
+
+class Matcher:
+    """Matches the entries of one directory. Create it with `compile_patterns`."""
+
+    def __init__(self, rules: tuple[_Rule, ...], is_matched: bool = False) -> None:
+        self.is_matched = is_matched  # The directory itself, and so everything below it.
+        self._rules = rules
+        final_rules = [rule for rule in reversed(rules) if len(rule.components) == 1]
+        self._final_rules = [(rule, _compile_names(rule.components)) for rule in final_rules]
+        self._any_name = _compile_names(tuple(rule.components[0] for rule in final_rules))
+
+    @property
+    def may_match(self) -> bool:
+        """Whether any path below the directory can match."""
+        return self.is_matched or not all(rule.is_negated for rule in self._rules)
+
+    def matches_name(self, name: bytes, is_directory: bool = False) -> bool:
+        if self._any_name.match(name):
+            for rule, expression in self._final_rules:  # The last matching pattern decides.
+                if (is_directory or not rule.matches_only_directories) and expression.match(name):
+                    return not rule.is_negated
+        return self.is_matched
+
+    def enter_directory(self, name: bytes) -> "Matcher":
+        if self.matches_name(name, is_directory=True):
+            return _MATCHED
+        rules = []
+        for rule in self._rules:
+            if rule.components[0] == _ANY_DIRECTORIES:
+                rules.append(rule)
+            elif len(rule.components) > 1 and _compile_names(rule.components[:1]).match(name):
+                rules.append(rule._replace(components=rule.components[1:]))
+        return _create_matcher(tuple(rules))
+
+    def includes_matches(self, other: "Matcher") -> bool:
+        """Return True only if this matches every path that `other` matches."""
+        if self.is_matched or not other.may_match:
+            return True
+        if other.is_matched:
+            return False
+        if any(rule.is_negated for rule in self._rules):
+            return self._rules == other._rules
+        return {rule for rule in other._rules if not rule.is_negated} <= set(self._rules)
+
+
+def compile_patterns(patterns: Iterable[str]) -> Matcher:
+    """Return the matcher of the root directory."""
+    rules = tuple(map(_parse_pattern, patterns))
+    if len(rules) > MAX_PATTERN_COUNT:
+        raise ConfigurationError(f"{len(rules)} patterns exceed the limit of {MAX_PATTERN_COUNT}")
+    return _create_matcher(rules)
+
+
+def _parse_pattern(pattern: str) -> _Rule:
+    text = pattern.encode(errors="surrogateescape")
+    if len(text) > MAX_PATTERN_BYTES:
+        raise ConfigurationError(f"pattern {pattern[:40]!r}... exceeds {MAX_PATTERN_BYTES} bytes")
+    text = re.sub(rb"(?<!\\) +\Z", b"", text)
+    path = text.removeprefix(b"!").removesuffix(b"/")
+    components = path.removeprefix(b"/").split(b"/")
+    if text.startswith(b"#") or b"\0" in text or not {b"", b".", b".."}.isdisjoint(components):
+        raise ConfigurationError(
+            f"pattern {pattern!r} can match no path; use gitignore syntax, "
+            "such as '/scratch' or '*.tmp'"
+        )
+    if b"/" not in path:
+        components.insert(0, _ANY_DIRECTORIES)
+    if components[-1] == _ANY_DIRECTORIES:
+        components.append(b"*")
+    return _Rule(tuple(components), text.startswith(b"!"), text.endswith(b"/"))
+
+
+@functools.lru_cache(4096)
+def _create_matcher(rules: tuple[_Rule, ...]) -> Matcher:
+    expanded = [variant for rule in rules for variant in _expand_rule(rule)]
+    return Matcher(tuple(reversed(dict.fromkeys(reversed(expanded)))))
+
+
+def _expand_rule(rule: _Rule) -> Iterator[_Rule]:
+    yield rule
+    if rule.components[0] == _ANY_DIRECTORIES:  # It also stands for no directory.
+        yield from _expand_rule(rule._replace(components=rule.components[1:]))
+
+
+@functools.lru_cache(4096)
+def _compile_names(globs: tuple[bytes, ...]) -> re.Pattern[bytes]:
+    expressions, _ = fnmatch.translate(globs, flags=_FLAGS, limit=0)
+    return re.compile(b"|".join(expressions) or b"(?!)")
+
+
+_MATCHED = Matcher((), is_matched=True)

@@ -1,0 +1,7 @@
+"""The manifest's record of the progress of garbage collection."""
+
+import msgspec
+
+
+class GarbageState(msgspec.Struct, frozen=True, kw_only=True):
+    collected_sequence: int = 0  # Nothing that an older manifest released remains.

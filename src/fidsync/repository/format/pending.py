@@ -1,0 +1,90 @@
+"""The manifest's summary of the `pending` table, and the backfill job that drains it. No I/O."""
+
+from typing import Self
+
+import msgspec
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+
+class Backfill(msgspec.Struct, frozen=True, kw_only=True):
+    """The only job that can commit. Like an open plan, it protects its base and its outputs."""
+
+    job_id: int  # The sequence number of the manifest that opened it.
+    batch_id: int  # Of its next commit: the sequence number of its previous one.
+    point_id: int
+    snapshot_name: str
+
+
+class PendingChanges(msgspec.Struct, frozen=True, kw_only=True):
+    """The effect of one commit on the files that have pending ranges."""
+
+    added_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    resolved_fids: BitMap64 = msgspec.field(default_factory=BitMap64)  # Copied or deleted.
+    priority_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    unreadable_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    added_bytes: int = 0  # Net of the resolved ones.
+
+
+class PendingFiles(msgspec.Struct, frozen=True, kw_only=True):
+    fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    byte_count: int = 0  # An estimate: a range that changed in several windows counts for each.
+    start_indexes: list[int] | None = None  # Of the cut before the oldest of the changes.
+
+    def add_files(self, other: "PendingFiles") -> "PendingFiles":
+        """The changes of `other` must be the later ones."""
+        return PendingFiles(
+            fids=self.fids | other.fids,
+            byte_count=max(self.byte_count + other.byte_count, 0),
+            start_indexes=self.start_indexes or other.start_indexes,
+        )
+
+    def remove_fids(self, fids: BitMap64) -> "PendingFiles":
+        remaining_fids = self.fids - fids
+        return replace(self, fids=remaining_fids) if remaining_fids else PendingFiles()
+
+
+class PendingState(msgspec.Struct, frozen=True, kw_only=True):
+    """The files that have pending ranges in the last point. A file can be in both groups."""
+
+    job: PendingFiles = PendingFiles()  # With ranges that the last job has not resolved.
+    later: PendingFiles = PendingFiles()  # With ranges that windows have added since it opened.
+    priority_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    unreadable_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+
+    @property
+    def files(self) -> PendingFiles:
+        return self.job.add_files(self.later)
+
+    def apply_window(self, changes: PendingChanges, start_indexes: list[int]) -> Self:
+        added = PendingFiles(
+            fids=changes.added_fids, byte_count=changes.added_bytes, start_indexes=start_indexes
+        )
+        return self._update_files(
+            self.job.remove_fids(changes.resolved_fids),
+            self.later.add_files(added).remove_fids(changes.resolved_fids),
+            changes,
+        )
+
+    def apply_job_batch(self, changes: PendingChanges, remaining_bytes: int) -> Self:
+        job = replace(self.job, byte_count=remaining_bytes).remove_fids(changes.resolved_fids)
+        return self._update_files(job, self.later, changes)
+
+    def open_job(self) -> Self:
+        return replace(self, job=self.files, later=PendingFiles())
+
+    def close_job(self) -> Self:
+        return replace(self, job=PendingFiles(), later=self.files)
+
+    def _update_files(
+        self, job: PendingFiles, later: PendingFiles, changes: PendingChanges
+    ) -> Self:
+        fids = job.fids | later.fids
+        return replace(
+            self,
+            job=job,
+            later=later,
+            priority_fids=(self.priority_fids | changes.priority_fids) & fids,
+            unreadable_fids=(self.unreadable_fids - changes.resolved_fids | changes.unreadable_fids)
+            & fids,
+        )

@@ -1,0 +1,185 @@
+"""How a window changes the manifest: its plan is opened, and then published."""
+
+import time
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.format.catalog import Catalog, set_last_point
+from fidsync.repository.format.manifest import Manifest, Point, WindowStats, get_plan_prefix
+from fidsync.repository.format.pending import PendingChanges
+from fidsync.repository.format.position import Plan, ResumePosition
+from fidsync.repository.format.runs import Run
+from fidsync.repository.holds import hold_before_mass_deletion
+
+_MIN_CLOCK_STEP_NS = 2 * 10**9
+
+
+class StalePlanError(FidsyncError):
+    """The plan or backfill job was superseded, or does not start at the repository's position."""
+
+
+class SourceMismatchError(FidsyncError):
+    """The current epoch belongs to another source or consumer."""
+
+
+class PromotedError(FidsyncError):
+    """The backup was promoted, so the former primary can no longer publish."""
+
+
+def check_source(manifest: Manifest, source_identity: str, consumer: str) -> None:
+    """Raise an error unless this source and consumer may publish onto `manifest`."""
+    if manifest.promoted:
+        raise PromotedError(
+            f"the backup was promoted, which ended epoch {manifest.epoch}; "
+            "`fidsync failback` resumes replication from a new source"
+        )
+    owner = (manifest.source_identity, manifest.consumer)
+    if owner not in ((None, None), (source_identity, consumer)):
+        raise SourceMismatchError(
+            f"the repository belongs to another source: it replicates source {owner[0]} as "
+            f"consumer {owner[1]}, not source {source_identity} as consumer {consumer}; "
+            "configure another repository, or run `fidsync promote` and `fidsync failback`"
+        )
+
+
+def get_open_plan(manifest: Manifest, plan_id: int) -> Plan:
+    if manifest.plan is None or manifest.plan_id != plan_id:
+        raise StalePlanError(f"plan {plan_id} is not open in manifest {manifest.sequence}")
+    return manifest.plan
+
+
+def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
+    check_source(manifest, plan.source_identity, plan.consumer)
+    if manifest.plan == plan:
+        return manifest
+    base_name = manifest.position.cut.snapshot_name if manifest.position else None
+    if plan.base_snapshot_name != base_name or plan.point_id <= manifest.last_point_id:
+        raise StalePlanError(
+            f"the plan of point {plan.point_id} starts at cut {plan.base_snapshot_name}, "
+            f"but the repository is at point {manifest.last_point_id} and cut {base_name}"
+        )
+    return replace(
+        manifest,
+        source_identity=plan.source_identity,
+        consumer=plan.consumer,
+        plan=plan,
+        plan_id=manifest.sequence + 1,
+    )
+
+
+def publish_window(
+    catalog: Catalog,
+    manifest: Manifest,
+    clock_ns: int,
+    plan_id: int,
+    position: ResumePosition,
+    runs: Sequence[Run],
+    stats: WindowStats,
+    pending_changes: PendingChanges,
+) -> Manifest:
+    if manifest.position == position:
+        return manifest
+    plan = get_open_plan(manifest, plan_id)
+    _validate_position(manifest.position, plan, position, has_runs=bool(runs))
+    manifest = add_runs(catalog, manifest, clock_ns, plan_id, plan.point_id, runs)
+    if plan.starts_full_walk or ROOT_FID in plan.resync_requests.values():
+        manifest = replace(manifest, unmatched_delete_count=0)
+    manifest = replace(
+        manifest,
+        position=position,
+        plan=None,
+        plan_id=None,
+        last_point_id=position.point_id,
+        abandoned_point_ids=manifest.abandoned_point_ids
+        | BitMap64(range(manifest.last_point_id + 1, position.point_id)),
+        entry_count=manifest.entry_count + stats.inserted_entry_count - stats.deleted_entry_count,
+        pending=manifest.pending.apply_window(pending_changes, plan.start_indexes),
+    )
+    return _add_point(catalog, manifest, clock_ns, plan_id, plan, stats)
+
+
+def add_runs(
+    catalog: Catalog,
+    manifest: Manifest,
+    clock_ns: int,
+    plan_id: int,
+    point_id: int,
+    runs: Sequence[Run],
+) -> Manifest:
+    """Add the outputs of a plan or a backfill job. Refuse any that could alter another point."""
+    for run in runs:
+        has_point_id = run.min_point_id == run.max_point_id == point_id
+        if not has_point_id or not run.object_key.startswith(get_plan_prefix(plan_id)):
+            raise CorruptDataError(f"run {run.object_key} is not an output of plan {plan_id}")
+    runs = [replace(run, epoch=manifest.epoch, level=0, clock_ns=clock_ns) for run in runs]
+    run_bytes = manifest.totals.published_run_bytes + sum(run.size for run in runs)
+    manifest = replace(manifest, totals=replace(manifest.totals, published_run_bytes=run_bytes))
+    return catalog.add_runs(manifest, runs, plan_id)
+
+
+def _validate_position(
+    base: ResumePosition | None, plan: Plan, position: ResumePosition, has_runs: bool
+) -> None:
+    """Refuse a window that would alter a published point or move the position backward."""
+    is_refresh = base is not None and position.point_id == base.point_id and not has_runs
+    if position.cut != plan.cut or not (is_refresh or position.point_id == plan.point_id):
+        raise CorruptDataError(
+            f"position of point {position.point_id} at cut {position.cut.snapshot_name} "
+            f"is not the result of the plan of point {plan.point_id}"
+        )
+    if base and any(map(int.__lt__, position.cut.indexes, base.cut.indexes)):
+        raise CorruptDataError(
+            f"index vector {position.cut.indexes} precedes the published {base.cut.indexes}"
+        )
+
+
+def _add_point(
+    catalog: Catalog,
+    manifest: Manifest,
+    clock_ns: int,
+    plan_id: int,
+    plan: Plan,
+    stats: WindowStats,
+) -> Manifest:
+    """Add the point of `manifest.position`, or refresh its time if it exists."""
+    position, previous, pending = manifest.position, manifest.last_point, manifest.pending
+    assert position is not None
+    # An interval ages older points by at most twice the usual one. The rest is an outage.
+    interval_ns = max(clock_ns - previous.clock_ns, 0) if previous else 0
+    step_ns = min(interval_ns, max(manifest.max_clock_step_ns, _MIN_CLOCK_STEP_NS))
+    max_step_ns = max(2 * step_ns, manifest.max_clock_step_ns * 7 // 8)
+    manifest = replace(manifest, max_clock_step_ns=max_step_ns)
+
+    unread_fids = position.unread_fids
+    damage_count = sum(d.affects_point(manifest.epoch, position.point_id) for d in manifest.damage)
+    point = Point(
+        point_id=position.point_id,
+        epoch=manifest.epoch,
+        cut_time_ns=plan.cut.time_ns,
+        first_cut_time_ns=plan.cut.time_ns,
+        clock_ns=clock_ns,
+        backup_time_ns=time.time_ns(),
+        outage_ns=previous.outage_ns + interval_ns - step_ns if previous else 0,
+        indexes=plan.cut.indexes,
+        open_fids=plan.cut.open_fids,
+        excluded_fids=plan.excluded_fids,
+        exclude_patterns=position.exclude_patterns,
+        unavailable_servers=plan.cut.unavailable_servers,
+        entry_count=manifest.entry_count,
+        stats=stats,
+        pending_file_count=len(pending.files.fids | unread_fids) + damage_count,
+        pending_bytes=pending.files.byte_count,
+        later_file_count=len(pending.later.fids | unread_fids) + damage_count,
+        later_bytes=pending.later.byte_count,
+        unread_file_count=len(unread_fids) + damage_count,
+    )
+    if previous and previous.point_id == point.point_id:
+        times = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns")
+        refreshed = replace(previous, **{name: getattr(point, name) for name in times})
+        return set_last_point(manifest, refreshed)
+    manifest = catalog.add_point(manifest, point, plan_id)
+    return hold_before_mass_deletion(manifest, catalog.scan_points(manifest))
