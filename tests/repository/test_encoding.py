@@ -135,6 +135,6 @@ def test_tampered_manifest_with_a_valid_checksum_gives_a_clear_error(repository,
 
 
 def test_newer_format_is_refused(repository):
-    data = encode_manifest(replace(repository.read_manifest(), format_version=2))
-    with pytest.raises(UnsupportedFormatError, match="format version 2"):
+    data = encode_manifest(replace(repository.read_manifest(), format_version=3))
+    with pytest.raises(UnsupportedFormatError, match="format version 3"):
         decode_manifest("key", data)

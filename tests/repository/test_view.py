@@ -4,7 +4,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.repository.format.packs import read_chunk_data
-from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
 from tests.repository.model import FIDS, KEEP_NOTHING, NAMES, History, Window, create_maintenance
@@ -67,7 +67,8 @@ def test_chunk_ranges_match_the_model(history):
             keys = {
                 (fid, offset)
                 for fid, start, length in ranges
-                for offset in range(start, min(start + length, 12))
+                for (chunk_fid, offset), data in state.chunks.items()
+                if chunk_fid == fid and start - len(data) < offset < start + length
             }
             rows = view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
             check_chunks(rows, state, keys.__contains__)
@@ -124,7 +125,7 @@ def test_lookup_in_a_large_file_reads_only_the_needed_row_groups(
 ):
     window = Window(repository)
     for offset in range(200):
-        window.set_chunk(1, offset, b"data")
+        window.set_chunk(1, offset * BLOCK_BYTES, b"data")
     window.publish()
     reader = Repository.open(repository.store.url)
     get_range, requests = reader.store.get_range, []
@@ -132,6 +133,7 @@ def test_lookup_in_a_large_file_reads_only_the_needed_row_groups(
         reader.store, "get_range", lambda *request: requests.append(request) or get_range(*request)
     )
     with reader.open_point() as view:
-        rows = view.read_chunks(pl.DataFrame([(1, 100, 1)], RANGE_SCHEMA, orient="row"))
-    assert rows["offset"].to_list() == [100]
+        ranges = [(1, 100 * BLOCK_BYTES + 3, 1)]
+        rows = view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
+    assert rows["offset"].to_list() == [100 * BLOCK_BYTES]
     assert len(requests) == 3  # The footer, offset 0 and offset 100.

@@ -13,14 +13,14 @@ from blake3 import blake3
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
-from fidsync.repository.format.tables import LOCATION_SCHEMA
+from fidsync.repository.format.tables import BLOCK_BYTES, LOCATION_SCHEMA
 from fidsync.repository.store.base import HASH_BYTES, ObjectMissingError, Store
 
-CHUNK_BYTES = 1 << 20
+CHUNK_BYTES = BLOCK_BYTES
 # Small chunks share a frame: they compress better, and one read still decompresses little.
 SHARED_FRAME_BYTES = 128 << 10
 
-_MAX_FRAME_BYTES = CHUNK_BYTES + SHARED_FRAME_BYTES
+_MAX_FRAME_BYTES = BLOCK_BYTES + SHARED_FRAME_BYTES
 _MAX_READ_GAP_BYTES = 256 << 10  # Reading across a smaller gap is cheaper than another request.
 
 _Errors = tuple[type[Exception], ...]
@@ -34,8 +34,11 @@ def hash_chunks(data: Buffer, lengths: pl.Series) -> pl.Series:
     return pl.Series("hash", hashes, pl.Binary)
 
 
-def encode_pack(key: str, data: Buffer, lengths: pl.Series) -> tuple[pl.DataFrame, bytes]:
-    """Compress the consecutive chunks of `data`. Return their locations and the pack."""
+def encode_pack(
+    key: str, data: Buffer, chunks: pl.DataFrame | pl.Series
+) -> tuple[pl.DataFrame, bytes]:
+    """Compress the consecutive `RANGE_SCHEMA` chunks of `data`. Return locations and the pack."""
+    lengths = chunks if isinstance(chunks, pl.Series) else chunks["length"]
     chunk_lengths = lengths.cast(pl.Int64).to_numpy()
     chunk_starts = np.cumsum(chunk_lengths) - chunk_lengths
     starts_frame = np.diff(chunk_starts // SHARED_FRAME_BYTES, prepend=-1) > 0
@@ -58,10 +61,21 @@ def encode_pack(key: str, data: Buffer, lengths: pl.Series) -> tuple[pl.DataFram
     return pl.DataFrame(locations, LOCATION_SCHEMA), b"".join(frames)
 
 
+def expand_slices(chunks: pl.DataFrame) -> pl.DataFrame:
+    """Return, for each `chunks` row, the row of the whole stored chunk that it is a part of."""
+    return chunks.with_columns(
+        offset=pl.col("offset") - pl.col("offset_in_chunk").fill_null(0),
+        length=pl.coalesce("chunk_length", "length"),
+        chunk_length=pl.lit(None, pl.Int64),
+        offset_in_chunk=pl.lit(None, pl.Int64),
+    )
+
+
 def read_chunk_data(store: Store, chunks: pl.DataFrame) -> list[bytes]:
     """Return the data of each live `chunks` row, in row order, verified against its hash.
 
-    Each frame is read once. The caller bounds memory through the total `length` of `chunks`.
+    Each frame is read once. A sliced row is verified through its whole stored chunk. The caller
+    bounds memory through the total `length` of `chunks`.
     """
     results = _read_chunks(store, chunks, ignored_errors=())
     if None in results:
@@ -80,7 +94,14 @@ def read_intact_chunks(store: Store, chunks: pl.DataFrame) -> list[bytes | None]
 
 def _read_chunks(store: Store, chunks: pl.DataFrame, ignored_errors: _Errors) -> list[bytes | None]:
     frame_columns = ["pack_key", "frame_offset", "frame_length"]
-    rows = chunks.select(*frame_columns, "offset_in_frame", "length", "hash")
+    rows = chunks.select(
+        *frame_columns,
+        "offset_in_frame",
+        pl.coalesce("chunk_length", "length"),
+        "hash",
+        pl.col("offset_in_chunk").fill_null(0),
+        "length",
+    )
     rows = rows.with_row_index().sort(frame_columns)
     if any(column.has_nulls() for column in rows):
         raise CorruptDataError("a live row of table chunks has no location, length or hash")
@@ -89,9 +110,11 @@ def _read_chunks(store: Store, chunks: pl.DataFrame, ignored_errors: _Errors) ->
     results: list[bytes | None] = [None] * chunks.height
     contents = _read_frames(store, frames, ignored_errors)
     for content, chunk_count in zip(contents, frames["len"], strict=True):
-        for index, start, length, expected_hash in itertools.islice(slices, chunk_count):
-            data = content[start : start + length]
-            if len(data) == length and blake3(data).digest(HASH_BYTES) == expected_hash:
+        for row in itertools.islice(slices, chunk_count):
+            index, start, chunk_length, expected_hash, offset_in_chunk, length = row
+            chunk = content[start : start + chunk_length]
+            data = chunk[offset_in_chunk : offset_in_chunk + length]
+            if len(data) == length and blake3(chunk).digest(HASH_BYTES) == expected_hash:
                 results[index] = data
     return results
 

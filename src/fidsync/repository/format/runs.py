@@ -18,13 +18,16 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.tables import CHUNKS, TABLES, Key, Table
 from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
+from fidsync.repository.store.redundancy import read_redundant
 
 ROW_GROUP_ROWS = 8192
 ROW_GROUP_MEMORY_BYTES = 4 << 20  # Reached only by rows with large xattrs.
+MAX_FID_SET_BYTES = 512
 
 _ROW_GROUPS_FIELD = b"fidsync.row_groups"
 _PACK_USAGE_FIELD = b"fidsync.pack_usage"
@@ -78,6 +81,7 @@ class Run(Bounds, frozen=True, kw_only=True):
     footer_length: int
     footer_checksum: str
     pack_key_range: tuple[str, str] | None = None  # Inclusive bounds of the referenced packs.
+    fid_set: bytes | None = None  # The serialized `fids`.
     epoch: int = 0  # Assigned on publication.
     level: int = 0
     clock_ns: int = 0  # Repository clock when the run was published or last compacted.
@@ -87,6 +91,18 @@ class Run(Bounds, frozen=True, kw_only=True):
             raise ValueError(f"run {self.object_key} has unknown table {self.table!r}")
         if not self.has_valid_keys(TABLES[self.table]):
             raise ValueError(f"key bounds of run {self.object_key} do not match table {self.table}")
+        if (fids := self.fids) is not None and self.first_fid not in fids:
+            raise ValueError(f"FID set of run {self.object_key} lacks its first key")
+
+    @property
+    def fids(self) -> BitMap64 | None:
+        """The values of the first key column, or None if they exceed `MAX_FID_SET_BYTES`."""
+        return None if self.fid_set is None else BitMap64.deserialize(self.fid_set)
+
+    def overlaps_fids(self, fids: BitMap64) -> bool:
+        if not super().overlaps_fids(fids):
+            return False
+        return (own_fids := self.fids) is None or own_fids.intersect(fids)
 
 
 class RunWriter:
@@ -98,6 +114,7 @@ class RunWriter:
         self._buffer = io.BytesIO()
         self._groups: list[RowGroup] = []
         self._pack_usage: list[pl.DataFrame] = []
+        self._fids: BitMap64 | None = BitMap64()
         encodings: dict[str, Any] = {
             name: "DELTA_BINARY_PACKED" if dtype.is_integer() else "DELTA_BYTE_ARRAY"
             for name, dtype in table.schema.items()
@@ -142,6 +159,11 @@ class RunWriter:
                 )
             )
         self.row_count += rows.height
+        if self._fids is not None:
+            self._fids |= to_bitmap(rows.to_series(0))
+            self._fids.run_optimize()
+            if len(self._fids.serialize()) > MAX_FID_SET_BYTES:
+                self._fids = None
         if self._table is CHUNKS and not rows["deleted"].all():
             self._pack_usage.append(_measure_pack_usage(rows))
 
@@ -170,6 +192,7 @@ class RunWriter:
             footer_length=len(data) - footer_offset,
             footer_checksum=compute_checksum(data[footer_offset:]),
             pack_key_range=pack_key_range,
+            fid_set=self._fids.serialize() if self._fids else None,
         )
         return run, data
 
@@ -181,8 +204,13 @@ class RunReader:
         self.run = run
         self._store = store
         self._table = TABLES[run.table]
-        footer = store.get_range(run.object_key, run.size - run.footer_length, run.footer_length)
-        verify_checksum(run.object_key, footer, run.footer_checksum)
+
+        def read_footer(key: str) -> bytes:
+            footer = store.get_range(key, run.size - run.footer_length, run.footer_length)
+            verify_checksum(key, footer, run.footer_checksum)
+            return footer
+
+        footer = read_redundant(run.object_key, read_footer)
         with self._translate_errors():
             self._metadata = pq.read_metadata(pa.BufferReader(footer))
             self.groups = decode_json(
@@ -202,11 +230,15 @@ class RunReader:
     def fetch_groups(self, groups: Sequence[RowGroup]) -> bytes:
         """Return the verified bytes of consecutive row groups, with one request."""
         start, end = groups[0].offset, groups[-1].offset + groups[-1].length
-        data = self._store.get_range(self.run.object_key, start, end - start)
-        for group in groups:
-            group_data = memoryview(data)[group.offset - start :][: group.length]
-            verify_checksum(self.run.object_key, group_data, group.checksum)
-        return data
+
+        def read_verified(key: str) -> bytes:
+            data = self._store.get_range(key, start, end - start)
+            for group in groups:
+                group_data = memoryview(data)[group.offset - start :][: group.length]
+                verify_checksum(key, group_data, group.checksum)
+            return data
+
+        return read_redundant(self.run.object_key, read_verified)
 
     def decode_rows(self, groups: Sequence[RowGroup], data: bytes) -> pl.DataFrame:
         with self._translate_errors():
@@ -289,6 +321,6 @@ def _measure_pack_usage(chunks: pl.DataFrame) -> pl.DataFrame:
     # Rows share a location when a file reuses the chunks of the file that it replaces.
     location = pl.col("pack_key").hash() ^ pl.col("frame_offset").hash(1)
     location ^= pl.col("offset_in_frame").hash(2)
-    live_bytes = pl.col("length") * location.is_first_distinct()
+    live_bytes = pl.coalesce("chunk_length", "length") * location.is_first_distinct()
     usage = chunks.select("pack_key", "pack_data_bytes", live_bytes=live_bytes)
     return sum_pack_usage([usage]).drop_nulls("pack_key")

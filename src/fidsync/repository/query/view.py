@@ -13,7 +13,7 @@ from fidsync.changelog.columns import to_series
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.runs import Bounds, Run
-from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, Key, Table
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, Key, Table
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
 
 Fids = NDArray[np.uint64]  # Sorted and distinct.
@@ -49,10 +49,13 @@ class View:
         return self._read_files(table, to_series(fids).to_numpy(), lambda _: True)
 
     def read_chunks(self, ranges: pl.DataFrame) -> pl.DataFrame:
-        """Return the chunks whose offset is in one of the `RANGE_SCHEMA` rows."""
-        end = pl.col("offset").cast(pl.UInt64) + pl.col("length").cast(pl.UInt64)
-        ranges = ranges.select("fid", "offset", end=end).sort("fid", "offset")
+        """Return the chunks that overlap one of the `RANGE_SCHEMA` rows."""
+        start = pl.col("offset").cast(pl.UInt64)
+        end = start + pl.col("length").cast(pl.UInt64)
+        ranges = _filter_rows(ranges, ranges["length"].to_numpy() > 0)
+        ranges = ranges.select("fid", start=start, end=end).sort("fid", "start")
         fids, starts, ends = (column.to_numpy() for column in ranges)
+        block_starts = starts - starts % BLOCK_BYTES
 
         def may_match(bounds: Bounds) -> bool:
             # The row at offset 0 is always needed, because it can reset the file.
@@ -60,17 +63,19 @@ class View:
                 return True
             span = _find_span(fids, bounds)
             first_offset, last_offset = int(bounds.first_row_key[1]), int(bounds.last_row_key[1])
-            return bool(((starts[span] <= last_offset) & (ends[span] > first_offset)).any())
+            return bool(((block_starts[span] <= last_offset) & (ends[span] > first_offset)).any())
 
         distinct_fids = ranges["fid"].unique(maintain_order=True).to_numpy()
         chunks = self._read_files(CHUNKS, distinct_fids, may_match)
         if len(distinct_fids) == len(fids):  # One range per file needs no join.
             indexes = np.searchsorted(fids, chunks["fid"].to_numpy())
-            offsets = chunks["offset"].to_numpy()
-            return chunks.filter((starts[indexes] <= offsets) & (offsets < ends[indexes]))
+            offsets = chunks["offset"].to_numpy().astype(np.uint64)
+            chunk_ends = offsets + chunks["length"].to_numpy().astype(np.uint64)
+            return _filter_rows(chunks, (starts[indexes] < chunk_ends) & (offsets < ends[indexes]))
         ranges = ranges.with_columns(pl.col("end").cum_max().over("fid"))
-        chunks = chunks.join_asof(ranges, on="offset", by="fid", check_sortedness=False)
-        return chunks.filter(pl.col("offset") < pl.col("end")).drop("end")
+        chunks = chunks.with_columns(start=end - 1)  # Matches the ranges that start before its end.
+        chunks = chunks.join_asof(ranges, on="start", by="fid", check_sortedness=False)
+        return chunks.filter(start < pl.col("end")).drop("start", "end")
 
     def list_entries(
         self, parent_fids: BitMap64, start: Key | None = None, end: Key | None = None
