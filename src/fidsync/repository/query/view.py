@@ -192,6 +192,8 @@ class View:
                     continue
                 rows = _select_fids(cached.decode_rows(), group_fids)
                 frames.append(rows)
+                if len(table.key_columns) > 1 and not table.has_resets:
+                    continue
                 point_ids = rows["point_id"].to_numpy()
                 is_final = point_ids <= self.point_id
                 if table.has_resets:
