@@ -1,9 +1,11 @@
 import threading
 
 import pytest
+from msgspec.structs import asdict, replace
 
 from fidsync.errors import CorruptDataError
-from fidsync.repository.format.runs import read_run
+from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.runs import Bounds, read_run
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance import runner as maintenance
@@ -11,6 +13,7 @@ from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from tests.repository.backfill_model import BackfillHistory
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
 
 
@@ -57,6 +60,45 @@ def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, s
                 inputs = history.random.sample(runs, history.random.randint(1, len(runs)))
                 execute_job(claim_runs(repository, inputs))
         history.check_points()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_merges_beside_backfill_jobs_preserve_every_retained_point(repository, small_limits, seed):
+    history, jobs = BackfillHistory(repository, seed), []
+    for _ in range(24):
+        history.commit_random_step()
+        for job in jobs:  # They were claimed before the step, which may have opened a job.
+            execute_job(job)
+        history.remove_random_point()
+        history.check_points()
+        jobs = []
+        for table in ("chunks", "pending"):
+            if runs := [run for run in list_runs(repository) if run.table == table]:
+                count = history.random.choice([1, history.random.randint(1, len(runs)), len(runs)])
+                jobs.append(claim_runs(repository, history.random.sample(runs, count)))
+
+
+def test_lost_run_neither_returns_nor_counts_as_an_unmatched_delete(repository):
+    window = Window(repository)
+    window.set_entry(1, b"file", 2)
+    window.publish()
+    window = Window(repository, window.state)
+    window.set_entry(1, b"file", None)
+    window.publish()
+    lost_run, tombstone_run = list_runs(repository)
+    job = claim_runs(repository, [lost_run])
+    bounds = {name: asdict(lost_run)[name] for name in Bounds.__struct_fields__}
+    damage = Damage(**bounds, object_key=lost_run.object_key, table="entries", epoch=1)
+    repository.chain.commit(
+        lambda manifest: replace(
+            repository.catalog.remove_runs(manifest, {lost_run.object_key}), damage=[damage]
+        )
+    )
+    execute_job(job)
+    assert list_runs(repository) == [tombstone_run]
+    execute_job(claim_runs(repository, [tombstone_run]))
+    assert repository.read_manifest().unmatched_delete_count == 0
+    assert [run.row_count for run in list_runs(repository)] == [1]
 
 
 def test_superseded_reset_still_hides_chunks_in_other_runs(repository):

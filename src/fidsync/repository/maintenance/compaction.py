@@ -10,7 +10,6 @@ from typing import Self
 import polars as pl
 from msgspec.structs import replace
 
-from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
 from fidsync.repository.format.runs import Run, RunWriter
 from fidsync.repository.format.tables import CHUNKS, TABLES
@@ -21,6 +20,7 @@ from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.redundancy import put_redundant
 
 CLAIM_RENEWAL_SECONDS = 5.0
 CLAIM_TIMEOUT_SECONDS = 20.0
@@ -46,7 +46,7 @@ class CompactionJob:
         )
         runs = self._view.list_runs(self._table)
         self._other_runs = [run for run in runs if run.object_key not in self.input_keys]
-        self._filter = VersionFilter(self._table, list(get_point_ids(base)), self._other_runs)
+        self._filter = VersionFilter(self._table, self._epoch, base, self._other_runs)
         self._has_changes = len(merge.inputs) > 1
         self._is_claimed = True
         self._repacked_bytes = 0
@@ -126,9 +126,12 @@ class CompactionJob:
             rows = next_rows
 
     def _find_earlier_resets(self, rows: pl.DataFrame) -> list[int]:
-        if self._table is not CHUNKS or rows["offset"][0] == 0:
+        if not self._table.has_resets:
             return []
-        versions = self._view.list_versions(CHUNKS, (rows["fid"][0], 0))
+        fid, *other_values = self._table.get_key(rows, 0)
+        if not any(other_values):
+            return []
+        versions = self._view.list_versions(self._table, (fid, *(0 for _ in other_values)))
         return versions.filter("resets_file")["point_id"].to_list()
 
     def _write_runs(self, batches: Iterator[pl.DataFrame]) -> Iterator[Run]:
@@ -146,7 +149,7 @@ class CompactionJob:
 
     def _store_run(self, writer: RunWriter) -> Run:
         run, data = writer.finish_run(generate_key(self._id, f"{self._table.name}.parquet"))
-        self._repository.store.put(run.object_key, data)
+        put_redundant(self._repository.store, run.object_key, data)
         return run
 
     def _renew_claim(self) -> None:
@@ -165,6 +168,9 @@ class CompactionJob:
         claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
         if claims.get(self._id) != self.input_keys:
             return manifest
+        catalog, manifest = self._repository.catalog, cancel_claims(manifest, {self._id})
+        if not self.input_keys <= {run.object_key for run in catalog.list_runs(manifest)}:
+            return manifest  # An input was recorded as lost. Windows rely on its rows being absent.
         written_bytes = sum(run.size for run in outputs if run.object_key not in self.input_keys)
         totals = replace(
             manifest.totals,
@@ -173,8 +179,7 @@ class CompactionJob:
         )
         unmatched_count = manifest.unmatched_delete_count + self._filter.unmatched_delete_count
         manifest = replace(manifest, totals=totals, unmatched_delete_count=unmatched_count)
-        catalog = self._repository.catalog
-        manifest = catalog.remove_runs(cancel_claims(manifest, {self._id}), self.input_keys)
+        manifest = catalog.remove_runs(manifest, self.input_keys)
         return catalog.add_runs(manifest, [self._assign_level(run) for run in outputs], self._id)
 
     def _assign_level(self, output: Run) -> Run:

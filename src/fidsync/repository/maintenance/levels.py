@@ -2,8 +2,9 @@
 
 Level 0 holds the runs of published windows, and level 1 the merged runs of consecutive windows.
 Runs in both overlap freely. From level 2 on, a key is in at most one run per level, and each level
-has a capacity; a compaction moves one key range down by one level. The versions of a key always
-get older from level to level, so a tombstone meets the entry that it deletes.
+has a capacity; a compaction moves one key range down by one level. The versions of a key usually
+get older from level to level. A backfill job adds old rows above newer ones, so only efficiency
+depends on that order: rows that hide each other meet when the upper one descends.
 """
 
 import dataclasses
@@ -93,8 +94,9 @@ class _Tree:
             self.unsorted_runs, lambda run: run.level == 0 and self._is_unclaimed(run)
         ):
             runs = list(group)
-            window_count = len({run.min_point_id for run in runs})
-            if is_eligible and (window_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS // 2):
+            # The batches of a backfill job share a point ID.
+            commit_count = len({(run.min_point_id, run.clock_ns) for run in runs})
+            if is_eligible and (commit_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS // 2):
                 yield Merge(_limit_inputs(runs), 1)
 
     def drain_full_levels(self) -> Iterator[Merge]:

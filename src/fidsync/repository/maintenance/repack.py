@@ -8,13 +8,13 @@ import polars as pl
 
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import (
-    CHUNK_BYTES,
     SHARED_FRAME_BYTES,
     encode_pack,
+    expand_slices,
     read_intact_chunks,
 )
 from fidsync.repository.format.runs import sum_pack_usage
-from fidsync.repository.format.tables import LOCATION_COLUMNS
+from fidsync.repository.format.tables import BLOCK_BYTES, LOCATION_COLUMNS
 from fidsync.repository.store.base import Store
 
 PACK_DATA_BYTES = 32 << 20
@@ -25,7 +25,7 @@ TARGET_DEAD_FRACTION = 0.08
 MAX_MOVED_FRACTION = 0.06
 MIN_SMALL_PACK_COUNT = 8
 
-_CHUNK_ID_COLUMNS = ["pack_key", "frame_offset", "offset_in_frame", "length"]
+_CHUNK_ID_COLUMNS = ["pack_key", "frame_offset", "offset_in_frame"]
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ class Repacker:
         sparser_bytes = pl.col("live_bytes").cum_sum(reverse=True) - pl.col("live_bytes")
         packs = packs.filter(
             pl.col("dead_bytes").cum_sum() > TARGET_DEAD_FRACTION * live_bytes,
-            sparser_bytes <= max(MAX_MOVED_FRACTION * live_bytes, CHUNK_BYTES),
+            sparser_bytes <= max(MAX_MOVED_FRACTION * live_bytes, BLOCK_BYTES),
         )
         references = pl.concat(
             usage.select("pack_key", run_key=pl.lit(key)) for key, usage in usage_by_run.items()
@@ -102,7 +102,7 @@ def move_chunks(
 
     Return `rows` with updated locations, and the size of the packs written.
     """
-    chunks = rows.filter(is_selected).unique(_CHUNK_ID_COLUMNS, maintain_order=True)
+    chunks = expand_slices(rows.filter(is_selected).unique(_CHUNK_ID_COLUMNS, maintain_order=True))
     chunks = chunks.with_columns(pack_index=pl.col("length").cum_sum() // PACK_DATA_BYTES)
     moves, written_bytes = [], 0
     for batch in chunks.partition_by("pack_index"):
@@ -111,7 +111,7 @@ def move_chunks(
         if batch.is_empty():
             continue
         key = generate_key(compaction_id, "pack")
-        locations, pack = encode_pack(key, b"".join(filter(None, data)), batch["length"])
+        locations, pack = encode_pack(key, b"".join(filter(None, data)), batch)
         store.put(key, pack)
         written_bytes += len(pack)
         new_locations = locations.select(pl.all().name.prefix("new_"))

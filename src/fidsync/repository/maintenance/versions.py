@@ -1,7 +1,8 @@
 """Which row versions a compaction keeps. No I/O.
 
-The rules hold for any choice of input runs. The retained point IDs divide all IDs into intervals,
-and no reader can distinguish two versions in one interval.
+The rules hold for any choice of input runs, and for any order in which runs were committed. The
+retained point IDs divide all IDs into intervals, and no reader can distinguish two versions in one
+interval.
 """
 
 from collections.abc import Sequence
@@ -10,41 +11,51 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fidsync.repository.format.runs import Bounds
-from fidsync.repository.format.tables import CHUNKS, ENTRIES, LOCATION_COLUMNS, Table
+from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.runs import Bounds, Run
+from fidsync.repository.format.tables import ENTRIES, PENDING, Table
 
 Mask = NDArray[np.bool_]
 
 
 class VersionFilter:
-    """Filters batches of the input runs. `other_runs` are the table's remaining live runs."""
+    """Filters batches of the input runs. `other_runs` are the table's remaining runs in `base`."""
 
-    def __init__(
-        self, table: Table, retained_ids: Sequence[int], other_runs: Sequence[Bounds]
-    ) -> None:
+    def __init__(self, table: Table, epoch: int, base: Manifest, other_runs: Sequence[Run]) -> None:
         self.unmatched_delete_count = 0
         self._table = table
-        self._retained_ids = np.array(retained_ids, np.int64)
-        self._other_runs = other_runs
+        self._backfill_point_id = _find_backfill_point_id(base)
+        retained_ids = get_point_ids(base)
+        retained_ids.add(self._backfill_point_id)
+        self.retained_ids = np.array(retained_ids.to_array(), np.int64)
+        damage = [item for item in base.damage if (item.table, item.epoch) == (table.name, epoch)]
+        self.other_bounds: list[Bounds] = [*other_runs, *damage]
+        # Up to this point, a tombstone can have lost its entry together with a run.
+        self._unchecked_point_id = max(
+            [item.repaired_point_id or base.last_point_id for item in damage]
+            + [base.garbage.unchecked_point_id]
+        )
 
     def filter_batch(
         self, rows: pl.DataFrame, first_file_reset_ids: Sequence[int], next_fid: int | None
     ) -> pl.DataFrame:
         """Return the needed versions among `rows`, which are sorted by key and point ID.
 
-        The chunks of a file can span batches and runs. `first_file_reset_ids` are the point IDs
+        The rows of a file can span batches and runs. `first_file_reset_ids` are the point IDs
         of the first file's resets that precede `rows`, and `next_fid` starts the next batch.
         """
         has_next = self._table.match_next_key(rows)
         if self._table is ENTRIES:
             rows = self._check_deletes(rows, has_previous=np.roll(has_next, 1))
-        intervals = self._retained_ids.searchsorted(rows["point_id"].to_numpy())
+        intervals = self.retained_ids.searchsorted(rows["point_id"].to_numpy())
         is_superseded = has_next & (intervals == np.roll(intervals, -1))
-        if self._table is CHUNKS:
+        if self._table.has_resets:
             is_hidden = self._find_reset_rows(rows, intervals, first_file_reset_ids)
-            # A superseded reset must still hide older chunks at other offsets.
+            # A superseded reset must still hide older rows at other offsets.
             is_marker = is_superseded & rows["resets_file"].to_numpy() & ~is_hidden
-            rows = _convert_to_tombstones(rows, is_marker, ["length", "hash", *LOCATION_COLUMNS])
+            kept_columns = [*self._table.key_columns, "resets_file", "point_id", "deleted"]
+            rows = convert_to_tombstones(rows, is_marker, pl.exclude(kept_columns))
             is_superseded = (is_superseded & ~is_marker) | is_hidden
         rows = rows.filter(~is_superseded)
         return self._drop_tombstones(rows, next_fid) if rows["deleted"].any() else rows
@@ -57,8 +68,10 @@ class VersionFilter:
             return rows
         is_matched = has_previous & ~np.roll(deleted, 1) & (fids == np.roll(fids, 1))
         is_unmatched = ~is_matched & ~self._may_have_older_rows(rows)
-        self.unmatched_delete_count += int((is_unchecked & is_unmatched).sum())
-        return _convert_to_tombstones(rows, is_unchecked & (is_matched | is_unmatched), ["fid"])
+        is_counted = is_unchecked & (rows["point_id"].to_numpy() > self._unchecked_point_id)
+        self.unmatched_delete_count += int((is_counted & is_unmatched).sum())
+        is_decided = is_unchecked & (is_matched | is_unmatched)
+        return convert_to_tombstones(rows, is_decided, pl.col("fid"))
 
     def _find_reset_rows(
         self, rows: pl.DataFrame, intervals: NDArray[np.intp], first_file_reset_ids: Sequence[int]
@@ -66,10 +79,10 @@ class VersionFilter:
         """Match the rows whose file is reset later in their interval."""
         point_ids, is_reset = rows["point_id"].to_numpy(), rows["resets_file"].to_numpy()
         file_indexes = rows["fid"].rle_id().to_numpy().astype(np.int64)
-        scopes = file_indexes * (len(self._retained_ids) + 1) + intervals
+        scopes = file_indexes * (len(self.retained_ids) + 1) + intervals
         earlier_ids = np.array([-1, *first_file_reset_ids])  # -1 hides nothing.
         reset_ids = np.append(earlier_ids, point_ids[is_reset])
-        reset_scopes = np.append(self._retained_ids.searchsorted(earlier_ids), scopes[is_reset])
+        reset_scopes = np.append(self.retained_ids.searchsorted(earlier_ids), scopes[is_reset])
         order = np.lexsort((reset_ids, reset_scopes))
         newest = order[reset_scopes[order].searchsorted(scopes, "right") - 1]
         is_hidden: Mask = (reset_scopes[newest] == scopes) & (point_ids < reset_ids[newest])
@@ -79,8 +92,9 @@ class VersionFilter:
         is_live = ~rows["deleted"].to_numpy()
         follows_live_row = np.roll(self._table.match_next_key(rows) & is_live, 1)
         is_needed = is_live | follows_live_row | self._may_have_older_rows(rows)
-        if self._table is CHUNKS:
+        if self._table.has_resets:
             point_ids, file_indexes = rows["point_id"].to_numpy(), rows["fid"].rle_id().to_numpy()
+            is_needed |= point_ids >= self._backfill_point_id
             oldest_live_ids = np.full(file_indexes[-1] + 1, np.iinfo(np.int64).max)
             np.minimum.at(oldest_live_ids, file_indexes[is_live], point_ids[is_live])
             if next_fid == rows["fid"][-1]:
@@ -92,12 +106,13 @@ class VersionFilter:
 
     def _may_have_older_rows(self, rows: pl.DataFrame, key_length: int | None = None) -> Mask:
         """Match the rows for which another run can hold an older row with the same key prefix."""
-        point_ids = rows["point_id"].to_numpy()
+        # A `pending` tombstone also hides the live row that has its own point ID.
+        point_ids = rows["point_id"].to_numpy() + (self._table is PENDING)
         first_row_key, last_row_key = (
             self._table.get_key(rows, index)[:key_length] for index in (0, -1)
         )
         mask = np.zeros(rows.height, np.bool_)
-        for run in self._other_runs:
+        for run in self.other_bounds:
             start_key, end_key = run.first_row_key[:key_length], run.last_row_key[:key_length]
             if (
                 start_key <= last_row_key
@@ -110,11 +125,18 @@ class VersionFilter:
         return mask
 
 
-def _convert_to_tombstones(rows: pl.DataFrame, mask: Mask, columns: list[str]) -> pl.DataFrame:
+def _find_backfill_point_id(base: Manifest) -> int:
+    """Return the lowest point ID that a row committed after `base` can have."""
+    if base.backfill:
+        return base.backfill.point_id
+    if base.last_point and not base.last_point.is_complete:
+        return base.last_point_id  # A job can open on it while the compaction runs.
+    return base.last_point_id + 1
+
+
+def convert_to_tombstones(rows: pl.DataFrame, mask: Mask, columns: pl.Expr) -> pl.DataFrame:
     """Set `deleted`, and clear `columns`, in the rows that `mask` selects."""
     if not mask.any():
         return rows
     is_selected = pl.Series(mask)
-    return rows.with_columns(
-        pl.when(~is_selected).then(pl.col(columns)), pl.col("deleted") | is_selected
-    )
+    return rows.with_columns(pl.when(~is_selected).then(columns), pl.col("deleted") | is_selected)
