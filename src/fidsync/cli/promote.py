@@ -1,3 +1,5 @@
+"""`fidsync promote`."""
+
 from typing import Annotated
 
 import typer
@@ -7,6 +9,9 @@ from fidsync.cli.output import print_json, print_line
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
 from fidsync.recovery.failback import promote_backup
 from fidsync.recovery.times import format_time
+from fidsync.repository.format.manifest import Point
+
+_FIELD_NAMES = ("point_id", "cut_time", "hold_label")
 
 
 def run_command(
@@ -17,24 +22,40 @@ def run_command(
 ) -> None:
     """Fence the primary site, so that it cannot publish even if it returns.
 
-    Holds the last recovery point. Needs only the repository. A drill does not need this command.
+    Holds the last recovery point, and the partial point after it, if any. Needs only the
+    repository. A drill does not need this command.
     """
     repository = open_repository(config_path, url)
     manifest = repository.read_manifest()
-    newest_point = repository.catalog.find_point(manifest, None)
+    point = manifest.newest_point or repository.catalog.find_point(manifest, manifest.last_point_id)
     if not is_confirmed and not manifest.promoted:
+        description = "point" if point.is_complete else "point is only partial, and"
         typer.confirm(
-            f"The newest point is from {format_time(newest_point.cut_time_ns)}. Replication will "
-            "stop until a failback, which sends all data again. Promote?",
+            f"The newest {description} is from {format_time(point.cut_time_ns)}. "
+            "Replication will stop until a failback. Promote?",
             abort=True,
             err=True,
         )
-    point, hold_label = promote_backup(repository)
-    cut_time = format_time(point.cut_time_ns)
+    manifest = repository.promote_backup()
+    lines = ["The primary is fenced."]
+    result: dict[str, object] = dict.fromkeys(
+        prefix + name for prefix in ("", "partial_") for name in _FIELD_NAMES
+    )
+
+    def report_hold(point: Point, label: str) -> None:
+        cut_time = format_time(point.cut_time_ns)
+        prefix, kind = ("", "point") if point.is_complete else ("partial_", "partial point")
+        for name, value in zip(_FIELD_NAMES, (point.point_id, cut_time, label), strict=True):
+            result[prefix + name] = value
+        lines.append(f"Its last {kind}, {point.point_id} from {cut_time}, is held as {label}.")
+
+    if manifest.newest_point:
+        report_hold(*promote_backup(repository))
+    if (last_point := manifest.last_point) and not last_point.is_complete:
+        label = f"end-of-epoch-{last_point.epoch}-partial"
+        repository.add_hold(label, last_point.point_id, move=True)
+        report_hold(last_point, label)
     if as_json:
-        print_json({"point_id": point.point_id, "cut_time": cut_time, "hold_label": hold_label})
+        print_json(result)
     else:
-        print_line(
-            f"The primary is fenced. Its last point, {point.point_id} from {cut_time}, "
-            f"is held as {hold_label}."
-        )
+        print_line(" ".join(lines))

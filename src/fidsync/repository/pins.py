@@ -8,6 +8,7 @@ gets a manifest at least as new as the collector's. If it finds an empty pin, it
 import contextlib
 import itertools
 import logging
+import re
 import secrets
 from collections.abc import Iterator
 
@@ -25,6 +26,8 @@ PIN_PREFIX = "pins/"
 PIN_RENEWAL_SECONDS = 60.0
 PIN_TIMEOUT_SECONDS = 900.0
 EMPTY_PIN_TIMEOUT_SECONDS = 60.0
+
+_PIN_KEY_PATTERN = re.compile(rf"{PIN_PREFIX}[0-9a-f]{{32}}\.json(\.[0-9a-f]+\.tmp)?")
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +79,7 @@ class PinMonitor:
         return sequences
 
     def _read_pins(self) -> Iterator[tuple[str, Pin]]:
-        for key in self._store.scan_keys(PIN_PREFIX):
+        for key in filter(_PIN_KEY_PATTERN.fullmatch, self._store.scan_keys(PIN_PREFIX)):
             try:
                 data = b"{}" if key.endswith(TEMPORARY_SUFFIX) else self._store.get(key)
                 yield key, decode_json(data, Pin, f"object {key}")

@@ -2,12 +2,16 @@
 
 import contextlib
 import errno
+import functools
+import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from operator import itemgetter
 from pathlib import Path
 
 from fidsync.encoding import Buffer
 from fidsync.files import sync_directory, write_file_atomically
+from fidsync.repository.store import reserve
 from fidsync.repository.store.base import (
     ObjectMissingError,
     Store,
@@ -15,12 +19,18 @@ from fidsync.repository.store.base import (
     validate_key,
     validate_range,
 )
+from fidsync.repository.store.nfs import check_mount_options
+
+# NFS reports ESTALE for a file or directory that another host has deleted.
+_MISSING_ERRNOS = (errno.ENOENT, errno.ESTALE)
+_MAX_WRITE_ATTEMPTS = 100
 
 
 class DirectoryStore(Store):
     def __init__(self, root: Path) -> None:
         self.url = str(root)
         self._root = root
+        self._reserve = reserve.Reserve(root, functools.partial(self._write_file, overwrite=True))
 
     def initialize(self) -> None:
         with self._translate_errors("create", "the root directory"):
@@ -28,14 +38,29 @@ class DirectoryStore(Store):
             self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
             for path in missing:
                 sync_directory(path.parent)
+            check_mount_options(self._root)
 
     def put(self, key: str, data: Buffer) -> None:
+        is_bulk = key.endswith((".pack", ".parquet"))
         with self._translate_errors("write", key):
-            self._write_file(key, data, overwrite=True)
+            self._reserve.run_write(
+                lambda: self._write_file(key, data, overwrite=True),
+                reserve.COMPACTION_FILE_COUNT if is_bulk else reserve.COMMIT_FILE_COUNT,
+            )
 
     def create(self, key: str, data: Buffer) -> bool:
+        is_upload = "data" in key.split("/")  # Maintenance writes its data objects with `put`.
         with self._translate_errors("write", key), contextlib.suppress(FileExistsError):
-            self._write_file(key, data, overwrite=False)
+            try:
+                self._reserve.run_write(
+                    lambda: self._write_file(key, data, overwrite=False),
+                    reserve.UPLOAD_FILE_COUNT if is_upload else reserve.COMMIT_FILE_COUNT,
+                )
+            except OSError as error:
+                if is_upload and error.errno in reserve.NO_SPACE_ERRNOS:
+                    with contextlib.suppress(StoreError):
+                        self.put(reserve.FULL_MARKER_KEY, b"")
+                raise
             return True
         self.fsync_object(key)
         return False
@@ -49,19 +74,31 @@ class DirectoryStore(Store):
             return self._get_path(key).read_bytes()
 
     def get_range(self, key: str, offset: int, length: int) -> bytes:
-        with self._translate_errors("read", key), self._get_path(key).open("rb") as file:
-            validate_range(key, offset, length, os.fstat(file.fileno()).st_size)
-            file.seek(offset)
-            return file.read(length)
+        return self.get_ranges([(key, offset, length)])[0]
+
+    def get_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
+        results = []
+        for key, key_ranges in itertools.groupby(ranges, itemgetter(0)):
+            with self._translate_errors("read", key):
+                # A `Path` and a file object would cost more than a cached read.
+                descriptor = os.open(f"{self.url}/{validate_key(key)}", os.O_RDONLY)
+                try:
+                    size = os.fstat(descriptor).st_size
+                    for _, offset, length in key_ranges:
+                        validate_range(key, offset, length, size)
+                        results.append(os.pread(descriptor, length, offset))
+                finally:
+                    os.close(descriptor)
+        return results
 
     def scan_keys(self, prefix: str) -> Iterator[str]:
         directory = prefix[: prefix.rfind("/") + 1]
-        with self._translate_errors("list", prefix):
-            try:
-                with os.scandir(self._root / directory) as entries:
-                    keys = [directory + entry.name + "/" * entry.is_dir() for entry in entries]
-            except FileNotFoundError:
-                return
+        try:
+            with self._translate_errors("list", prefix), os.scandir(self._root / directory) as scan:
+                entries = filter(_may_be_object, scan)
+                keys = [directory + entry.name + "/" * entry.is_dir() for entry in entries]
+        except ObjectMissingError:
+            return
         for key in sorted(keys):
             if key.startswith(prefix):
                 yield from self.scan_keys(key) if key.endswith("/") else [key]
@@ -85,7 +122,7 @@ class DirectoryStore(Store):
     def _write_file(self, key: str, data: Buffer, *, overwrite: bool) -> None:
         path = self._get_path(key)
         owner = self._get_required_owner()
-        while True:
+        for attempt in itertools.count(1):
             try:
                 for directory in reversed(path.parents[: key.count("/")]):
                     directory.mkdir(mode=0o700, exist_ok=True)
@@ -93,11 +130,12 @@ class DirectoryStore(Store):
                         os.chown(directory, *owner, follow_symlinks=False)
                     # Also if it existed: its creator may not have synced it yet.
                     sync_directory(directory.parent)
-                return write_file_atomically(path, data, overwrite=overwrite, owner=owner)
-            except FileNotFoundError:
+                write_file_atomically(path, data, overwrite=overwrite, owner=owner)
+                return
+            except OSError as error:
                 # A concurrent `delete` removed an empty directory. A missing root is never
                 # recreated, because it indicates an unmounted file system.
-                if not self._root.exists():
+                if error.errno not in _MISSING_ERRNOS or attempt == _MAX_WRITE_ATTEMPTS:
                     raise
 
     @contextlib.contextmanager
@@ -106,8 +144,19 @@ class DirectoryStore(Store):
             yield
         except OSError as error:
             message = f"cannot {operation} {key} in repository {self.url}: {error.strerror}"
-            if error.errno == errno.ENOENT:
+            # A replaced file is stale too. A renewed pin must not appear to be missing.
+            is_deleted = os.path.exists(self._root) and not os.path.exists(self._root / key)
+            if error.errno == errno.ENOENT or (error.errno == errno.ESTALE and is_deleted):
                 raise ObjectMissingError(message) from error
-            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno in reserve.NO_SPACE_ERRNOS:
                 message += " (backup disk full)"
             raise StoreError(message) from error
+
+
+def _may_be_object(entry: os.DirEntry[str]) -> bool:
+    """Reject what only other programs create, such as `.nfs0001`, `.snapshot` or `lost+found`."""
+    if entry.name.startswith(".") or not entry.name.isascii():
+        return False
+    if entry.is_symlink():
+        return os.path.isfile(entry)
+    return not entry.is_dir() or os.access(entry, os.R_OK)
