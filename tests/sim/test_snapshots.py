@@ -179,11 +179,11 @@ def test_unreachable_server_is_an_error_and_ends_the_barrier(create_file_system)
     snapshot = take_snapshot(file_system.source)
     file_system.stop_servers("oss0")
     with pytest.raises(UnreachableError):
-        read_inode(snapshot, fid)
-    with pytest.raises(UnreachableError):
         file_system.source.freeze(60)
+    with pytest.raises(UnreachableError):
+        read_inode(snapshot, fid)
     file_system.start_servers()
-    assert take_cut(file_system.source)
+    assert read_content(take_snapshot(file_system.source), fid) == b"data"
 
 
 def test_unreadable_file_is_reported_by_fid(file_system):

@@ -76,6 +76,23 @@ class CheckGeneration(Request[None]):
     generation: int
 
 
+class ProbeDisk(CrossSiteRequest[None]):
+    """Returns once the server's earlier changes are durable."""
+
+
+class ChangedFids(msgspec.Struct):
+    fids: bytes  # A serialized `BitMap64`.
+    next_index: int | None  # The `start_index` of the next page. None on the last page.
+
+
+class ListChangedFids(Request[ChangedFids | None]):
+    """Returns a snapshot's inodes or objects that changed after a cut, or None if unknown."""
+
+    snapshot_name: str
+    generation: int
+    start_index: int
+
+
 class DestroySnapshot(Request[None]):
     name: str
 
@@ -89,6 +106,7 @@ class ServerStats(msgspec.Struct):
     current_index: int = 0
     cleared_index: int = 0
     inode_count: int = 0
+    free_fraction: float = 1.0
 
 
 class GetStats(CrossSiteRequest[ServerStats]):
@@ -136,8 +154,8 @@ class DeregisterConsumer(Request[None]):
     consumer: str
 
 
-class GetLogState(CrossSiteRequest[tuple[int, tuple[int, int] | None]]):
-    """Returns the current index, and the consumer's registration ID and position."""
+class GetLogState(CrossSiteRequest[tuple[int, tuple[int, int] | None, str]]):
+    """Returns the current index, the consumer's registration ID and position, and the boot ID."""
 
     consumer: str
 
@@ -206,7 +224,7 @@ class ContinueListing(CrossSiteRequest[EntryPage]):
     cursor: int
 
 
-class ListParents(Request[set[int]]):
+class ListLinks(CrossSiteRequest[EntryPage]):
     snapshot_name: str
     fids: bytes
 
@@ -214,20 +232,16 @@ class ListParents(Request[set[int]]):
 # Requests to a storage server. A range is a FID, an offset and a length.
 
 
-class RelayRequest(Request[list[Any]]):
-    """Sends `request` to a range of storage servers, and returns their replies."""
+class RelayReply(msgspec.Struct):
+    replies: list[Any]
+    failures: dict[int, str]  # The error message for the index of each unreachable server.
 
-    start_index: int
-    end_index: int
-    request: (
-        Freeze
-        | Thaw
-        | CreateSnapshot
-        | ListSnapshots
-        | CheckGeneration
-        | DestroySnapshot
-        | GetStats
-    )
+
+class RelayRequest(Request[RelayReply]):
+    """Sends `request` to other storage servers."""
+
+    server_indexes: list[int]
+    request: Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
 
 
 class EvictClient(Request[None]):
@@ -250,7 +264,7 @@ class ReadObjects(CrossSiteRequest[memoryview]):
 
 class Ranges(msgspec.Struct):
     ranges: bytes
-    striped_fids: list[int]
+    striped_versions: list[tuple[int, int]]  # The `versions` to request from the other stripes.
 
 
 class ListRanges(CrossSiteRequest[Ranges]):

@@ -30,6 +30,7 @@ class Inode(Row, frozen=True):
     symlink_target: bytes | None = None
     xattrs: dict[bytes, bytes] | None = None
     utime_ns: int = 0  # Writes up to this time precede `mtime_ns`. Later ones override it.
+    version: int = 0  # Covers a directory's entries too.
 
 
 class Operation(msgspec.Struct, array_like=True, gc=False, tag=True):

@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import shutil
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
@@ -50,6 +51,7 @@ class Service(abc.ABC):
             messages.ListSnapshots: lambda _: list(self.database.snapshots),
             messages.DestroySnapshot: lambda request: self.database.destroy_snapshot(request.name),
             messages.CheckGeneration: self._check_generation,
+            messages.ProbeDisk: lambda _: self.database.commit(),
             messages.GetStats: lambda _: self.get_stats(),
         }
 
@@ -75,6 +77,8 @@ class Service(abc.ABC):
         self.stats.snapshot_names = list(self.database.snapshots)
         self.stats.frozen_seconds = self.barrier.frozen_seconds
         self.stats.barrier_count = self.barrier.barrier_count
+        usage = shutil.disk_usage(self.database.directory)
+        self.stats.free_fraction = usage.free / usage.total
         return self.stats
 
     async def apply_operations(
@@ -135,9 +139,13 @@ class Service(abc.ABC):
         ranges.put(generation, ranges.get(generation - 1, generation))
         ranges.put(generation - 1, None)
 
-    def _check_generation(self, request: messages.CheckGeneration) -> None:
+    def has_generation(self, generation: int) -> bool:
+        """Return whether this disk has had a snapshot under the barrier `generation`."""
         ranges = self._generation_ranges.rows.items()
-        if not any(first <= request.generation <= last for last, first in reversed(ranges)):
+        return any(first <= generation <= last for last, first in reversed(ranges))
+
+    def _check_generation(self, request: messages.CheckGeneration) -> None:
+        if not self.has_generation(request.generation):
             raise create_rollback_error(f"data directory {self.database.directory}")
 
     async def _thaw(self, request: messages.Thaw) -> float | None:

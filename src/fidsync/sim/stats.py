@@ -5,8 +5,8 @@ from contextlib import closing
 import msgspec
 
 from fidsync.config import Config
-from fidsync.sim.connections import Connections
 from fidsync.sim.messages import GetStats
+from fidsync.source.simulator.servers import Servers
 
 
 class ShardStats(msgspec.Struct, frozen=True):
@@ -24,8 +24,9 @@ class SimulatorStats(msgspec.Struct, frozen=True):
 
 
 def read_stats(config: Config) -> SimulatorStats:
-    with closing(Connections(config)) as connections:
-        servers = connections.call_all_servers(GetStats())
+    """Storage servers that are down are not counted."""
+    with closing(Servers(config)) as connections:
+        servers = connections.call_available_servers(GetStats())
     return SimulatorStats(
         snapshot_count=len({name for server in servers for name in server.snapshot_names}),
         inodes_read=sum(server.inodes_read for server in servers),

@@ -177,6 +177,12 @@ class Peer:
         reply_type: type[ReplyT] = get_reply_type(request.__class__)
         return decode_reply(kind, body, reply_type, self._address)
 
+    async def try_call(self, request: Request[ReplyT]) -> ReplyT | UnreachableError:
+        try:
+            return await self.call(request)
+        except UnreachableError as error:
+            return error
+
     async def _acquire_connection(self) -> _ClientConnection:
         while self._idle_connections:
             if (connection := self._idle_connections.pop()).transport:

@@ -7,6 +7,10 @@ class BarrierError(FidsyncError):
     """The barrier could not be established, or did not hold."""
 
 
+class BatchTooLargeError(FidsyncError):
+    """The reply for several FIDs would be too large. A request for fewer succeeds."""
+
+
 class ConsumerMissingError(FidsyncError):
     """The change log consumer is not registered."""
 

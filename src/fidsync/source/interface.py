@@ -6,7 +6,7 @@ reports a failure as an absent file or an empty result.
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
 import msgspec
@@ -18,6 +18,8 @@ from fidsync.encoding import Buffer
 if TYPE_CHECKING:
     import polars as pl
 
+MAX_VARIABLE_FIELD_BYTES = 32 << 20
+
 
 class Consumer(msgspec.Struct, frozen=True):
     registration_id: int  # The N of Lustre's "clN"; differs after every new registration.
@@ -28,9 +30,15 @@ class Consumer(msgspec.Struct, frozen=True):
 class LogState(msgspec.Struct, frozen=True):
     current_index: int  # Records up to this index are committed.
     consumer: Consumer | None  # None if not registered.
+    boot_id: str = ""  # Differs after every restart of the metadata server.
 
 
-class Barrier(msgspec.Struct, frozen=True):
+class _BarrierScope(msgspec.Struct, frozen=True, kw_only=True):
+    # Configured names of the storage servers that are down, which the cut omits.
+    unavailable_servers: list[str] = []
+
+
+class Barrier(_BarrierScope, frozen=True):
     generation: int
     indexes: list[int]  # Current index of each shard while frozen.
 
@@ -90,10 +98,24 @@ class Snapshot(Protocol):
     """
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        """Return `INODE_SCHEMA` rows by ascending FID, omitting absent and unlinked inodes."""
+        """Return `INODE_SCHEMA` rows by ascending FID, omitting absent and unlinked inodes.
+
+        Raises `BatchTooLargeError` if the xattrs and symlink targets of more than one FID exceed
+        about `MAX_VARIABLE_FIELD_BYTES`.
+        """
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
         """Yield pages of `ENTRY_SCHEMA` rows in any order. An absent directory has no rows."""
+
+    def list_links(self, fids: BitMap64) -> pl.DataFrame:
+        """Return `ENTRY_SCHEMA` rows for all links to `fids`, in any order. The root has none."""
+
+    def select_unavailable(self, fids: BitMap64) -> BitMap64:
+        """Return those of `fids` that exist and may have objects on an unavailable server.
+
+        That is a storage server that the snapshot omits, or that has stopped answering. Reads of
+        the other FIDs do not depend on it. No server is called while all are available.
+        """
 
     def list_parents(self, fids: BitMap64) -> BitMap64:
         """Return the directories that contain a link to any of `fids`."""
@@ -138,9 +160,14 @@ class Source(Protocol):
     def count_inodes(self) -> int:
         """Return the approximate number of inodes in use, for progress estimates."""
 
+    def get_free_fraction(self) -> float:
+        """Return the lowest share of free space on any server that is not down."""
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
 
+        Every metadata server is required. A storage server that is down is omitted, here and in
+        the other calls on this cut; the call that first finds it down may fail.
         Raises `BarrierError` if another barrier is active.
         """
 
@@ -156,19 +183,23 @@ class Source(Protocol):
         """Return all names, including those of snapshots that only some servers have."""
 
     def destroy_snapshot(self, name: str) -> None:
-        """Destroy the snapshot if it exists."""
+        """Destroy the snapshot if it exists.
 
-    def open_snapshot(self, name: str) -> Snapshot:
+        A storage server that is down keeps it, and `list_snapshots` reports it once that returns.
+        """
+
+    def open_snapshot(self, name: str, unavailable_servers: Sequence[str] = ()) -> Snapshot:
         """Return a handle without contacting a server."""
 
     def list_open_files(self) -> BitMap64:
         """Return at least the files that are open for writing or are being truncated."""
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
-        """Return the files whose data may have changed without a record or an open handle.
+        """Return the files whose data may have changed, with or without a record.
 
         The interval starts at the snapshot that returned `cursor` (None at the first cut) and
         ends at `snapshot_name`. A cursor is passed again if its successor is never published.
+        The changes on a server that the snapshot omits are listed with the next one that has it.
         """
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:

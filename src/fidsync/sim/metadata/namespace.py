@@ -9,9 +9,9 @@ tables can receive them in different orders, and no record would cover the diffe
 
 import errno
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from fidsync.sim.layout import get_shard_start_fid, is_directory
 from fidsync.sim.metadata.attributes import check_creation, create_inode
@@ -44,6 +44,7 @@ class Namespace:
         release_inode: Callable[[int], None],
     ) -> None:
         """`release_inode` is called with the FID of each inode that loses its last link."""
+        self.version = 0  # Of the inodes that change from now on.
         self.inodes = inodes
         self.entries = entries
         self._other_links = other_links  # The links of a file besides the one in its inode.
@@ -59,6 +60,11 @@ class Namespace:
         if inode is None:
             raise create_os_error(errno.ENOENT)
         return inode
+
+    def put_inode(self, fid: int, inode: Inode) -> None:
+        """Store `inode`, which must be a new object, with the current version."""
+        force_setattr(inode, "version", self.version)
+        self.inodes.put(fid, inode)
 
     def get_linked_inode(self, fid: int) -> Inode | None:
         inode = self.inodes.get(fid)
@@ -80,11 +86,15 @@ class Namespace:
             raise create_os_error(errno.EINVAL)
         return parent_fid if name == b"." else parent.parent_fid if name == b".." else 0
 
-    def list_parents(self, fid: int) -> list[int]:
-        inode = self.get_linked_inode(fid)
-        if inode is None:
-            return []
-        return [inode.parent_fid, *(link[0] for link in self._other_links.get_group(fid))]
+    def iterate_links(self, fids: Iterable[int]) -> Iterator[tuple[int, bytes, int]]:
+        """Yield the parent FID, the name and the FID of each link to `fids`."""
+        get_inode = self.inodes.get
+        for fid in fids:
+            inode = get_inode(fid)
+            if inode is not None and inode.link_count and inode.name:
+                yield inode.parent_fid, inode.name, fid
+                if inode.link_count > 1:
+                    yield from ((*link, fid) for link in self._other_links.get_group(fid))
 
     def check_operation(self, operation: NamespaceOperation) -> None:
         """Raise `OSError` unless the local parts of `operation` can be applied."""
@@ -110,7 +120,7 @@ class Namespace:
         if isinstance(operation, Create):
             if self.is_local(fid):
                 parent = operation.parent or self.get_inode(parent_fid)
-                self.inodes.put(fid, create_inode(operation, parent, time_ns))
+                self.put_inode(fid, create_inode(operation, parent, time_ns))
             self._change_entry(entry, 0, fid, time_ns)
         elif isinstance(operation, Remove):
             self._change_entry(entry, fid, 0, time_ns)
@@ -154,11 +164,11 @@ class Namespace:
         link_count = parent.link_count
         if is_directory(new_fid or old_fid):
             link_count += bool(new_fid) - bool(old_fid)
-        elif parent.mtime_ns == parent.ctime_ns >= time_ns:
+        elif parent.mtime_ns == parent.ctime_ns >= time_ns and parent.version == self.version:
             return
         time_ns = max(time_ns, parent.ctime_ns)
         parent = replace(parent, link_count=link_count, mtime_ns=time_ns, ctime_ns=time_ns)
-        self.inodes.put(entry[0], parent)
+        self.put_inode(entry[0], parent)
 
     def _change_link(
         self, fid: int, old_link: Entry | None, new_link: Entry | None, time_ns: int
@@ -182,7 +192,7 @@ class Namespace:
             link_count = 0
         parent_fid, name = link
         time_ns = max(time_ns, inode.ctime_ns)
-        self.inodes.put(
+        self.put_inode(
             fid,
             replace(
                 inode, link_count=link_count, ctime_ns=time_ns, parent_fid=parent_fid, name=name

@@ -14,6 +14,8 @@ from fidsync.sim import messages
 from fidsync.sim.database import Database
 from fidsync.sim.messages import EntryPage, InodeRows, ServerStats
 from fidsync.sim.metadata.shard import Shard
+from fidsync.source.errors import BatchTooLargeError
+from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 
 ENTRIES_PER_PAGE = 100_000
 
@@ -36,7 +38,7 @@ class ShardReader:
 
     async def read_inodes(self, request: messages.ReadInodes) -> InodeRows:
         rows = bytearray()
-        variable_fields = []
+        variable_fields, variable_bytes = [], 0
         fids = array("q", request.fids)
         get_inode = self._shard.open_snapshot(request.snapshot_name).inodes.get
         async for page in self._database.read_snapshot(request.snapshot_name, fids):
@@ -59,16 +61,16 @@ class ShardReader:
                 if inode.symlink_target or inode.xattrs:
                     xattrs = msgspec.msgpack.encode(inode.xattrs) if inode.xattrs else None
                     variable_fields.append((fid, inode.symlink_target, xattrs))
+                    variable_bytes += len(inode.symlink_target or b"") + len(xattrs or b"")
+                    if variable_bytes > MAX_VARIABLE_FIELD_BYTES and len(fids) > 1:
+                        raise BatchTooLargeError(f"the xattrs of {len(fids)} inodes are too large")
         self._stats.inodes_read += len(fids)
         return InodeRows(bytes(rows), variable_fields)
 
-    async def list_parents(self, request: messages.ListParents) -> set[int]:
-        parent_fids: set[int] = set()
+    async def list_links(self, request: messages.ListLinks) -> EntryPage:
         namespace = self._shard.open_snapshot(request.snapshot_name)
-        fids = array("q", request.fids)
-        async for page in self._database.read_snapshot(request.snapshot_name, fids):
-            parent_fids.update(*map(namespace.list_parents, page))
-        return parent_fids
+        links = namespace.iterate_links(array("q", request.fids))
+        return await self._read_page(_Listing(request.snapshot_name, links))
 
     async def start_listing(self, request: messages.ListEntries) -> EntryPage:
         table = self._shard.open_snapshot(request.snapshot_name).entries

@@ -4,12 +4,14 @@ import asyncio
 import functools
 import itertools
 import logging
+import secrets
 import time
 from array import array
 from collections import defaultdict
 from collections.abc import Sequence
 
 from fidsync.config import SimulatorConfig
+from fidsync.errors import UnreachableError
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
 from fidsync.sim.database import Database
@@ -49,6 +51,7 @@ class MetadataService(Service):
         self._reader = ShardReader(database, self._shard, self.stats)
         self._state_store = StateStore(database)
         self._idle_intervals: dict[int, int] = {}
+        self._boot_id = secrets.token_hex(8)
         database.recover_tables()
         self._shard.load_state()
         # Generations are data versions, so they must increase even if this disk is rolled back.
@@ -74,7 +77,8 @@ class MetadataService(Service):
             messages.ReadInodes: self._reader.read_inodes,
             messages.ListEntries: self._reader.start_listing,
             messages.ContinueListing: self._reader.continue_listing,
-            messages.ListParents: self._reader.list_parents,
+            messages.ListLinks: self._reader.list_links,
+            messages.ListChangedFids: self._list_changed_inodes,
         }
 
     def list_periodic_tasks(self) -> list[PeriodicTask]:
@@ -105,8 +109,7 @@ class MetadataService(Service):
         return FrozenState(self._shard.changelog.current_index, decisions)
 
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
-        snapshot = self._shard.open_snapshot(request.name)
-        self._shard.participant.apply_decisions(request.decisions, snapshot)
+        self._shard.complete_snapshot(request)
 
     def get_stats(self) -> ServerStats:
         self.stats.current_index = self._shard.changelog.current_index
@@ -117,7 +120,14 @@ class MetadataService(Service):
     async def _get_log_state(self, request: messages.GetLogState) -> object:
         state = self._shard.changelog.get_log_state(request.consumer)
         await self.database.commit()
-        return state
+        return *state, self._boot_id
+
+    async def _list_changed_inodes(
+        self, request: messages.ListChangedFids
+    ) -> messages.ChangedFids | None:
+        if not self.has_generation(request.generation):
+            return None
+        return await self._shard.list_changed_inodes(request)
 
     def _close_without_records(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:
         """As in Lustre, a close succeeds during a barrier, and its record is lost."""
@@ -171,27 +181,38 @@ class MetadataService(Service):
         await self.database.commit()
         # Only the home server knows that a file is striped, so its part is destroyed last.
         home, others = slice(0, 1), slice(1, None)
-        striped_fids = await self._destroy_objects(fids, home, includes_striped=False)
-        await self._destroy_objects(striped_fids, others, includes_striped=True)
-        await self._destroy_objects(striped_fids, home, includes_striped=True)
+        reachable_fids = set(fids)
+        striped_fids = await self._destroy_objects(fids, home, False, reachable_fids)
+        await self._destroy_objects(striped_fids, others, True, reachable_fids)
+        await self._destroy_objects(striped_fids, home, True, reachable_fids)
         for fid in fids:
             table.put(fid, None)
+            if fid not in reachable_fids:
+                table.put(fid, True)  # At the end of the queue, where it delays no other file.
         await asyncio.sleep(len(self._storage_servers) / _DESTROY_REQUESTS_PER_SECOND)
 
     async def _destroy_objects(
-        self, fids: list[int], stripes: slice, includes_striped: bool
+        self, fids: list[int], stripes: slice, includes_striped: bool, reachable_fids: set[int]
     ) -> list[int]:
+        """Return the striped files. Remove from `reachable_fids` those with a server down."""
         server_count = len(self._storage_servers)
         fids_by_home = defaultdict(list)
-        for fid in fids:
+        for fid in reachable_fids.intersection(fids):
             fids_by_home[fid % server_count].append(fid)
         tasks = []
         for group in fids_by_home.values():
             request = messages.DestroyObjects(group, includes_striped)
             for index in list_stripe_servers(group[0], server_count)[stripes]:
-                tasks.append(asyncio.create_task(self._storage_servers[index].call(request)))
+                call = self._storage_servers[index].try_call(request)
+                tasks.append((group, asyncio.create_task(call)))
             await self.database.slicer.yield_if_due()
-        return list(itertools.chain.from_iterable(await asyncio.gather(*tasks)))
+        striped_fids = []
+        for group, task in tasks:
+            if isinstance(outcome := await task, UnreachableError):
+                reachable_fids.difference_update(group)
+            else:
+                striped_fids += outcome
+        return striped_fids
 
     async def _reclaim_space(self) -> None:
         self._reader.discard_abandoned_listings()

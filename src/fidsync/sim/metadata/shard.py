@@ -11,7 +11,7 @@ from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType
 from fidsync.sim import operations
 from fidsync.sim.database import Database
 from fidsync.sim.layout import is_directory, is_regular_file
-from fidsync.sim.messages import ExecuteBatch
+from fidsync.sim.messages import ChangedFids, CreateSnapshot, ExecuteBatch, ListChangedFids
 from fidsync.sim.metadata import attributes
 from fidsync.sim.metadata.changelog import Changelog
 from fidsync.sim.metadata.coordinator import Coordinator, Transaction
@@ -19,13 +19,16 @@ from fidsync.sim.metadata.handles import Handles
 from fidsync.sim.metadata.namespace import Entry, Namespace
 from fidsync.sim.metadata.participant import Participant
 from fidsync.sim.operations import Inode, NamespaceOperation, Query, create_os_error
-from fidsync.sim.tables import GroupTable, Table
+from fidsync.sim.tables import GroupTable
 from fidsync.sim.transport import Peer
+from fidsync.sim.versions import VersionedTable
 
 # The flags of TRUNC, SETATTR and time records name the attributes that were set.
 _ATTRIBUTE_FLAGS = {"atime_ns": 0x1, "mtime_ns": 0x2, "mode": 0x10, "uid": 0x20, "gid": 0x40}
 _CTIME_FLAG = 0x4
 _TRUNCATE_FLAGS = 0xE
+# A disk restored from a copy has forgotten its latest grants, whose FIDs are in use elsewhere.
+_GRANTS_SKIPPED_PER_START = 1024
 _CREATION_RECORD_TYPES = {
     stat.S_IFREG: RecordType.CREATE,
     stat.S_IFDIR: RecordType.MKDIR,
@@ -39,10 +42,9 @@ class Shard:
     ) -> None:
         self._database = database
         self._shard_index = shard_index
-        self._inodes = Table[int, Inode](int, Inode)
+        self._inodes = VersionedTable(database, "inodes", Inode)
         self._entries = GroupTable[bytes, int](bytes, int)
         self._other_links = GroupTable[Entry, bool](Entry, bool)
-        database.add_table("inodes", self._inodes, in_snapshots=True)
         database.add_table("entries", self._entries, in_snapshots=True)
         database.add_table("other_links", self._other_links, in_snapshots=True)
         self.changelog = Changelog(database, clock_skew_seconds)
@@ -66,7 +68,11 @@ class Shard:
 
     def load_state(self) -> None:
         """Rebuild what is derived from the recovered tables."""
+        self._inodes.load_state()
+        self.namespace.version = self._database.counters.get("inode_version", 0)
         self.changelog.load_state()
+        if grant_number := self._database.counters.get("grant_number"):
+            self._database.counters.put("grant_number", grant_number + _GRANTS_SKIPPED_PER_START)
         self.handles.load_state()
         self.participant.load_state()
         if self.namespace.is_local(ROOT_FID) and not self._inodes.rows:
@@ -85,6 +91,22 @@ class Shard:
             self._other_links.snapshots[name],
             release_inode=lambda _fid: None,
         )
+
+    def complete_snapshot(self, request: CreateSnapshot) -> None:
+        snapshot = self.open_snapshot(request.name)
+        snapshot.version = self.namespace.version
+        self.participant.apply_decisions(request.decisions, snapshot)
+        if not self.namespace.version:
+            self._database.counters.put("first_inode_version", request.generation)
+        self.namespace.version = max(self.namespace.version, request.generation)
+        self._database.counters.put("inode_version", self.namespace.version)
+
+    async def list_changed_inodes(self, request: ListChangedFids) -> ChangedFids | None:
+        """Return None for a cut by release 0.1, which stored no inode versions."""
+        first_version = self._database.counters.get("first_inode_version")
+        if first_version is None or request.generation < first_version:
+            return None
+        return await self._inodes.list_changed_fids(request)
 
     def execute_query(self, query: Query) -> object:
         match query:
@@ -164,7 +186,7 @@ class Shard:
     def _set_attributes(self, operation: operations.SetAttributes, batch: ExecuteBatch) -> None:
         fid = operation.fid
         inode = self.namespace.get_inode(fid)
-        self._inodes.put(fid, attributes.set_attributes(inode, operation, batch.time_ns))
+        self.namespace.put_inode(fid, attributes.set_attributes(inode, operation, batch.time_ns))
         names = {name for name in _ATTRIBUTE_FLAGS if getattr(operation, name) is not None}
         flags = _CTIME_FLAG + sum(_ATTRIBUTE_FLAGS[name] for name in names)
         if names - {"atime_ns", "mtime_ns"}:
@@ -175,5 +197,7 @@ class Shard:
 
     def _set_xattr(self, operation: operations.SetXattr, batch: ExecuteBatch) -> None:
         inode = self.namespace.get_inode(operation.fid)
-        self._inodes.put(operation.fid, attributes.set_xattr(inode, operation, batch.time_ns))
+        self.namespace.put_inode(
+            operation.fid, attributes.set_xattr(inode, operation, batch.time_ns)
+        )
         self.changelog.append_record(RecordType.SETXATTR, operation.fid, xattr_name=operation.name)

@@ -23,10 +23,11 @@ Extents = tuple[Extent, ...]  # Sorted and disjoint.
 
 class StoredObject(Row, frozen=True):
     size: int = 0  # The file's size is the maximum over its servers, and so are the next two.
-    data_version: int = 0
+    version: int = 0
     write_time_ns: int = 0
     is_striped: bool = False  # Set only on the home server.
     extents: Extents = ()
+    striped_version: int = 0  # The version at which `is_striped` was set.
 
 
 def find_overlap(extents: Extents, start: int, end: int) -> slice:

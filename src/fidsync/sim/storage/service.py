@@ -5,6 +5,7 @@ increase on all servers alike, so one number, the maximum over a file's servers,
 changes before a snapshot from those after it.
 """
 
+import asyncio
 import errno
 import functools
 import struct
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
+from fidsync.errors import UnreachableError
 from fidsync.rpc.protocol import Request
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages, operations
@@ -34,7 +36,8 @@ from fidsync.sim.storage.extents import (
     replace_extents,
 )
 from fidsync.sim.tables import Table
-from fidsync.sim.transport import Peer, call_peers
+from fidsync.sim.transport import Peer
+from fidsync.sim.versions import VersionedTable
 from fidsync.source.errors import UnreadableFileError
 
 _BYTES_PER_SLICE = 1 << 20
@@ -49,10 +52,10 @@ class StorageService(Service):
     def __init__(self, database: Database, storage_servers: list[Peer]) -> None:
         super().__init__(database)
         self._storage_servers = storage_servers
-        self._objects = Table[int, StoredObject](int, StoredObject)
-        database.add_table("objects", self._objects, in_snapshots=True)
+        self._objects = VersionedTable(database, "objects", StoredObject)
         self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
         database.recover_tables()
+        self._objects.load_state()
         self._cleaner = Cleaner(database, self._objects)
         self._data_version = database.counters.get("data_version", 1)
         self.barrier.last_generation = self._data_version
@@ -65,6 +68,7 @@ class StorageService(Service):
             messages.DestroyObjects: self._destroy_objects,
             messages.ReadObjects: self._read_objects,
             messages.ListRanges: self._list_ranges,
+            messages.ListChangedFids: self._objects.list_changed_fids,
             messages.ReadData: self._read_data,
         }
 
@@ -95,10 +99,17 @@ class StorageService(Service):
         self._data_version = max(self._data_version, request.generation)
         self.database.counters.put("data_version", self._data_version)
 
-    async def _relay_request(self, relayed: messages.RelayRequest) -> list[Any]:
-        servers = self._storage_servers[relayed.start_index : relayed.end_index]
+    async def _relay_request(self, relayed: messages.RelayRequest) -> messages.RelayReply:
         request: Request[Any] = relayed.request
-        return await call_peers(servers, request)
+        indexes = relayed.server_indexes
+        calls = (self._storage_servers[index].try_call(request) for index in indexes)
+        reply = messages.RelayReply([], {})
+        for index, outcome in zip(indexes, await asyncio.gather(*calls), strict=True):
+            if isinstance(outcome, UnreachableError):
+                reply.failures[index] = str(outcome)
+            else:
+                reply.replies.append(outcome)
+        return reply
 
     def _execute_query(self, objects: dict[int, StoredObject], query: Query) -> object:
         match query:
@@ -114,23 +125,27 @@ class StorageService(Service):
     def _modify_object(self, operation: StorageOperation, time_ns: int) -> int:
         fid = operation.fid
         stored = self._objects.get(fid, _EMPTY_OBJECT)
-        extents = stored.extents
+        extents, version = stored.extents, self._data_version
         if isinstance(operation, operations.Write):
             extents = self._insert_extent(fid, extents, self._store_data(extents, operation))
             size = max(stored.size, operation.offset + len(operation.data))
         elif isinstance(operation, operations.Truncate):
             size = operation.size
             if extents and size < min(stored.size, extents[-1].end):
-                hole = Extent(size, extents[-1].end, HOLE, self._data_version)
+                hole = Extent(size, extents[-1].end, HOLE, version)
                 extents = self._insert_extent(fid, extents, hole)
         elif isinstance(operation, operations.SetUnreadable):
             self._unreadable_fids.put(fid, operation.is_unreadable or None)
             return 0
         else:
-            self._objects.put(fid, replace(stored, is_striped=True))
+            if not stored.is_striped:
+                stored = replace(stored, is_striped=True, version=version, striped_version=version)
+                self._objects.put(fid, stored)
             return 0
         time_ns = max(time_ns, stored.write_time_ns + 1)
-        stored = StoredObject(size, self._data_version, time_ns, stored.is_striped, extents)
+        stored = StoredObject(
+            size, version, time_ns, stored.is_striped, extents, stored.striped_version
+        )
         self._objects.put(fid, stored)
         return int(stored.is_striped)
 
@@ -200,24 +215,27 @@ class StorageService(Service):
             for fid in page:
                 if row := get_object(fid):
                     rows += _OBJECT_ROW.pack(
-                        fid, row.size, row.data_version, row.write_time_ns, row.is_striped
+                        fid, row.size, row.version, row.write_time_ns, row.is_striped
                     )
         return rows
 
     async def _list_ranges(self, request: messages.ListRanges) -> Ranges:
         ranges = bytearray()
-        striped_fids = []
+        striped_versions = []
         get_object = self._objects.snapshots[request.snapshot_name].get
         versions = struct.iter_unpack("2q", request.versions)
         async for page in self.database.read_snapshot(request.snapshot_name, versions):
             for fid, version in page:
                 stored = get_object(fid) or _EMPTY_OBJECT
                 if stored.is_striped:
-                    striped_fids.append(fid)
+                    # While the file had one stripe, its snapshot may have omitted the other
+                    # servers, whose versions then lag. All that they have of it is new.
+                    is_new = 0 <= version < stored.striped_version
+                    striped_versions.append((fid, 0 if is_new else version))
                 for extent in stored.extents:
                     if extent.address != HOLE if version < 0 else extent.data_version > version:
                         ranges += _RANGE.pack(fid, extent.start, extent.end - extent.start)
-        return Ranges(bytes(ranges), striped_fids)
+        return Ranges(bytes(ranges), striped_versions)
 
     async def _read_data(self, request: messages.ReadData) -> Buffer:
         await self.database.log.sync_frames(self.database.snapshots[request.snapshot_name])

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from collections.abc import Sequence
 from typing import cast
 
 from pyroaring import BitMap64
@@ -17,12 +18,13 @@ from fidsync.sim.client.driver import Driver
 from fidsync.sim.client.fid_api import FidApi
 from fidsync.sim.client.path_api import PathApi
 from fidsync.sim.connections import (
-    Connections,
     broadcast_request,
     execute_calls,
     get_simulator_config,
 )
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
+from fidsync.source.simulator.cursor import Cursor, decode_cursor, encode_cursor
+from fidsync.source.simulator.servers import Servers
 
 
 class _Barrier(Barrier, frozen=True):
@@ -58,8 +60,8 @@ class SimulatorShard:
         self._server.call(messages.DeregisterConsumer(consumer))
 
     def get_log_state(self, consumer: str) -> LogState:
-        current_index, fields = self._server.call(messages.GetLogState(consumer))
-        return LogState(current_index, Consumer(*fields) if fields else None)
+        current_index, fields, boot_id = self._server.call(messages.GetLogState(consumer))
+        return LogState(current_index, Consumer(*fields) if fields else None, boot_id)
 
     def read_records(self, start_index: int, end_index: int) -> Buffer:
         return self._server.call(messages.ReadRecords(start_index, end_index))
@@ -71,9 +73,9 @@ class SimulatorShard:
 class SimulatorSource:
     def __init__(self, config: Config) -> None:
         self._source_config = get_simulator_config(config)
-        self._connections = Connections(config)
-        self._metadata_servers = self._connections.metadata_servers
-        self._snapshot_generations: dict[str, int] = {}
+        self._servers = Servers(config)
+        self._metadata_servers = self._servers.metadata_servers
+        self._snapshot_barriers: dict[str, Barrier] = {}
         self.shards: list[Shard] = [SimulatorShard(server) for server in self._metadata_servers]
 
     def get_identity(self) -> str:
@@ -83,55 +85,75 @@ class SimulatorSource:
         shards = broadcast_request(self._metadata_servers, messages.GetStats())
         return sum(shard.inode_count for shard in shards)
 
+    def get_free_fraction(self) -> float:
+        replies = self._servers.call_available_servers(messages.GetStats())
+        return min(stats.free_fraction for stats in replies)
+
     def freeze(self, timeout_seconds: float) -> Barrier:
+        self._servers.wait_for_restarts()
+        down_names = self._servers.list_down_names()
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
         try:
-            states = self._connections.call_all_servers(
-                messages.Freeze(generation, timeout_seconds)
-            )
+            request = messages.Freeze(generation, timeout_seconds)
+            states = self._servers.call_servers(request, down_names)
         except FidsyncError:
             with contextlib.suppress(FidsyncError):
-                self._connections.call_all_servers(messages.Thaw(generation))
+                self._servers.call_available_servers(messages.Thaw(generation))
             raise
         indexes = [state.current_index for state in states[: len(self.shards)]]
         decisions = {key: value for state in states for key, value in state.decisions.items()}
-        return _Barrier(generation, indexes, decisions)
+        return _Barrier(generation, indexes, decisions, unavailable_servers=down_names)
 
     def thaw(self, barrier: Barrier) -> float | None:
-        durations = self._connections.call_all_servers(messages.Thaw(barrier.generation))
+        request = messages.Thaw(barrier.generation)
+        durations = self._servers.call_servers(request, barrier.unavailable_servers)
         return None if None in durations else max(cast(list[float], durations))
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         assert isinstance(barrier, _Barrier)
         request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
-        self._connections.call_all_servers(request)
-        self._snapshot_generations[name] = barrier.generation
+        self._servers.call_servers(request, barrier.unavailable_servers)
+        self._snapshot_barriers[name] = barrier
 
     def list_snapshots(self) -> list[str]:
-        names = self._connections.call_all_servers(messages.ListSnapshots())
+        names = self._servers.call_available_servers(messages.ListSnapshots())
         return sorted(set(itertools.chain.from_iterable(names)))
 
     def destroy_snapshot(self, name: str) -> None:
-        self._connections.call_all_servers(messages.DestroySnapshot(name))
-        self._snapshot_generations.pop(name, None)
+        self._servers.call_available_servers(messages.DestroySnapshot(name))
+        self._snapshot_barriers.pop(name, None)
 
-    def open_snapshot(self, name: str) -> Snapshot:
+    def open_snapshot(self, name: str, unavailable_servers: Sequence[str] = ()) -> Snapshot:
         from fidsync.source.simulator.snapshot import SimulatorSnapshot
 
-        return SimulatorSnapshot(self._connections, name, self._source_config.report_changed_ranges)
+        reports_ranges = self._source_config.report_changed_ranges
+        return SimulatorSnapshot(self._servers, name, unavailable_servers, reports_ranges)
 
     def list_open_files(self) -> BitMap64:
         fids = broadcast_request(self._metadata_servers, messages.ListOpenFiles())
         return BitMap64(itertools.chain.from_iterable(fids))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
-        """There are none: clients write only through open handles, and cache nothing.
-
-        A server that is rolled back would change data without a record, so that is an error.
-        """
-        if cursor:
-            self._connections.call_all_servers(messages.CheckGeneration(int(cursor)))
-        return UnloggedChanges(BitMap64(), b"%d" % self._snapshot_generations[snapshot_name])
+        """A server that is rolled back would change data without a trace, so that is an error."""
+        barrier = self._snapshot_barriers[snapshot_name]
+        previous = decode_cursor(cursor) if cursor else Cursor(0, {})
+        omitted = {name: previous.get_generation(name) for name in barrier.unavailable_servers}
+        next_cursor = encode_cursor(Cursor(barrier.generation, omitted))
+        if not cursor:
+            return UnloggedChanges(BitMap64(), next_cursor)
+        storage_generations = {
+            server: previous.get_generation(name)
+            for server, name in self._servers.storage_names.items()
+            if name not in omitted
+        }
+        generations = dict.fromkeys(self._metadata_servers, previous.generation)
+        self._servers.execute_calls(
+            (server, messages.CheckGeneration(generation))
+            for server, generation in (generations | storage_generations).items()
+            if generation
+        )
+        fids = self._servers.list_changed_fids(snapshot_name, storage_generations)
+        return UnloggedChanges(fids, next_cursor)
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:
         pass
@@ -141,7 +163,7 @@ class SimulatorSource:
         requested_fids, pending_fids = BitMap64(), fids
         while pending_fids:
             requested_fids |= pending_fids
-            groups = self._connections.split_by_shard(pending_fids)
+            groups = self._servers.split_by_shard(pending_fids)
             parent_fids = BitMap64()
             for reply in execute_calls((shard, messages.GetLinks(part)) for shard, part in groups):
                 links |= reply
@@ -161,12 +183,12 @@ class SimulatorSource:
         return {fid: paths[fid] or b"/" for fid in fids if fid in paths}
 
     def resolve_path(self, path: bytes) -> int | None:
-        paths = PathApi(FidApi(len(self.shards), len(self._connections.storage_servers)))
-        with contextlib.closing(Driver(self._connections, INACTIVITY_TIMEOUT_SECONDS)) as driver:
+        paths = PathApi(FidApi(len(self.shards), len(self._servers.storage_servers)))
+        with contextlib.closing(Driver(self._servers, INACTIVITY_TIMEOUT_SECONDS)) as driver:
             try:
                 return driver.run_task(paths.resolve_path(path, follow_symlinks=False))
             except OSError:  # An errno describes the path; a failure is an UnreachableError.
                 return None
 
     def close(self) -> None:
-        self._connections.close()
+        self._servers.close()

@@ -1,6 +1,5 @@
 """Reads a snapshot of the simulated file system into columns."""
 
-import itertools
 import stat
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -9,12 +8,24 @@ import polars as pl
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, has_file_type
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    INODE_SCHEMA,
+    RANGE_SCHEMA,
+    has_file_type,
+    to_bitmap,
+)
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.encoding import Buffer
+from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
 from fidsync.sim import layout, messages
-from fidsync.sim.connections import FIDS_PER_REQUEST, Connections, execute_calls
+from fidsync.sim.connections import FIDS_PER_REQUEST
 from fidsync.sim.layout import STRIPE_BYTES
+from fidsync.source.errors import BatchTooLargeError
+from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
+from fidsync.source.simulator.cursor import decode_cursor
+from fidsync.source.simulator.servers import Servers
 
 Integers = NDArray[np.int64]
 
@@ -24,16 +35,23 @@ _VARIABLE_FIELD_SCHEMA = {name: INODE_SCHEMA[name] for name in ("fid", "symlink_
 
 
 class SimulatorSnapshot:
-    def __init__(self, connections: Connections, name: str, reports_changed_ranges: bool) -> None:
-        self._connections = connections
+    def __init__(
+        self,
+        servers: Servers,
+        name: str,
+        omitted_names: Sequence[str],
+        reports_changed_ranges: bool,
+    ) -> None:
+        self._servers = servers
         self._name = name
+        self._omitted_names = frozenset(omitted_names)
         self._reports_changed_ranges = reports_changed_ranges
-        self._stripe_count = min(len(connections.storage_servers), layout.MAX_STRIPE_COUNT)
+        self._stripe_count = min(len(servers.storage_servers), layout.MAX_STRIPE_COUNT)
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        replies = execute_calls(
+        replies = self._servers.execute_calls(
             (server, messages.ReadInodes(self._name, part))
-            for server, part in self._connections.split_by_shard(fids)
+            for server, part in self._servers.split_by_shard(fids)
         )
         columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
         columns |= self._read_object_attributes(columns["fid"])
@@ -42,6 +60,8 @@ class SimulatorSnapshot:
             _VARIABLE_FIELD_SCHEMA,
             orient="row",
         )
+        if len(replies) > 1 and variable_fields.estimated_size() > MAX_VARIABLE_FIELD_BYTES:
+            raise BatchTooLargeError(f"the xattrs of {len(fids)} inodes are too large")
         write_time_ns = pl.col("write_time_ns")
         return (
             pl.LazyFrame(columns)
@@ -61,9 +81,32 @@ class SimulatorSnapshot:
         )
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
-        groups = list(self._connections.split_by_shard(fids))
-        calls = [(server, messages.ListEntries(self._name, part)) for server, part in groups]
-        for (server, _), page in zip(groups, execute_calls(calls), strict=True):
+        return self._list_entries(messages.ListEntries, fids)
+
+    def list_links(self, fids: BitMap64) -> pl.DataFrame:
+        return pl.concat([ENTRY_SCHEMA.to_frame(), *self._list_entries(messages.ListLinks, fids)])
+
+    def select_unavailable(self, fids: BitMap64) -> BitMap64:
+        down_names = self._omitted_names.union(self._servers.list_down_names())
+        if not down_names:
+            return BitMap64()
+        is_down = np.array([name in down_names for name in self._servers.storage_names.values()])
+        has_stripe_down = np.any([np.roll(is_down, -i) for i in range(self._stripe_count)], axis=0)
+        values = _select_regular_files(np.frombuffer(fids.to_array(), np.int64))
+        homes = values % len(is_down)
+        uncertain_fids = values[has_stripe_down[homes] & ~is_down[homes]]
+        objects = self._read_objects(uncertain_fids, np.zeros_like(uncertain_fids))
+        affected_fids = np.append(
+            values[is_down[homes]], objects["fid"][objects["is_striped"] == 1]
+        )
+        return to_bitmap(self.list_links(to_bitmap(pl.Series(affected_fids)))["fid"])
+
+    def _list_entries(
+        self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64
+    ) -> Iterator[pl.DataFrame]:
+        groups = list(self._servers.split_by_shard(fids))
+        calls = [(server, request_type(self._name, part)) for server, part in groups]
+        for (server, _), page in zip(groups, self._servers.execute_calls(calls), strict=True):
             while True:
                 parent_fids = np.frombuffer(page.parent_fids, np.uint64)
                 child_fids = np.frombuffer(page.fids, np.uint64)
@@ -78,14 +121,12 @@ class SimulatorSnapshot:
         return {}  # The simulator never migrates a directory.
 
     def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
-        return None
+        shards = self._servers.metadata_servers
+        generations = dict.fromkeys(shards, decode_cursor(cursor).generation)
+        return self._servers.list_changed_fids(self._name, generations)
 
     def list_parents(self, fids: BitMap64) -> BitMap64:
-        replies = execute_calls(
-            (server, messages.ListParents(self._name, part))
-            for server, part in self._connections.split_by_shard(fids)
-        )
-        return BitMap64(itertools.chain.from_iterable(replies))
+        return to_bitmap(self.list_links(fids)["parent_fid"])
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         values = np.frombuffer(fids.to_array(), np.int64)
@@ -106,7 +147,7 @@ class SimulatorSnapshot:
                 indexes, lengths[indexes].cumsum() // _BYTES_PER_REQUEST
             )
         ]
-        replies = execute_calls(
+        replies = self._servers.execute_calls(
             (server, messages.ReadData(self._name, parts[indexes].tobytes()))
             for server, indexes in groups
         )
@@ -125,7 +166,7 @@ class SimulatorSnapshot:
 
     def _read_object_attributes(self, fids: Integers) -> dict[str, Integers]:
         """Return the maximum over its storage servers of each attribute of the sorted `fids`."""
-        regular_fids = fids[fids & layout.FID_TYPE_MASK == 0]
+        regular_fids = _select_regular_files(fids)
         objects = [self._read_objects(regular_fids, np.zeros_like(regular_fids))]
         striped_fids = objects[0]["fid"][objects[0]["is_striped"] == 1]
         objects.append(self._read_objects(*self._expand_other_stripes(striped_fids)))
@@ -137,7 +178,7 @@ class SimulatorSnapshot:
         return columns
 
     def _read_objects(self, fids: Integers, stripe_indexes: Integers) -> dict[str, Integers]:
-        replies = execute_calls(
+        replies = self._servers.execute_calls(
             (server, messages.ReadObjects(self._name, fids[indexes].tobytes()))
             for server, indexes in self._group_by_server(fids, stripe_indexes)
         )
@@ -146,8 +187,8 @@ class SimulatorSnapshot:
     def _list_ranges(self, fids: Integers, data_versions: Integers) -> pl.DataFrame:
         versions = np.column_stack([fids, data_versions])
         replies = self._request_ranges(versions, np.zeros_like(fids))
-        striped_fids = np.array([fid for reply in replies for fid in reply.striped_fids], np.int64)
-        striped_versions = versions[np.isin(fids, striped_fids)]
+        rows = [row for reply in replies for row in reply.striped_versions]
+        striped_versions = np.array(rows, np.int64).reshape(-1, 2)
         replies += self._request_ranges(*self._expand_other_stripes(striped_versions))
         columns = _unpack_columns((reply.ranges for reply in replies), RANGE_SCHEMA.names())
         return pl.DataFrame(columns).cast(RANGE_SCHEMA).sort("fid", "offset")
@@ -155,7 +196,7 @@ class SimulatorSnapshot:
     def _request_ranges(
         self, versions: Integers, stripe_indexes: Integers
     ) -> list[messages.Ranges]:
-        return execute_calls(
+        return self._servers.execute_calls(
             (server, messages.ListRanges(self._name, versions[indexes].tobytes()))
             for server, indexes in self._group_by_server(versions[:, 0], stripe_indexes)
         )
@@ -169,12 +210,19 @@ class SimulatorSnapshot:
         self, fids: Integers, stripe_indexes: Integers
     ) -> Iterator[tuple[Client, Integers]]:
         """Yield storage servers, each with ascending indexes of the stripes that it stores."""
-        servers = self._connections.storage_servers
+        servers = self._servers.storage_servers
         server_indexes = (fids + stripe_indexes % self._stripe_count) % len(servers)
         order = server_indexes.astype(np.uint16).argsort(kind="stable")  # A radix sort.
         for indexes in _split_runs(order, server_indexes[order]):
             for start in range(0, len(indexes), FIDS_PER_REQUEST):
-                yield servers[server_indexes[indexes[0]]], indexes[start:][:FIDS_PER_REQUEST]
+                server = servers[server_indexes[indexes[0]]]
+                if (name := self._servers.storage_names[server]) in self._omitted_names:
+                    raise UnreachableError(f"snapshot {self._name} omits storage server {name}")
+                yield server, indexes[start:][:FIDS_PER_REQUEST]
+
+
+def _select_regular_files(fids: Integers) -> Integers:
+    return np.extract((fids & layout.FID_TYPE_MASK == 0) & (fids != ROOT_FID), fids)
 
 
 def _to_arrays(frame: pl.DataFrame) -> list[Integers]:

@@ -1,0 +1,162 @@
+"""Calls to the servers of a simulated file system, some of whose storage servers may be down."""
+
+import math
+import threading
+import time
+from collections.abc import Collection, Iterable
+from typing import Any, cast
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.config import Config
+from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
+from fidsync.sim import messages
+from fidsync.sim.connections import Connections, get_simulator_config, require_replies, try_calls
+
+# A cut waits this long for a storage server, so that a restart does not cause a partial point.
+RESTART_TIMEOUT_SECONDS = 3.0
+
+_PROBE_INTERVAL_SECONDS = 0.1
+_MAX_DIRECT_STORAGE_SERVERS = 8
+# After a failure a server is called directly, because only its relay may be cut off from it.
+_DIRECT_CALL_SECONDS = 600.0
+
+
+class Servers(Connections):
+    """A storage server that fails a call is down until it answers a background probe."""
+
+    def __init__(self, config: Config) -> None:
+        super().__init__(config)
+        names = [node.name for node in get_simulator_config(config).storage_servers]
+        self.storage_names = dict(zip(self.storage_servers, names, strict=True))
+        self._storage_indexes = {server: i for i, server in enumerate(self.storage_servers)}
+        self._failure_times: dict[Client, float] = {}
+        self._down_servers: set[Client] = set()
+        self._condition = threading.Condition()
+        self._closed = threading.Event()
+
+    def close(self) -> None:
+        self._closed.set()
+        super().close()
+
+    def list_down_names(self) -> list[str]:
+        with self._condition:
+            return sorted(self.storage_names[server] for server in self._down_servers)
+
+    def wait_for_restarts(self) -> None:
+        """Wait until every storage server is up, or has been down for the restart timeout."""
+        with self._condition:
+            while self._down_servers:
+                failure_time = max(self._failure_times[server] for server in self._down_servers)
+                timeout = failure_time + RESTART_TIMEOUT_SECONDS - time.monotonic()
+                if not self._condition.wait(timeout):
+                    return
+
+    def execute_calls(self, calls: Iterable[tuple[Client, Request[ReplyT]]]) -> list[ReplyT]:
+        outcomes = self._try_calls(list(calls))
+        return require_replies(outcomes)
+
+    def call_available_servers(self, request: Request[ReplyT]) -> list[ReplyT]:
+        """Send the idempotent `request` to all servers but the storage servers that are down."""
+        omitted_names = set(self.list_down_names())
+        while True:
+            try:
+                return self.call_servers(request, omitted_names)
+            except UnreachableError:
+                if omitted_names.issuperset(down_names := self.list_down_names()):
+                    raise
+                omitted_names.update(down_names)
+
+    def call_servers(
+        self, request: Request[ReplyT], omitted_names: Collection[str] = ()
+    ) -> list[ReplyT]:
+        """Return the replies of the metadata servers in order, then those of the storage servers.
+
+        Many storage servers are reached through relays, so that the duration of a barrier grows
+        with the square root of their number.
+        """
+        start_time = time.monotonic()
+        direct_servers, groups = self._plan_relays(omitted_names)
+        calls: list[tuple[Client, Request[Any]]] = [(server, request) for server in direct_servers]
+        for group in groups:
+            indexes = [self._storage_indexes[server] for server in group]
+            calls.append((group[0], messages.RelayRequest(indexes, cast(Any, request))))
+        outcomes = self._try_calls(calls)
+        results = outcomes[: len(direct_servers)]
+        reply_type = get_reply_type(request.__class__)
+        for outcome in outcomes[len(direct_servers) :]:
+            if isinstance(outcome, FidsyncError):
+                results.append(outcome)
+                continue
+            results += [msgspec.convert(reply, reply_type) for reply in outcome.replies]
+            for index, message in outcome.failures.items():
+                self._mark_down(self.storage_servers[index], start_time)
+                results.append(UnreachableError(message))
+        return require_replies(results)
+
+    def list_changed_fids(
+        self, snapshot_name: str, generations: dict[Client, int]
+    ) -> BitMap64 | None:
+        """Return what changed on each server after its generation, or None if one cannot tell."""
+        fids = BitMap64()
+        start_indexes = dict.fromkeys(generations, 0)
+        while start_indexes:
+            pages = self.execute_calls(
+                (server, messages.ListChangedFids(snapshot_name, generations[server], start_index))
+                for server, start_index in start_indexes.items()
+            )
+            for server, page in zip(list(start_indexes), pages, strict=True):
+                if page is None:
+                    return None
+                fids |= BitMap64.deserialize(page.fids)
+                if page.next_index is None:
+                    del start_indexes[server]
+                else:
+                    start_indexes[server] = page.next_index
+        return fids
+
+    def _plan_relays(
+        self, omitted_names: Collection[str]
+    ) -> tuple[list[Client], list[list[Client]]]:
+        """Return the servers to call directly, and groups whose first member is their relay."""
+        servers = [key for key, name in self.storage_names.items() if name not in omitted_names]
+        if len(servers) <= _MAX_DIRECT_STORAGE_SERVERS:
+            return self.metadata_servers + servers, []
+        direct_servers: list[Client] = [*self.metadata_servers]
+        relayed_servers: list[Client] = []
+        cutoff_time = time.monotonic() - _DIRECT_CALL_SECONDS
+        for server in servers:
+            has_failed = self._failure_times.get(server, -math.inf) > cutoff_time
+            (direct_servers if has_failed else relayed_servers).append(server)
+        size = math.isqrt(len(servers))
+        starts = range(0, len(relayed_servers), size)
+        return direct_servers, [relayed_servers[start : start + size] for start in starts]
+
+    def _try_calls(
+        self, calls: list[tuple[Client, Request[ReplyT]]]
+    ) -> list[ReplyT | FidsyncError]:
+        start_time = time.monotonic()
+        outcomes = try_calls(calls)
+        for (server, _), outcome in zip(calls, outcomes, strict=True):
+            if isinstance(outcome, UnreachableError) and server in self.storage_names:
+                self._mark_down(server, start_time)
+        return outcomes
+
+    def _mark_down(self, server: Client, failure_time: float) -> None:
+        with self._condition:
+            if server not in self._down_servers:
+                self._down_servers.add(server)
+                self._failure_times[server] = failure_time
+                threading.Thread(target=self._probe_server, args=[server], daemon=True).start()
+
+    def _probe_server(self, server: Client) -> None:
+        server.close()  # Its idle connections have probably failed too.
+        while not self._closed.wait(_PROBE_INTERVAL_SECONDS):
+            if try_calls([(server, messages.ProbeDisk())]) == [None]:
+                with self._condition:
+                    self._down_servers.remove(server)
+                    self._condition.notify_all()
+                return
