@@ -13,7 +13,7 @@ import typer
 from benchmarks.recovery import measure_fidsync
 from benchmarks.testbed import create_testbed
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 
@@ -30,7 +30,7 @@ def run_in_batches(client, create_task, count):
 
 
 def generate_chunk(index):
-    return random.Random(index).randbytes(CHUNK_BYTES)
+    return random.Random(index).randbytes(BLOCK_BYTES)
 
 
 def measure_window(testbed, label, apply_changes):
@@ -62,7 +62,7 @@ def create_deep_tree_and_links(client):
 
 def create_large_file(client, chunk_count):
     for index in range(chunk_count):
-        client.write_file("large", generate_chunk(index), index * CHUNK_BYTES)
+        client.write_file("large", generate_chunk(index), index * BLOCK_BYTES)
 
 
 def create_wide_directory(client, entry_count):
@@ -82,8 +82,8 @@ def check_restored_tree(root, entry_count, chunk_count):
     with open(descriptor, "rb") as file:
         assert (file.read(), os.fstat(descriptor).st_nlink) == (b"deep", LINK_COUNT)
     with (root / "large").open("rb") as file:
-        assert file.read(CHUNK_BYTES) == bytes(4096) + generate_chunk(0)[4096:]
-        assert all(file.read(CHUNK_BYTES) == generate_chunk(i) for i in range(1, chunk_count))
+        assert file.read(BLOCK_BYTES) == bytes(4096) + generate_chunk(0)[4096:]
+        assert all(file.read(BLOCK_BYTES) == generate_chunk(i) for i in range(1, chunk_count))
 
 
 def run_benchmark(

@@ -5,6 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import pyarrow.compute  # noqa: F401  # Polars imports it lazily, which fails without privileges.
 import pytest
 
 from fidsync.recovery.destination import steps, update

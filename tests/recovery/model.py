@@ -10,11 +10,11 @@ import struct
 from collections import Counter
 
 import msgspec
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.repository.format.packs import CHUNK_BYTES
-from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS, PENDING
 from tests.repository.model import Window
 from tests.support.trees import add_first_links
 
@@ -40,8 +40,23 @@ class Node:
     chunks: dict = dataclasses.field(default_factory=dict)  # Offset to data.
 
     def write_chunk(self, index, data):
-        self.chunks[index * CHUNK_BYTES] = data
-        self.size = max(self.size, index * CHUNK_BYTES + len(data))
+        """Replace a whole block."""
+        self.punch_hole(index * BLOCK_BYTES, BLOCK_BYTES)
+        self.write_extent(index * BLOCK_BYTES, data)
+
+    def write_extent(self, offset, data):
+        data = data[: BLOCK_BYTES - offset % BLOCK_BYTES]  # No row crosses a block boundary.
+        self.punch_hole(offset, len(data))
+        self.chunks[offset] = data
+        self.size = max(self.size, offset + len(data))
+
+    def punch_hole(self, start, length):
+        parts = {}
+        for offset, data in sorted(self.chunks.items()):
+            tail_offset = max(offset, start + length)
+            head, tail = data[: max(start - offset, 0)], data[tail_offset - offset :]
+            parts |= {key: part for key, part in [(offset, head), (tail_offset, tail)] if part}
+        self.chunks = parts
         self.data_version += 1
 
     def truncate(self, size):
@@ -57,6 +72,10 @@ class Model:
         self.random = random.Random(seed)
         self.nodes = {ROOT_FID: Node(stat.S_IFDIR | 0o755)}
         self.entries = {}  # (parent FID, name) to FID.
+        self.exclude_patterns = []
+        self.pending = {}  # FID to length. A length of 0 means that the inode is pending too.
+        self.unavailable_servers = []
+        self._published_pending = {}
         self._last_fid = ROOT_FID
         self._published_nodes, self._published_entries = {}, {}
 
@@ -80,8 +99,8 @@ class Model:
 
     def add_file(self, path, data=b"", mode=0o644, **fields):
         node = Node(stat.S_IFREG | mode, **fields)
-        for offset in range(0, len(data), CHUNK_BYTES):
-            node.write_chunk(offset // CHUNK_BYTES, data[offset : offset + CHUNK_BYTES])
+        for offset in range(0, len(data), BLOCK_BYTES):
+            node.write_chunk(offset // BLOCK_BYTES, data[offset : offset + BLOCK_BYTES])
         return self.add_node(self.get_key(path), node)
 
     def link(self, path, new_path):
@@ -98,12 +117,15 @@ class Model:
         self.add_directory("run", xattrs={b"system.posix_acl_default": ACL_755})
         self.add_directory("run/read-only", 0o555, xattrs={b"user.\xfe": b"\x00\xff"})
         self.add_file("run/read-only/data", b"frozen", 0o444, xattrs={b"user.model": b"v1"})
-        self.add_file("run/output", self.random.randbytes(2 * CHUNK_BYTES + 5))
+        self.add_file("run/output", self.random.randbytes(2 * BLOCK_BYTES + 5))
         self.add_file(
             "run/tool", b"#!/bin/sh", 0o4755, xattrs={b"system.posix_acl_access": ACL_755}
         )
+        self["run/output"].write_extent(1000, b"header")
+        self["run/output"].punch_hole(BLOCK_BYTES + 7, 9000)
+        self["run/output"].write_extent(self["run/output"].size, b"appended")
         self.add_file(b"\xff new\nline \x1b[31m")
-        self.add_file("sparse", size=5 * CHUNK_BYTES)
+        self.add_file("sparse", size=5 * BLOCK_BYTES)
         self["sparse"].write_chunk(3, bytes(500_000) + b"data" + bytes(500_000))
         self.add_node((ROOT_FID, b"symlink"), Node(stat.S_IFLNK | 0o777, symlink_target=b"../\xff"))
         self.add_node((ROOT_FID, b"fifo"), Node(stat.S_IFIFO | 0o620))
@@ -128,10 +150,20 @@ class Model:
     def publish_verbatim(self, time_ns=0):
         excluded = BitMap64(fid for fid, node in self.nodes.items() if node.data_version is None)
         window = Window(self.repository, time_ns=time_ns, excluded_fids=excluded)
+        if self.unavailable_servers:
+            cut = replace(window.plan.cut, unavailable_servers=self.unavailable_servers)
+            window = Window(self.repository, cut=cut, excluded_fids=excluded)
+        window.rows |= {PARENTS: {}, PENDING: {}}
+        base = self.repository.open_plan_view(window.plan_id)
+        for fid in self._published_pending.keys() - self.pending.keys():
+            window.add_row(PENDING, (fid, 0, 0), deleted=True, resets_file=False)
+        for fid, length in self.pending.items() - self._published_pending.items():
+            window.add_row(PENDING, (fid, 0, 0), length=length, deleted=False, resets_file=False)
         for key, fid in self._published_entries.items() - self.entries.items():
             window.add_row(ENTRIES, key, fid=fid, deleted=True)
         for key, fid in self.entries.items() - self._published_entries.items():
             window.add_row(ENTRIES, key, fid=fid, deleted=False)
+            window.add_row(PARENTS, (fid, *key), deleted=False)
         for fid in self._published_nodes.keys() - self.nodes.keys():
             window.add_row(INODES, (fid,), deleted=True)
             window.set_chunk(fid, 0, None, resets_file=True)
@@ -140,10 +172,9 @@ class Model:
                 fields = {name: value for name, value in vars(node).items() if name != "chunks"}
                 fields["xattrs"] = msgspec.msgpack.encode(node.xattrs) if node.xattrs else None
                 window.add_row(INODES, (fid,), deleted=False, **fields)
-                for offset in old.chunks | node.chunks:
-                    if old.chunks.get(offset) != node.chunks.get(offset):
-                        window.set_chunk(fid, offset, node.chunks.get(offset))
-        window.publish()
+                _add_chunk_rows(window, base, fid, old.chunks, node.chunks)
+        window.publish(unread_fids=BitMap64(self.pending), exclude_patterns=self.exclude_patterns)
+        self._published_pending = dict(self.pending)
         self._published_nodes, self._published_entries = copy.deepcopy(self.nodes), {**self.entries}
         return window.point_id
 
@@ -183,6 +214,7 @@ class Model:
         key, fid = choose(list(self.entries.items()) or [(None, ROOT_FID)])
         node = self.nodes[fid]
         actions = {"create": 6, "rename": 5, "link": 2, "remove": 1, "write": 5, "setattr": 2}
+        actions["patch"] = 5
         match self.random.choices(list(actions), actions.values())[0]:
             case "create" if new_key not in self.entries:
                 file = Node(stat.S_IFREG | 0o644, size=8, chunks={0: self.random.randbytes(8)})
@@ -201,7 +233,13 @@ class Model:
             case "write" if stat.S_ISREG(node.mode):
                 data = self.random.randbytes(choose([1, 5000])).ljust(choose([0, 8192]), b"\0")
                 node.write_chunk(choose([0, 1, 70]), data)
-                node.truncate(choose([node.size] * 4 + [0, CHUNK_BYTES + 100, 80 * CHUNK_BYTES]))
+                node.truncate(choose([node.size] * 4 + [0, BLOCK_BYTES + 100, 80 * BLOCK_BYTES]))
+            case "patch" if stat.S_ISREG(node.mode):
+                for _ in range(3):
+                    offset = choose([0, *node.chunks]) + choose([0, 3, 4090])
+                    node.write_extent(choose([offset, node.size]), self.random.randbytes(9))
+                    node.punch_hole(choose(list(node.chunks)) + choose([0, 2]), choose([0, 3, 9]))
+                node.truncate(max(node.size - choose([0, 4]), 0))
             case "setattr" if not stat.S_ISLNK(node.mode):
                 node.mode = stat.S_IFMT(node.mode) | choose([0o500, 0o755, 0o1777])
                 node.mtime_ns = self.random.randrange(10**18)
@@ -216,12 +254,34 @@ class Model:
             self.entries = previous
 
 
+def _add_chunk_rows(window, base, fid, old_chunks, chunks):
+    """The remains of a stored chunk become slices of it."""
+    for offset in old_chunks.keys() - chunks.keys():
+        window.set_chunk(fid, offset, None)
+    for offset, data in sorted(chunks.items() - old_chunks.items()):
+        location = None
+        for old_offset, old_data in old_chunks.items():
+            if old_offset <= offset and old_data.startswith(data, offset - old_offset):
+                row = next(base.scan_table(CHUNKS, (fid, old_offset))).row(0, named=True)
+                location = row | {
+                    "length": len(data),
+                    "chunk_length": row["chunk_length"] or row["length"],
+                    "offset_in_chunk": (row["offset_in_chunk"] or 0) + offset - old_offset,
+                    "resets_file": False,
+                }
+        window.set_chunk(fid, offset, data, location=location)
+
+
 def _describe_node(node):
     is_file = stat.S_ISREG(node.mode)
     digest = hashlib.sha256()
+    blocks = {}
     for offset, data in sorted(node.chunks.items()):
+        start = offset - offset % BLOCK_BYTES
+        blocks[start] = blocks.get(start, b"").ljust(offset - start, b"\0") + data
+    for offset, data in blocks.items():
         if data.strip(b"\0"):
-            length = min(CHUNK_BYTES, node.size - offset)
+            length = min(BLOCK_BYTES, node.size - offset)
             digest.update(offset.to_bytes(8) + data.ljust(length, b"\0"))
     copied_fields = ["mode", "uid", "gid", "mtime_ns", "device", "symlink_target", "xattrs"]
     return {name: getattr(node, name) for name in copied_fields} | {

@@ -7,12 +7,12 @@ from typing import NamedTuple
 import pytest
 
 from fidsync.recovery.restore import restore_point
-from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 
-DATA = random.Random(0).randbytes(16 * CHUNK_BYTES)
+DATA = random.Random(0).randbytes(16 * BLOCK_BYTES)
 
 
 class Cost(NamedTuple):
@@ -38,7 +38,7 @@ def replicate_changes(cluster):
     before = read_counters()
     request_sync(cluster.config, 120)
     pairs = zip(before, read_counters(), strict=True)
-    return Cost(*(round((end - start) / CHUNK_BYTES) for start, end in pairs))
+    return Cost(*(round((end - start) / BLOCK_BYTES) for start, end in pairs))
 
 
 def restore_file(cluster, name, directory):
@@ -53,7 +53,7 @@ def test_small_changes_to_a_10_gib_file(cluster, client, tmp_path):
     assert replicate_changes(cluster) == (16, 16)
     client.write_file("large", b"x" * 4096, offset + 4096)
     assert replicate_changes(cluster) == (1, 1)
-    client.write_file("large", DATA[:CHUNK_BYTES], 10 << 30)
+    client.write_file("large", DATA[:BLOCK_BYTES], 10 << 30)
     assert replicate_changes(cluster) == (1, 1)
     client.rename("large", "renamed")
     client.link("renamed", "linked")
@@ -62,7 +62,7 @@ def test_small_changes_to_a_10_gib_file(cluster, client, tmp_path):
     assert replicate_changes(cluster) == (0, 0)
     with restore_file(cluster, "linked", tmp_path).open("rb") as file:
         assert file.seek(0, os.SEEK_DATA) == offset
-        assert file.read() == DATA[:4096] + b"x" * 4096 + DATA[8192:] + DATA[:CHUNK_BYTES]
+        assert file.read() == DATA[:4096] + b"x" * 4096 + DATA[8192:] + DATA[:BLOCK_BYTES]
 
 
 @pytest.mark.parametrize("method", ["rename", "recreate", "truncate"])
@@ -80,7 +80,7 @@ def test_replaced_checkpoint_reuses_its_unchanged_chunks(cluster, client, tmp_pa
 
 
 def test_256_tib_sparse_file_costs_only_its_data(cluster, client):
-    for offset in (0, 1 << 47, (1 << 48) - CHUNK_BYTES):
-        client.write_file("sparse", DATA[:CHUNK_BYTES], offset)
+    for offset in (0, 1 << 47, (1 << 48) - BLOCK_BYTES):
+        client.write_file("sparse", DATA[:BLOCK_BYTES], offset)
     assert replicate_changes(cluster) == (3, 3)
     assert cluster.run_json("verify", "--against-source", "--workers", 1)["problems"] == []

@@ -1,3 +1,4 @@
+import errno
 import os
 import shutil
 
@@ -5,6 +6,7 @@ import pytest
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
+from fidsync.recovery.destination import content
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
 from fidsync.recovery.tree import PathNotFoundError
@@ -121,6 +123,35 @@ def test_only_changed_chunks_are_written(model, tmp_path, monkeypatch, last_inde
     update_mirror(model, tmp_path / "mirror")
     assert [data for _, data, _ in writes] == [b"new"]
     assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+
+
+@pytest.mark.parametrize("start", [0, 100 << 20])
+@pytest.mark.parametrize("can_punch_holes", [True, False])
+def test_extents_are_updated_in_place(model, tmp_path, monkeypatch, start, can_punch_holes):
+    def raise_unsupported(*_arguments):
+        raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP))
+
+    if not can_punch_holes:
+        monkeypatch.setattr(content, "punch_hole", raise_unsupported)
+    model.add_file("file", b"first")
+    file, writes = model["file"], record_calls(monkeypatch, "pwrite")
+    for method, offset, *arguments in [
+        (file.write_extent, 100, b"x" * 10_000),
+        (file.write_extent, 10_100, b"appended"),
+        (file.write_extent, 5000, b"split"),
+        (file.punch_hole, 4000, 1002),
+        (file.punch_hole, 10_100, 8),
+        (file.truncate, 9000),
+        (file.write_extent, 20_000, b"after a hole"),
+    ]:
+        method(start + offset, *arguments)
+        model.publish()
+        writes.clear()
+        update_mirror(model, tmp_path / "mirror")
+        assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+        assert any(data == b"first" for _, data, _ in writes) == (offset == 100)
+        if arguments == [b"appended"]:
+            assert [data for _, data, _ in writes] == arguments
 
 
 def test_new_entries_do_not_inherit_an_acl(model, tmp_path):

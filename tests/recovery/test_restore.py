@@ -13,7 +13,7 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.tree import PathNotFoundError
-from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
 from tests.recovery.model import ACL_755, Model, Node
 from tests.support.cli import run_fidsync, run_fidsync_json
@@ -31,7 +31,7 @@ def test_command_restores_every_kind_of_inode(model, repository_arguments, tmp_p
     assert report["point_id"] == point_id
     assert_trees_equal(tmp_path / "output", model.describe_tree())
     assert (tmp_path / "output/sparse").stat().st_blocks * 512 <= 16384
-    assert (tmp_path / "output/large").stat().st_blocks * 512 <= CHUNK_BYTES
+    assert (tmp_path / "output/large").stat().st_blocks * 512 <= BLOCK_BYTES
 
 
 def test_command_restores_a_directory_as_it_was_at_a_time(model, repository_arguments, tmp_path):
@@ -224,7 +224,7 @@ def test_damaged_pack_stops_the_restore(model, tmp_path):
     model.publish()
     [pack] = tmp_path.rglob("*.pack")
     pack.write_bytes(pack.read_bytes()[:-4] + b"flip")
-    with pytest.raises(CorruptDataError, match=pack.name):
+    with pytest.raises(CorruptDataError, match="is damaged"):
         restore_point(model.repository, tmp_path / "output")
 
 

@@ -1,5 +1,9 @@
 """`fidsync points`."""
 
+from typing import Annotated
+
+import typer
+
 from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_table
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
@@ -9,11 +13,15 @@ from fidsync.recovery.times import format_time, to_datetime
 def run_command(
     config_path: OptionalConfigOption = None,
     url: RepositoryOption = None,
+    includes_partial: Annotated[
+        bool, typer.Option("--partial", help="Also list the points that have pending files.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """List the retained recovery points, oldest first."""
     repository = open_repository(config_path, url)
     manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    points = [point for point in points if point.is_complete or includes_partial]
     labels: dict[int, list[str]] = {point.point_id: [] for point in points}
     for label, point_id in sorted(manifest.holds.items()):
         labels.setdefault(point_id, []).append(label)
@@ -29,6 +37,8 @@ def run_command(
                     "entry_count": point.entry_count,
                     "open_file_count": len(point.open_fids),
                     "excluded_file_count": len(point.excluded_fids),
+                    "is_complete": point.is_complete,
+                    "pending_file_count": point.pending_file_count,
                     "holds": labels[point.point_id],
                 }
                 for point in points

@@ -4,27 +4,25 @@ import errno
 import itertools
 import os
 import stat
-from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 
-import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import FidsyncError
+from fidsync.recovery.destination.content import read_nonzero_data
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.reader import read_extents, read_file_rows
 from fidsync.recovery.tree import Inode, iterate_inodes, read_inode, walk_directories
-from fidsync.repository.format.packs import CHUNK_BYTES, read_chunk_data
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.source.tree import TreeEntry
 from fidsync.text import escape_text
 
 _BATCH_ENTRY_COUNT = 20_000
-_BATCH_BYTES = 32 << 20
 
 Chunks = Iterator[tuple[int, bytes]]
 
@@ -35,19 +33,18 @@ def read_point(store: Store, view: View) -> Iterator[TreeEntry]:
     for level in walk_directories(view, BitMap64([ROOT_FID])):
         # In FID order, the chunks of consecutive files are consecutive too.
         for rows in level.sort("fid").iter_slices(_BATCH_ENTRY_COUNT):
-            files = rows.filter(has_file_type(stat.S_IFREG))
-            ranges = files.select("fid", offset=pl.lit(0, pl.Int64), length="size")
-            chunk_rows = view.read_chunks(ranges)
-            chunk_counts = dict(chunk_rows["fid"].value_counts().iter_rows())
-            all_chunks = _read_stored_chunks(store, chunk_rows)
+            chunk_rows = read_file_rows(view, rows.filter(has_file_type(stat.S_IFREG)))
+            unread_fids = set(chunk_rows["fid"])
+            files = itertools.groupby(read_extents(store, chunk_rows), lambda extent: extent.fid)
             links = rows.select("parent_fid", "name").iter_rows()
             for (parent_fid, name), inode in zip(links, iterate_inodes(rows), strict=True):
                 path = os.path.join(directory_paths[parent_fid], name)
                 if stat.S_ISDIR(inode.mode):
                     directory_paths[inode.fid] = path
-                chunks = itertools.islice(all_chunks, chunk_counts.pop(inode.fid, 0))
+                extents = next(files)[1] if inode.fid in unread_fids else iter(())
+                unread_fids.discard(inode.fid)
+                chunks = ((extent.offset, extent.get_intact_data()) for extent in extents)
                 yield _convert_inode(path, inode, chunks)
-                deque(chunks, maxlen=0)  # Skips the chunks that the caller did not read.
 
 
 def read_directory(root: Path) -> Iterator[TreeEntry]:
@@ -93,12 +90,6 @@ def _convert_inode(path: bytes, inode: Inode, chunks: Chunks) -> TreeEntry:
     )
 
 
-def _read_stored_chunks(store: Store, rows: pl.DataFrame) -> Chunks:
-    batch_index = pl.col("length").cum_sum() // _BATCH_BYTES
-    for _, batch in rows.group_by(batch_index.alias("batch_index"), maintain_order=True):
-        yield from zip(batch["offset"], read_chunk_data(store, batch), strict=True)
-
-
 def _walk_directory(root: Path) -> Iterator[tuple[bytes, bytes, os.stat_result]]:
     """Yield each relative path, an equivalent path that is below PATH_MAX, and its status."""
 
@@ -134,15 +125,4 @@ def _read_xattrs(path: bytes) -> dict[bytes, bytes]:
 
 def _read_file(path: bytes) -> Chunks:
     with closing_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW)) as descriptor:
-        offset = 0
-        while True:
-            try:
-                offset = os.lseek(descriptor, offset, os.SEEK_DATA)
-            except OSError as error:
-                if error.errno != errno.ENXIO:
-                    raise
-                return
-            data = os.pread(descriptor, CHUNK_BYTES - offset % CHUNK_BYTES, offset)
-            if data != bytes(len(data)):  # Not every file system reports its holes.
-                yield offset, data
-            offset += len(data)
+        yield from read_nonzero_data(descriptor, 0, os.fstat(descriptor).st_size)

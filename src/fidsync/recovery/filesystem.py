@@ -16,20 +16,17 @@ import polars as pl
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import FidsyncError
+from fidsync.recovery.reader import assemble_block, read_extents
 from fidsync.recovery.tree import Inode, list_directory, read_inode
-from fidsync.repository.format.packs import (
-    CHUNK_BYTES,
-    SHARED_FRAME_BYTES,
-    read_chunk_data,
-    read_intact_chunks,
-)
+from fidsync.repository.format.packs import SHARED_FRAME_BYTES
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 
 _CACHED_ENTRY_COUNT = 200_000
 _CHUNK_CACHE_BYTES = 256 << 20
 _CACHE_ITEM_OVERHEAD_BYTES = 512
-_READAHEAD_BYTES = 8 * CHUNK_BYTES
+_READAHEAD_BYTES = 8 * BLOCK_BYTES
 _READAHEAD_FILE_COUNT = 64
 _BLOCK_BYTES = 512
 _MAX_NAME_BYTES = 255
@@ -146,8 +143,8 @@ class PointFileSystem:
         end = min(offset + size, inode.size)
         parts = []
         while offset < end:
-            start = offset % CHUNK_BYTES
-            length = min(CHUNK_BYTES - start, end - offset)
+            start = offset % BLOCK_BYTES
+            length = min(BLOCK_BYTES - start, end - offset)
             chunk = self._read_chunk(inode.fid, offset - start)
             parts.append(chunk[start : start + length].ljust(length, b"\0"))
             offset += length
@@ -196,7 +193,7 @@ class PointFileSystem:
     def _read_chunk(self, fid: int, offset: int) -> bytes:
         with self._lock:
             data = self._chunks.get((fid, offset))
-            is_sequential = (fid, offset - CHUNK_BYTES) in self._chunks
+            is_sequential = (fid, offset - BLOCK_BYTES) in self._chunks
         if data is None:
             chunks = self._load_chunks(fid, offset, is_sequential)
             with self._lock:
@@ -206,20 +203,18 @@ class PointFileSystem:
 
     def _load_chunks(self, fid: int, offset: int, is_sequential: bool) -> dict[ChunkKey, bytes]:
         """Read one chunk and those likely to follow; a query costs milliseconds at any size."""
-        ranges = [(fid, offset, _READAHEAD_BYTES if is_sequential else 1)]
+        ranges = [(fid, offset, _READAHEAD_BYTES if is_sequential else BLOCK_BYTES)]
         if offset == 0:  # The files of one job have consecutive FIDs.
             first_fid = fid - fid % _READAHEAD_FILE_COUNT
-            ranges = [(first_fid + index, 0, 1) for index in range(_READAHEAD_FILE_COUNT)]
+            ranges = [(first_fid + index, 0, BLOCK_BYTES) for index in range(_READAHEAD_FILE_COUNT)]
         rows = self._view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
-        requested = rows.filter(fid=fid, offset=offset)
-        # Another pack would cost another request.
-        rows = rows.join(requested, on="pack_key", how="semi")
-        rows = rows.filter((pl.col("fid") == fid) | (pl.col("length") < SHARED_FRAME_BYTES))
-        chunks = {(fid, offset): b""}
-        keys = rows.select("fid", "offset").rows()
-        for key, data in zip(keys, read_intact_chunks(self._store, rows), strict=True):
-            if data is not None:
-                chunks[key] = data
-            elif key == (fid, offset):
-                [chunks[key]] = read_chunk_data(self._store, requested)  # Raises with the cause.
-        return chunks
+        is_small = pl.col("length").sum().over("fid") < SHARED_FRAME_BYTES
+        extents = read_extents(self._store, rows.filter((pl.col("fid") == fid) | is_small))
+        blocks = {(fid, offset): b""}
+        for key, group in itertools.groupby(
+            extents, lambda extent: (extent.fid, extent.offset - extent.offset % BLOCK_BYTES)
+        ):
+            block = list(group)
+            if key == (fid, offset) or all(extent.data is not None for extent in block):
+                blocks[key] = assemble_block(block)
+        return blocks

@@ -30,7 +30,9 @@ def list_versions(repository: Repository, path: bytes) -> list[Version]:
     """Return the versions, oldest first, starting with the first in which `path` exists."""
     versions = []
     with repository.pin_manifest() as manifest:
-        all_points = repository.catalog.list_points(manifest)
+        all_points = [
+            point for point in repository.catalog.list_points(manifest) if point.is_complete
+        ]
         for _, group in itertools.groupby(all_points, lambda point: point.epoch):
             points = list(group)
             view = repository.open_view(manifest, points[-1].point_id)

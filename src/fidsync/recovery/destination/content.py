@@ -1,5 +1,6 @@
 """Writing the data of regular files, with holes preserved."""
 
+import errno
 import os
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,62 +9,88 @@ from typing import NamedTuple
 import numpy as np
 import polars as pl
 
+from fidsync.recovery.reader import Extent, read_extents
 from fidsync.recovery.syscalls import punch_hole
-from fidsync.repository.format.packs import CHUNK_BYTES, read_chunk_data
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import Store
 
-_BLOCK_BYTES = 4096
+_PAGE_BYTES = 4096
 
 
-class Chunk(NamedTuple):
-    offset: int
-    data: bytes | None  # None if the destination file already has it.
+class Content(NamedTuple):
+    """The data of a file, or of a range of it, in offset order."""
+
+    present_ranges: list[tuple[int, int]]  # Start and end of what the destination already has.
+    extents: list[Extent]
 
 
-def load_chunks(store: Store, rows: pl.DataFrame, is_present: pl.Expr) -> dict[int, list[Chunk]]:
+def load_contents(store: Store, rows: pl.DataFrame, is_present: pl.Expr) -> dict[int, Content]:
     """Group chunk `rows` by FID, with the data of those that do not match `is_present`."""
-    chunks: dict[int, list[Chunk]] = defaultdict(list)
-    for fid, offset in rows.filter(is_present).select("fid", "offset").iter_rows():
-        chunks[fid].append(Chunk(offset, None))
-    missing = rows.filter(~is_present)
-    keys = missing.select("fid", "offset").iter_rows()
-    for (fid, offset), data in zip(keys, read_chunk_data(store, missing), strict=True):
-        chunks[fid].append(Chunk(offset, data))
-    return chunks
+    contents: dict[int, Content] = defaultdict(lambda: Content([], []))
+    for fid, offset, length in rows.filter(is_present)["fid", "offset", "length"].iter_rows():
+        contents[fid].present_ranges.append((offset, offset + length))
+    for extent in read_extents(store, rows.filter(~is_present)):
+        contents[extent.fid].extents.append(extent)
+    return contents
 
 
-def discard_stale_data(descriptor: int, start: int, end: int, chunks: list[Chunk]) -> None:
-    """Make bytes `start` to `end` a hole, except for the `chunks` that are already present."""
-    present_offsets = sorted(chunk.offset for chunk in chunks if chunk.data is None)
-    for offset in [*present_offsets, end]:
-        if offset > start:
-            punch_hole(descriptor, start, offset - start)
-        start = offset + CHUNK_BYTES
+def discard_stale_data(descriptor: int, start: int, end: int, content: Content) -> None:
+    """Make bytes `start` to `end` read as zeros, except for `content.present_ranges`."""
+    for present_start, present_end in [*content.present_ranges, (end, end)]:
+        if present_start > start:
+            _zero_range(descriptor, start, present_start)
+        start = present_end
 
 
-def write_chunks(descriptor: int, size: int, chunks: list[Chunk]) -> int:
-    """Write `chunks` into holes of a file of `size` bytes. Return the last write's end offset."""
+def write_content(descriptor: int, size: int, content: Content) -> int:
+    """Write into the zeros of a file of `size` bytes. Return the last write's end offset."""
     end_offset = 0
-    for offset, data in chunks:
-        if data is None or offset >= size:
-            continue
-        for start, end in _find_nonzero_ranges(data[: size - offset]):
+    for extent in content.extents:
+        data = extent.get_intact_data()[: size - extent.offset]
+        for start, end in _find_nonzero_ranges(data, -extent.offset % _PAGE_BYTES):
             while start < end:
-                start += os.pwrite(descriptor, data[start:end], offset + start)
-            end_offset = offset + end
+                start += os.pwrite(descriptor, data[start:end], extent.offset + start)
+            end_offset = extent.offset + end
     return end_offset
 
 
-def _find_nonzero_ranges(data: bytes) -> Iterator[tuple[int, int]]:
-    """Cover `data` except its blocks of zeros, which is how a chunk stores a hole."""
-    block_count = len(data) // _BLOCK_BYTES
-    if block_count == 0:
+def read_nonzero_data(descriptor: int, offset: int, end: int) -> Iterator[tuple[int, bytes]]:
+    """Yield the offset and data of the blocks of a local file that are not holes or zeros."""
+    while offset < end:
+        try:
+            offset = os.lseek(descriptor, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
+            return
+        length = min(BLOCK_BYTES - offset % BLOCK_BYTES, end - offset)
+        if length <= 0 or not (data := os.pread(descriptor, length, offset)):
+            return
+        if data != bytes(len(data)):  # Not every file system reports its holes.
+            yield offset, data
+        offset += len(data)
+
+
+def _zero_range(descriptor: int, start: int, end: int) -> None:
+    try:
+        punch_hole(descriptor, start, end - start)
+    except OSError as error:
+        if error.errno not in (errno.ENOTSUP, errno.ENOSYS):  # Lustre on ZFS before 2.18, NFS 3.
+            raise
+        for offset, data in read_nonzero_data(descriptor, start, end):
+            data_end = offset + len(data)
+            while offset < data_end:
+                offset += os.pwrite(descriptor, bytes(data_end - offset), offset)
+
+
+def _find_nonzero_ranges(data: bytes, first_page_offset: int) -> Iterator[tuple[int, int]]:
+    """Cover `data` except its whole pages of zeros, which is how a chunk stores a hole."""
+    page_count, tail_bytes = divmod(len(data) - first_page_offset, _PAGE_BYTES)
+    if page_count <= 0:
         yield 0, len(data)
         return
-    blocks = np.frombuffer(data, np.uint64, block_count * _BLOCK_BYTES // 8).reshape(
-        block_count, -1
-    )
-    has_partial_block = len(data) % _BLOCK_BYTES > 0
-    is_data = np.concatenate(([False], blocks.max(axis=1) != 0, [has_partial_block, False]))
-    for start, end in np.flatnonzero(np.diff(is_data)).reshape(-1, 2).tolist():
-        yield start * _BLOCK_BYTES, min(end * _BLOCK_BYTES, len(data))
+    words = np.frombuffer(data, np.uint64, page_count * _PAGE_BYTES // 8, first_page_offset)
+    is_nonzero = words.reshape(page_count, -1).max(axis=1) != 0
+    is_data = np.concatenate(([False, first_page_offset > 0], is_nonzero, [tail_bytes > 0, False]))
+    bounds = (np.flatnonzero(np.diff(is_data)) - 1) * _PAGE_BYTES + first_page_offset
+    yield from bounds.clip(0, len(data)).reshape(-1, 2).tolist()

@@ -13,10 +13,10 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.content import (
-    Chunk,
+    Content,
     discard_stale_data,
-    load_chunks,
-    write_chunks,
+    load_contents,
+    write_content,
 )
 from fidsync.recovery.destination.directories import (
     Directories,
@@ -64,7 +64,7 @@ def write_files(task: EntryTask) -> FailureCounts:
             small_files.select("fid", offset=pl.lit(0, pl.Int64), length="size")
         )
         store = open_cached_repository(update.view.url).store
-        chunks = load_chunks(store, rows, is_in_bitmap(existing_fids) & is_in_base(update))
+        chunks = load_contents(store, rows, is_in_bitmap(existing_fids) & is_in_base(update))
 
         # A file inherits an ACL from a directory that already has its attributes.
         inherits_xattrs = update.base is not None or update.target.root_fid == SYNTHETIC_ROOT_FID
@@ -75,7 +75,7 @@ def write_files(task: EntryTask) -> FailureCounts:
         ):
             fid = inode.fid
             has_current_data = fid in existing_fids and (
-                inode.size > TASK_BYTES or any(chunk.data is None for chunk in chunks[fid])
+                inode.size > TASK_BYTES or chunks[fid].present_ranges
             )
             if has_current_data and not inode.is_excluded:
                 link = _relink_file(directories, fid, kept_links[fid], links[fid])
@@ -94,13 +94,13 @@ def write_range(task: RangeTask) -> FailureCounts:
     )
     rows = open_cached_view(update.view).read_chunks(ranges)
     store = open_cached_repository(update.view.url).store
-    chunks = load_chunks(store, rows, is_in_base(update) & (not task.is_new))[task.fid]
+    chunks = load_contents(store, rows, is_in_base(update) & (not task.is_new))[task.fid]
     with open_destination(update, update.target) as (index, directories):
         link = index.list_links("pending", task.fid)[0]
         with closing_descriptor(open_file(directories, link)) as descriptor:
             if not task.is_new:
                 discard_stale_data(descriptor, task.start, task.end, chunks)
-            write_chunks(descriptor, task.end, chunks)
+            write_content(descriptor, task.end, chunks)
     return FailureCounts()
 
 
@@ -113,14 +113,14 @@ def open_file(directories: Directories, link: Link) -> int:
             raise OSError(errno.EINVAL, "Not a regular file", link.name)
         path = f"/proc/self/fd/{handle}"
         make_writable(path)
-        return os.open(path, os.O_WRONLY)
+        return os.open(path, os.O_RDWR)
 
 
 def _create_inode(
     directories: Directories,
     links: list[Link],
     inode: Inode,
-    chunks: list[Chunk],
+    chunks: Content,
     attributes: AttributeWriter,
 ) -> None:
     """Replace whatever has the names: an older version, or the output of an interrupted task."""
@@ -136,12 +136,12 @@ def _create_inode(
 
 
 def _create_first_link(
-    parent: int, name: bytes, inode: Inode, chunks: list[Chunk], attributes: AttributeWriter
+    parent: int, name: bytes, inode: Inode, chunks: Content, attributes: AttributeWriter
 ) -> bool:
     if stat.S_ISREG(inode.mode):
         descriptor = os.open(name, _CREATE_FLAGS, 0o600, dir_fd=parent)
         try:
-            if write_chunks(descriptor, inode.size, chunks) < inode.size and not inode.is_excluded:
+            if write_content(descriptor, inode.size, chunks) < inode.size and not inode.is_excluded:
                 os.ftruncate(descriptor, inode.size)
             attributes.write_attributes(descriptor, inode)
         finally:
@@ -194,12 +194,12 @@ def _patch_file(
     directories: Directories,
     link: Link,
     inode: Inode,
-    chunks: list[Chunk],
+    chunks: Content,
     attributes: AttributeWriter,
 ) -> None:
     with closing_descriptor(open_file(directories, link)) as descriptor:
         os.ftruncate(descriptor, inode.size)
         if inode.size <= TASK_BYTES:
             discard_stale_data(descriptor, 0, inode.size, chunks)
-            write_chunks(descriptor, inode.size, chunks)
+            write_content(descriptor, inode.size, chunks)
             attributes.write_attributes(descriptor, inode)

@@ -26,7 +26,6 @@ from fidsync.recovery.destination.index import (
     open_index,
 )
 from fidsync.recovery.handle import ViewHandle, open_cached_view
-from fidsync.repository.format.packs import CHUNK_BYTES
 from fidsync.repository.format.tables import CHUNKS
 
 # The data of one task. A larger file is written by several tasks.
@@ -126,5 +125,6 @@ def open_destination(update: Update, tree: Tree) -> Iterator[tuple[Index, Direct
 def _list_range_offsets(update: Update, fid: int, size: int, is_new: bool) -> Iterator[int]:
     for page in open_cached_view(update.view).scan_table(CHUNKS, (fid, 0), (fid, size)):
         missing = page if is_new else page.filter(~is_in_base(update))
-        offsets = {page["offset"][0], *missing["offset"].gather_every(TASK_BYTES // CHUNK_BYTES)}
+        task_indexes = missing["length"].cum_sum() // TASK_BYTES
+        offsets = {page["offset"][0], *missing["offset"].filter(task_indexes.is_first_distinct())}
         yield from sorted(offsets - {0})

@@ -1,0 +1,74 @@
+"""Reading file data from `chunks` rows. Mount, restore, mirror and failback all use this."""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple, cast
+
+import numpy as np
+import polars as pl
+
+from fidsync.changelog.fid import format_fid
+from fidsync.errors import CorruptDataError
+from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
+
+_BATCH_BYTES = 32 << 20
+
+
+class Extent(NamedTuple):
+    """Contiguous data within one block of a file. Bytes that no extent covers are zeros."""
+
+    fid: int
+    offset: int
+    data: bytes | None  # None if a part of it is missing or fails its checksum.
+
+    def get_intact_data(self) -> bytes:
+        if self.data is None:
+            raise CorruptDataError(
+                f"the data at offset {self.offset} of FID {format_fid(self.fid)} is damaged in "
+                "the backup; `fidsync verify` names the pack"
+            )
+        return self.data
+
+
+def read_file_rows(view: View, inodes: pl.DataFrame) -> pl.DataFrame:
+    """Return all `chunks` rows of the regular files `inodes`."""
+    return view.read_chunks(inodes.select("fid", offset=pl.lit(0, pl.Int64), length="size"))
+
+
+def read_extents(store: Store, rows: pl.DataFrame) -> Iterator[Extent]:
+    """Yield the verified data of the sorted `chunks` rows, with bounded memory.
+
+    Adjacent rows of a block are joined, so that the caller's cost does not grow with appends.
+    """
+    batch_indexes = np.cumsum(rows["length"].to_numpy()) // _BATCH_BYTES
+    starts = np.flatnonzero(np.diff(batch_indexes, prepend=-1)).tolist()
+    for start, end in itertools.pairwise([*starts, rows.height]):
+        yield from _read_batch(store, rows[start:end])
+
+
+def assemble_block(extents: Iterable[Extent]) -> bytes:
+    """Return a block up to the end of the last of its sorted `extents`, with zeros for holes."""
+    parts, position = [], 0
+    for extent in extents:
+        start, data = extent.offset % BLOCK_BYTES, extent.get_intact_data()
+        parts += [bytes(start - position), data] if start > position else [data]
+        position = start + len(data)
+    return b"".join(parts)
+
+
+def _read_batch(store: Store, rows: pl.DataFrame) -> Iterator[Extent]:
+    chunks = read_intact_chunks(store, rows)
+    fids, offsets, lengths = (rows[name].to_numpy() for name in ("fid", "offset", "length"))
+    is_same_file, gaps = fids[1:] == fids[:-1], offsets[1:] - (offsets + lengths)[:-1]
+    for index in np.flatnonzero(is_same_file & (gaps < 0)):  # Overlapping rows have no meaning.
+        chunks[index + 1] = None
+    is_continued = is_same_file & (gaps == 0) & (offsets[1:] % BLOCK_BYTES > 0)
+    starts = np.flatnonzero(np.append(True, ~is_continued))
+    bounds = itertools.pairwise([*starts.tolist(), rows.height])
+    keys = zip(fids[starts].tolist(), offsets[starts].tolist(), bounds, strict=True)
+    for fid, offset, (start, end) in keys:
+        parts = chunks[start:end]
+        yield Extent(fid, offset, None if None in parts else b"".join(cast(list[bytes], parts)))
