@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
@@ -24,7 +24,7 @@ from fidsync.changelog.fid import union_bitmaps
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
-from fidsync.sim.load.generator import LoadGenerator, populate_files
+from fidsync.sim.load.generator import populate_files
 from fidsync.sim.load.workload import CHECKPOINT_PATH, WorkloadSettings
 from fidsync.sim.stats import read_stats
 from tests.support.waiting import wait_until
@@ -55,7 +55,6 @@ class Benchmark:
     duration_seconds: float
     backlog_records: int
     replicator_cores: list[int]
-    seeds: itertools.count = field(default_factory=lambda: itertools.count(time.time_ns()))
 
     def measure_unreplicated(self):
         print("unreplicated:")
@@ -160,7 +159,7 @@ class Benchmark:
         """Time from `resume` to a point with new files that fill the link for the duration."""
         testbed, link_rate = self.testbed, LinkSettings().bytes_per_second
         workload = msgspec.structs.replace(
-            self.workload, seed=next(self.seeds), mean_file_bytes=LARGE_FILE_BYTES
+            self.workload, seed=time.time_ns(), mean_file_bytes=LARGE_FILE_BYTES
         )
         file_count = round(self.duration_seconds * link_rate / LARGE_FILE_BYTES)
         testbed.run("pause")
@@ -239,10 +238,8 @@ class Benchmark:
 
     @contextlib.contextmanager
     def generate_load(self, rate, prints_report=True):
-        workload = msgspec.structs.replace(self.workload, seed=next(self.seeds))
-        duration_seconds = self.duration_seconds + TIMEOUT_SECONDS
-        with LoadGenerator(self.testbed.config, workload, rate, duration_seconds) as load:
-            wait_until(lambda: load.get_change_count() or load.is_finished(), TIMEOUT_SECONDS)
+        max_seconds = self.duration_seconds + TIMEOUT_SECONDS
+        with self.testbed.generate_load(self.workload, rate, max_seconds) as load:
             yield load
         report = load.wait_for_report()
         assert not report.failed_change_count, report

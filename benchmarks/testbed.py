@@ -5,18 +5,23 @@ import itertools
 import json
 import os
 import signal
+import subprocess
 import tempfile
 import threading
 import time
+import traceback
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
+import msgspec
+import numpy as np
 import psutil
 
 from fidsync.cluster.process import stop_nodes
 from fidsync.repository.repository import Repository
+from fidsync.sim.load.generator import LoadGenerator
 from fidsync.sim.stats import read_stats
 from tests.support.cluster import Cluster
 from tests.support.waiting import wait_until
@@ -44,6 +49,32 @@ class Testbed(Cluster):
 
     def kill_replicator(self):
         stop_nodes(self.select_nodes(*REPLICATOR_ROLES), signal.SIGKILL)
+
+    def set_retention(self, seconds):
+        settings = {"keep_all_seconds": seconds, "keep_hourly_seconds": 0, "keep_daily_seconds": 0}
+        self.update_settings({"retention": settings})
+
+    @contextlib.contextmanager
+    def generate_load(self, workload, rate, max_seconds=86_400):
+        """Yield a running generator. Its seed is new, so that it writes no data a second time."""
+        workload = msgspec.structs.replace(workload, seed=time.time_ns())
+        with LoadGenerator(self.config, workload, rate, max_seconds) as load:
+            wait_until(lambda: load.get_change_count() or load.is_finished(), TIMEOUT_SECONDS)
+            if load.is_finished():
+                load.wait_for_report()
+            yield load
+
+    def count_link_bytes(self):
+        counters = self.get_link_counters()
+        return counters.bytes_to_backup + counters.bytes_to_primary
+
+    def measure_space(self):
+        paths = {"source_GB": self.directory / "nodes", "repository_GB": self.config.repository}
+        space = {"free_memory_GB": psutil.virtual_memory().available / 1e9}
+        for name, path in paths.items():
+            if output := subprocess.run(["du", "-sB1", path], capture_output=True).stdout:
+                space[name] = int(output.split()[0]) / 1e9
+        return space
 
     def read_newest_point(self):
         return self.repository.read_manifest().newest_point
@@ -96,6 +127,7 @@ class Testbed(Cluster):
         start_time = time.monotonic()
         self.run("verify", "--against-source")
         print(f"verify --against-source: passed in {time.monotonic() - start_time:.0f} s")
+        return time.monotonic() - start_time
 
     @contextlib.contextmanager
     def sample_point_ages(self):
@@ -111,11 +143,17 @@ class Testbed(Cluster):
 
     @contextlib.contextmanager
     def report_resources(self):
-        """Print the cores of each role and its busiest node, peak memory, and time per step."""
+        """Print the cores of each role and its busiest node, peak memory, and time per step.
+
+        Yield a dictionary that receives the CPU seconds of each role.
+        """
         processes = {
             psutil.Process(pid): node.role for node in self.list_nodes() if (pid := node.get_pid())
         }
-        peak_bytes = defaultdict(int)
+        for child in psutil.Process().children():
+            if child.status() != psutil.STATUS_ZOMBIE:
+                processes.setdefault(child, "load")
+        peak_bytes, resources = defaultdict(int), {}
 
         def sample_memory():
             for process, role in processes.items():
@@ -123,13 +161,15 @@ class Testbed(Cluster):
                     peak_bytes[role] = max(peak_bytes[role], process.memory_info().rss)
 
         start_time = time.time()
-        start_cpu_seconds = {process: sum(process.cpu_times()[:2]) for process in processes}
+        start_cpu_seconds = {process: _sum_cpu_seconds(process) for process in processes}
         with _call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
-            yield
+            yield resources
+        seconds = time.time() - start_time
         cores = defaultdict(list)
         for process, role in processes.items():
-            cpu_seconds = sum(process.cpu_times()[:2]) - start_cpu_seconds[process]
-            cores[role].append(cpu_seconds / (time.time() - start_time))
+            cpu_seconds = _sum_cpu_seconds(process) - start_cpu_seconds[process]
+            cores[role].append(max(cpu_seconds, 0) / seconds)
+        resources["cpu_s"] = {role: round(sum(values) * seconds) for role, values in cores.items()}
         print(
             "  cores (max):",
             *(f"{role} {sum(values):.1f} ({max(values):.1f})" for role, values in cores.items()),
@@ -138,6 +178,35 @@ class Testbed(Cluster):
         )
         step_seconds = self.sum_step_seconds(start_time)
         print("  steps, s:", *(f"{step} {seconds:.1f}" for step, seconds in step_seconds.items()))
+
+
+def _sum_cpu_seconds(process):
+    """Include the descendants of `process`."""
+    seconds = 0
+    with contextlib.suppress(psutil.NoSuchProcess):
+        seconds += sum(process.cpu_times()[:4])
+        seconds += sum(map(_sum_cpu_seconds, process.children()))
+    return seconds
+
+
+def summarize_ages(ages, name="age"):
+    percentiles = np.percentile(ages, [50, 99, 100]).tolist()
+    return dict(zip([f"{name}_p50_s", f"{name}_p99_s", f"{name}_max_s"], percentiles, strict=True))
+
+
+@contextlib.contextmanager
+def print_summary():
+    """Yield a dictionary, and print it last as one line of JSON, even after a failure."""
+    summary = {}
+    try:
+        yield summary
+    except Exception:
+        traceback.print_exc()
+        summary["failed"] = True
+        raise SystemExit(1) from None
+    finally:
+        rounded = json.loads(json.dumps(summary), parse_float=lambda text: round(float(text), 3))
+        print(json.dumps(rounded, separators=(",", ":")))
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ from fidsync.cli.output import print_json, print_warning
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.sim.load.generator import LoadGenerator, LoadReport, populate_files
-from fidsync.sim.load.workload import MAX_MEAN_FILE_BYTES, WorkloadSettings
+from fidsync.sim.load.workload import MAX_MEAN_FILE_BYTES, Profile, WorkloadSettings
 
 _DEFAULTS = WorkloadSettings()
 
@@ -19,6 +19,13 @@ def run_command(
     config_path: ConfigOption,
     rate: Annotated[float, typer.Option(min=0.01, max=1e9, help="Changes per second.")],
     duration: Annotated[float, typer.Option(min=0, help="Seconds to run.")],
+    profile: Annotated[Profile, typer.Option(help="The kinds of files.")] = _DEFAULTS.profile,
+    output_lifetime: Annotated[
+        float, typer.Option(min=0, help="Seconds until the lab profile deletes an output file.")
+    ] = _DEFAULTS.output_lifetime_seconds,
+    history_size: Annotated[
+        int, typer.Option(min=0, help="Bytes at which the lab profile replaces a history file.")
+    ] = _DEFAULTS.max_history_bytes,
     seed: Annotated[int, typer.Option(help="Seed of the random choices.")] = _DEFAULTS.seed,
     jobs: Annotated[
         int, typer.Option(min=1, max=100_000, help="Number of jobs.")
@@ -39,11 +46,15 @@ def run_command(
 
     Jobs with Zipf-distributed activity create, rewrite, rename and delete files below /jobs, and
     hold logs open. One change in 8 is a cross-directory rename, and one in 240 rewrites the 1 MiB
-    file /jobs/checkpoint. SIGINT or SIGTERM ends the run early, with a report.
+    file /jobs/checkpoint. The lab profile adds growing logs, history and output files below /lab,
+    changes to old files, and readers. SIGINT or SIGTERM ends the run early, with a report.
     """
     config = load_config(config_path)
     settings = WorkloadSettings(
         seed=seed,
+        profile=profile,
+        output_lifetime_seconds=output_lifetime,
+        max_history_bytes=history_size,
         job_count=jobs,
         mean_file_bytes=file_size,
         shard_weights=_parse_weights(shard_weights) if shard_weights else None,
@@ -76,4 +87,7 @@ def _print_report(report: LoadReport) -> None:
     for name, seconds in report.latency_seconds.items():
         print(f"{name} latency: {seconds * 1000:.1f} ms")
     if report.failed_change_count:
-        print_warning(f"{report.failed_change_count:,} changes conflicted with another client")
+        print_warning(
+            f"{report.failed_change_count:,} changes conflicted with another client, "
+            "or needed a storage server that was down"
+        )

@@ -187,8 +187,8 @@ class DeleteState(Request[None]):
     key: str
 
 
-class ListOpenFiles(Request[list[int]]):
-    pass
+class ListOpenFiles(Request[bytes]):
+    """Returns a serialized `BitMap64`."""
 
 
 class GetLinks(CrossSiteRequest[dict[int, tuple[int, bytes]]]):

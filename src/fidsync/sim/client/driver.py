@@ -16,19 +16,20 @@ import threading
 import time
 from collections import deque
 from collections.abc import Generator, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.client import Client, PendingCall
-from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
+from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS, Ping
 from fidsync.sim.connections import Connections, try_calls
 from fidsync.sim.messages import ExecuteBatch, RenewLease
 from fidsync.sim.operations import AnyOperation, Read, Write, create_os_error
 
 T = TypeVar("T")
 Call = tuple[int, AnyOperation]  # The index is into `Connections.servers`.
-Task = Generator[Call | list[Call], Any, T]
+Task = Generator[Call | list[Call] | float, Any, T]  # A float is a delay in seconds.
 
 _MAX_BATCH_OPERATIONS = 2000
 _MAX_BATCH_BYTES = 16 << 20
@@ -38,6 +39,7 @@ _BATCH_INTERVAL_SECONDS_PER_TASK = 20e-6
 _MAX_BATCH_INTERVAL_SECONDS = 0.02
 _MAX_CONFLICT_DELAY_SECONDS = 0.03
 _RESEND_INTERVAL_SECONDS = 0.1
+STORAGE_OUTAGE_SECONDS = 5.0
 _LEASE_RENEWAL_INTERVAL_SECONDS = 5.0
 
 # The operation, its task, and the time at which retries after lock conflicts end.
@@ -47,10 +49,13 @@ _QueuedCall = tuple[AnyOperation, Task[object], float]
 @dataclass(eq=False)
 class _Channel:
     server: Client
+    is_storage: bool
     queue: deque[_QueuedCall] = field(default_factory=deque)
     batch: ExecuteBatch | None = None
     batch_calls: list[_QueuedCall] = field(default_factory=list)
-    batch_deadline: float = 0.0
+    batch_time: float = 0.0
+    is_down: bool = False
+    probe: Future[None] | None = None
     pending_call: PendingCall[list[object]] | None = None
     resend_time: float = 0.0
     next_batch_time: float = 0.0
@@ -66,11 +71,17 @@ class Driver:
 
     def __init__(self, connections: Connections, timeout_seconds: float) -> None:
         self.task_count = 0
+        # If set, the batch for a storage server that is down is resent without a time limit, and
+        # later calls to that server fail with EIO, so that tasks on other files continue.
+        self.tolerates_storage_outages = False
         self._connections = connections
         self._timeout_seconds = timeout_seconds
         self._client_id = secrets.randbits(63)
         self._sequences = itertools.count(1)
-        self._channels = [_Channel(server) for server in connections.servers]
+        self._channels = [_Channel(server, False) for server in connections.metadata_servers]
+        self._channels += [_Channel(server, True) for server in connections.storage_servers]
+        self._probe_executor = ThreadPoolExecutor()
+        self._sleeping_tasks: list[tuple[float, int, Task[object]]] = []
         self._delayed_calls: list[tuple[float, int, _Channel, _QueuedCall]] = []
         self._failure: FidsyncError | None = None
         self._closed = threading.Event()
@@ -78,6 +89,7 @@ class Driver:
 
     def close(self) -> None:
         self._closed.set()
+        self._probe_executor.shutdown(wait=False, cancel_futures=True)
         for channel in self._channels:
             if channel.pending_call:
                 channel.pending_call.close()
@@ -123,8 +135,26 @@ class Driver:
             self._failure = error
             raise
 
+    def count_blocked_calls(self) -> int:
+        """Return the number of calls that wait for a storage server that is down."""
+        return sum(len(channel.batch_calls) for channel in self._channels if channel.is_down)
+
+    def has_runnable_calls(self) -> bool:
+        return bool(self._sleeping_tasks or self._delayed_calls) or any(
+            channel.queue or (channel.batch and not channel.is_down) for channel in self._channels
+        )
+
     def _exchange_batches(self, wake_time: float) -> None:
         now = time.monotonic()
+        while self._sleeping_tasks and self._sleeping_tasks[0][0] <= now:
+            self._resume_task(heapq.heappop(self._sleeping_tasks)[2], None)
+            wake_time = now
+        for channel in self._channels if self.tolerates_storage_outages else ():
+            while channel.is_down and channel.queue:
+                self._resume_task(channel.queue.popleft()[1], -errno.EIO)
+                wake_time = now
+        if self._sleeping_tasks:
+            wake_time = min(wake_time, self._sleeping_tasks[0][0])
         while self._delayed_calls and self._delayed_calls[0][0] <= now:
             _, _, channel, call = heapq.heappop(self._delayed_calls)
             channel.queue.appendleft(call)
@@ -152,13 +182,18 @@ class Driver:
     def _send_batch(self, channel: _Channel) -> None:
         if not channel.batch:
             channel.batch_calls = _take_calls(channel.queue)
-            channel.batch_deadline = time.monotonic() + self._timeout_seconds
+            channel.batch_time = time.monotonic()
             interval = 0 if channel.queue else self.task_count * _BATCH_INTERVAL_SECONDS_PER_TASK
             channel.next_batch_time = time.monotonic() + min(interval, _MAX_BATCH_INTERVAL_SECONDS)
             operations = [call[0] for call in channel.batch_calls]
             sequence = next(self._sequences)
             channel.batch = ExecuteBatch(self._client_id, sequence, time.time_ns(), operations)
+        if channel.probe and not channel.probe.done():
+            channel.resend_time = time.monotonic() + _RESEND_INTERVAL_SECONDS
+            return
         try:
+            if channel.probe:
+                channel.probe = channel.probe.result()
             channel.pending_call = channel.server.send_request(channel.batch)
             channel.resend_time = time.monotonic() + INACTIVITY_TIMEOUT_SECONDS
         except UnreachableError as error:
@@ -167,8 +202,13 @@ class Driver:
     def _schedule_resend(self, channel: _Channel, error: UnreachableError) -> None:
         channel.pending_call = None
         channel.resend_time = time.monotonic() + _RESEND_INTERVAL_SECONDS
-        if channel.resend_time > channel.batch_deadline:
+        waited_seconds = channel.resend_time - channel.batch_time
+        if channel.is_storage and self.tolerates_storage_outages:
+            channel.is_down = waited_seconds > STORAGE_OUTAGE_SECONDS
+        elif waited_seconds > self._timeout_seconds:
             raise error
+        # Connecting to a paused server on this thread would block the tasks of all servers.
+        channel.probe = self._probe_executor.submit(channel.server.call, Ping())
 
     def _receive_results(self, channel: _Channel, pending_call: PendingCall[list[object]]) -> None:
         channel.pending_call = None  # Its connection now returns to the pool, or is closed.
@@ -177,7 +217,7 @@ class Driver:
         except UnreachableError as error:
             self._schedule_resend(channel, error)
             return
-        channel.batch = None
+        channel.batch, channel.is_down = None, False
         channel.resend_time = channel.next_batch_time
         calls, channel.batch_calls = channel.batch_calls, []
         conflict = -errno.EAGAIN
@@ -210,8 +250,10 @@ class Driver:
             return
         if isinstance(call, tuple):
             self._channels[call[0]].queue.append((call[1], task, math.inf))
-        else:
+        elif isinstance(call, list):
             self._submit_concurrent_calls(task, call)
+        else:
+            heapq.heappush(self._sleeping_tasks, (time.monotonic() + call, id(task), task))
 
     def _submit_concurrent_calls(self, task: Task[object], calls: list[Call]) -> None:
         results: dict[int, object] = {}

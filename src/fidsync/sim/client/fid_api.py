@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import random
 import stat
 from collections import defaultdict
 from collections.abc import Iterator
@@ -10,7 +11,7 @@ import msgspec
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.sim import layout, operations
-from fidsync.sim.client.driver import Call, Task
+from fidsync.sim.client.driver import Call, T, Task
 from fidsync.sim.layout import get_shard_index, is_directory, is_regular_file
 from fidsync.sim.messages import DIRECTORY_BYTES
 from fidsync.sim.operations import Create, Inode, StorageOperation, create_os_error
@@ -41,7 +42,8 @@ class Handle(msgspec.Struct, gc=False):
 
 
 class FidApi:
-    def __init__(self, shard_count: int, storage_count: int) -> None:
+    def __init__(self, shard_count: int, storage_count: int, write_back_seconds: float = 0) -> None:
+        self._write_back_seconds = write_back_seconds
         self.shard_count = shard_count
         self._storage_count = storage_count
         self._handle_ids = itertools.count(1)
@@ -66,7 +68,7 @@ class FidApi:
         size = DIRECTORY_BYTES if is_directory(fid) else len(inode.symlink_target or b"")
         write_time_ns = 0
         if is_regular_file(fid):
-            size, write_time_ns = yield from self._get_size_and_write_time(fid)
+            size, write_time_ns = yield from self.get_size_and_write_time(fid)
         return Attributes(
             fid=fid,
             mode=inode.mode,
@@ -202,7 +204,7 @@ class FidApi:
         write_time_ns = 0
         if mtime_ns is not None and is_regular_file(fid):
             # The writer's clock may have been ahead of this client's.
-            _, write_time_ns = yield from self._get_size_and_write_time(fid)
+            _, write_time_ns = yield from self.get_size_and_write_time(fid)
         operation = operations.SetAttributes(fid, mode, uid, gid, atime_ns, mtime_ns, write_time_ns)
         yield get_shard_index(fid), operation
 
@@ -216,7 +218,7 @@ class FidApi:
         handle = Handle(fid, next(self._handle_ids), is_writable)
         yield get_shard_index(fid), operations.Open(fid, handle.handle_id, is_writable, truncates)
         if truncates:
-            yield from self._truncate_objects(fid, 0)
+            yield from self._close_on_error(self._truncate_objects(fid, 0), handle)
         return handle
 
     def close(self, handle: Handle) -> Task[None]:
@@ -246,7 +248,7 @@ class FidApi:
 
     def read(self, fid: int, offset: int = 0, length: int = layout.MAX_FILE_BYTES) -> Task[bytes]:
         _check_range(offset, 0)
-        size, _ = yield from self._get_size_and_write_time(fid)
+        size, _ = yield from self.get_size_and_write_time(fid)
         parts = layout.split_range(fid, offset, min(length, size - offset), self._storage_count)
         calls: list[Call] = [
             (self.shard_count + index, operations.Read(fid, start, part_length))
@@ -259,28 +261,51 @@ class FidApi:
         # TRUNC is logged before the data changes. The handle lists the file as open until then.
         handle_id = next(self._handle_ids)
         yield get_shard_index(fid), operations.Open(fid, handle_id, False, truncates=True)
-        yield from self._truncate_objects(fid, size)
-        yield get_shard_index(fid), operations.Close(handle_id)
+        handle = Handle(fid, handle_id, False)
+        yield from self.run_and_close(self._truncate_objects(fid, size), handle)
+
+    def run_and_close(self, task: Task[T], handle: Handle) -> Task[T]:
+        result = yield from self._close_on_error(task, handle)
+        yield from self.close(handle)
+        return result
+
+    def write_and_close(self, writes: Task[None], handle: Handle) -> Task[None]:
+        """Return once `writes` are durable. With a write-back cache, they follow the CLOSE."""
+        if self._write_back_seconds:
+            return self._write_back(writes, handle)
+        return self.run_and_close(writes, handle)
 
     def create_file(
         self, parent_fid: int, name: bytes, data: bytes, mode: int = 0o644
     ) -> Task[int]:
         """Create exclusively, write and close. Return the FID."""
         handle = yield from self.create(parent_fid, name, mode)
-        yield from self.write(handle, 0, data)
-        yield from self.close(handle)
+        yield from self.write_and_close(self.write(handle, 0, data), handle)
         return handle.fid
 
     def write_file(self, fid: int, offset: int, data: bytes, truncates: bool = False) -> Task[None]:
         """Open, write and close."""
         _check_range(offset, len(data))
         handle = yield from self.open(fid, truncates=truncates)
-        yield from self.write(handle, offset, data)
-        yield from self.close(handle)
+        yield from self.write_and_close(self.write(handle, offset, data), handle)
 
     def set_unreadable(self, fid: int, is_unreadable: bool = True) -> Task[None]:
         """Inject or remove a media error, which affects the file's data in snapshots too."""
         yield self._address_stripes(operations.SetUnreadable(fid, is_unreadable))
+
+    def _close_on_error(self, task: Task[T], handle: Handle) -> Task[T]:
+        # A `finally` clause would also yield when an abandoned generator is closed.
+        try:
+            return (yield from task)
+        except OSError:
+            yield from self.close(handle)
+            raise
+
+    def _write_back(self, writes: Task[None], handle: Handle) -> Task[None]:
+        yield get_shard_index(handle.fid), operations.Close(handle.handle_id)
+        yield random.uniform(0, self._write_back_seconds)
+        yield from writes
+        handle.is_writable = False
 
     def _allocate_fid(self, shard_index: int, file_type: int) -> Task[int]:
         key = shard_index, file_type
@@ -318,7 +343,7 @@ class FidApi:
         if (yield self._address_home(operation)):
             yield self._address_stripes(operation)[1:]
 
-    def _get_size_and_write_time(self, fid: int) -> Task[tuple[int, int]]:
+    def get_size_and_write_time(self, fid: int) -> Task[tuple[int, int]]:
         operation = operations.GetObject(fid)
         size, write_time_ns, is_striped = yield self._address_home(operation)
         if is_striped:

@@ -8,7 +8,7 @@ import errno
 import os
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.sim.client.driver import T, Task
+from fidsync.sim.client.driver import Task
 from fidsync.sim.client.fid_api import Attributes, FidApi, Handle
 from fidsync.sim.layout import is_directory, is_symlink
 from fidsync.sim.operations import create_os_error
@@ -139,25 +139,15 @@ class PathApi:
         """Create the file if needed; write at `offset` or replace the content. Return the FID."""
         flags = os.O_WRONLY | os.O_CREAT | (os.O_TRUNC if offset is None else 0)
         handle = yield from self.open(path, flags)
-        yield from self.run_and_close(self.fids.write(handle, offset or 0, data), handle)
+        yield from self.fids.write_and_close(self.fids.write(handle, offset or 0, data), handle)
         return handle.fid
 
     def read_file(self, path: SourcePath) -> Task[bytes]:
         handle = yield from self.open(path, os.O_RDONLY)
-        return (yield from self.run_and_close(self.fids.read(handle.fid), handle))
+        return (yield from self.fids.run_and_close(self.fids.read(handle.fid), handle))
 
     def set_unreadable(self, path: SourcePath, is_unreadable: bool = True) -> Task[None]:
         yield from self.fids.set_unreadable((yield from self.resolve_path(path)), is_unreadable)
-
-    def run_and_close(self, task: Task[T], handle: Handle) -> Task[T]:
-        # A `finally` clause would also yield when an abandoned generator is closed.
-        try:
-            result = yield from task
-        except OSError:
-            yield from self.fids.close(handle)
-            raise
-        yield from self.fids.close(handle)
-        return result
 
     def _resolve_new_file(self, path: SourcePath) -> Task[tuple[int, bytes]]:
         parent_fid, name = yield from self.resolve_parent(path)

@@ -5,6 +5,7 @@ and latency counts from the scheduled time. A stall of the servers therefore sho
 """
 
 import bisect
+import contextlib
 import gc
 import itertools
 import math
@@ -20,7 +21,8 @@ from fidsync.errors import ConfigurationError
 from fidsync.sim.client.driver import Task
 from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
 from fidsync.sim.connections import get_simulator_config
-from fidsync.sim.load.workload import Workload, WorkloadSettings
+from fidsync.sim.load.lab import PROJECT_COUNT, LabWorkload
+from fidsync.sim.load.workload import Profile, Workload, WorkloadSettings
 from fidsync.sim.stats import read_stats
 
 _RATE_PER_PROCESS = 7000
@@ -32,9 +34,10 @@ _NOT_READY = -1
 class LoadReport(msgspec.Struct):
     duration_seconds: float
     change_count: int
-    failed_change_count: int  # Another client removed or renamed the file.
+    failed_change_count: int  # Another client removed the file, or its storage server is down.
     changes_per_second: float
     record_count: int  # Includes the records of other clients.
+    written_bytes: int  # Without the checkpoint, of which little survives until a cut.
     latency_seconds: dict[str, float]  # By percentile. Empty if no change completed.
 
 
@@ -42,6 +45,7 @@ class LoadReport(msgspec.Struct):
 class _WorkerResult:
     duration_seconds: float = 0.0
     record_count: int = 0
+    written_bytes: int = 0
     failed_change_count: int = 0
     latency_histogram: Counter[int] = field(default_factory=Counter)
 
@@ -57,7 +61,9 @@ class LoadGenerator(ClientPool):
         job_rates = {
             index: rate / (index + 1) / harmonic_sum for index in range(settings.job_count)
         }
-        process_count = min(math.ceil(rate / _RATE_PER_PROCESS), DEFAULT_PROCESS_LIMIT)
+        process_count = min(
+            math.ceil(rate / _RATE_PER_PROCESS), DEFAULT_PROCESS_LIMIT, PROJECT_COUNT
+        )
         partitions = partition_by_weight(job_rates, process_count)
         super().__init__(config, len(partitions))
         self.progress_counters[:] = [_NOT_READY] * len(partitions)
@@ -84,8 +90,15 @@ class LoadGenerator(ClientPool):
             failed_change_count=sum(result.failed_change_count for result in results),
             changes_per_second=histogram.total() / duration_seconds,
             record_count=results[0].record_count,
+            written_bytes=sum(result.written_bytes for result in results),
             latency_seconds=_compute_percentiles(histogram) if histogram else {},
         )
+
+
+def prepare_load(config: Config, settings: WorkloadSettings, rate: float) -> None:
+    """Create the files that a load at `rate` starts with."""
+    with LoadGenerator(config, settings, rate, 0) as generator:
+        generator.wait_for_report()
 
 
 def populate_files(config: Config, settings: WorkloadSettings, file_count: int) -> None:
@@ -120,12 +133,14 @@ def _run_jobs(
     worker: Worker,
 ) -> _WorkerResult:
     client = worker.client
+    client.tolerates_storage_outages = True
     workload = Workload(client, settings, index)
-    jobs = workload.open_jobs({job: rate * duration_seconds for job, rate in job_rates.items()})
+    is_lab = settings.profile == Profile.LAB  # It chooses old files from the whole tree.
+    listed_seconds = math.inf if is_lab else duration_seconds
+    jobs = workload.open_jobs({job: rate * listed_seconds for job, rate in job_rates.items()})
     changes = workload.generate_changes(jobs, list(job_rates.values()))
     changes_per_tick = sum(job_rates.values()) * _TICK_SECONDS
     result = _WorkerResult()
-    gc.freeze()  # Collections that traverse the file lists would count as latency.
 
     def time_change(change: Task[None], scheduled_time: float) -> Task[None]:
         try:
@@ -137,7 +152,15 @@ def _run_jobs(
         result.latency_histogram[bucket] += 1
         worker.progress_counters[index] += 1
 
-    with workload.hold_logs_open(jobs):
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(workload.hold_logs_open(jobs))
+        if is_lab:
+            projects = range(index, PROJECT_COUNT, len(worker.progress_counters))
+            lab = LabWorkload(workload, jobs, sum(job_rates.values()), projects)
+            stack.enter_context(lab.hold_files_open())
+            changes = lab.generate_changes(changes)
+        gc.freeze()  # Collections that traverse the file lists would count as latency.
+        workload.written_bytes = 0
         worker.progress_counters[index] = 0
         while _NOT_READY in worker.progress_counters[:] and not worker.is_stopping:
             time.sleep(_TICK_SECONDS)
@@ -146,15 +169,17 @@ def _run_jobs(
         end_time = start_time + duration_seconds
         started_count = 0
         while (now := time.monotonic()) < end_time and not worker.is_stopping:
-            while scheduled_time <= now and client.task_count < workload.max_concurrency:
+            task_limit = workload.max_concurrency + client.count_blocked_calls()
+            while scheduled_time <= now and client.task_count < task_limit:
                 client.submit_task(time_change(next(changes), scheduled_time))
                 started_count += 1
                 scheduled_time = start_time + started_count // changes_per_tick * _TICK_SECONDS
             delay_seconds = scheduled_time - time.monotonic()
             client.poll_tasks(min(delay_seconds, 0.1) if scheduled_time > now else _TICK_SECONDS)
-        while client.task_count:
+        while client.has_runnable_calls():
             client.poll_tasks()
         result.duration_seconds = time.monotonic() - start_time
+        result.written_bytes = workload.written_bytes
         if index == 0:
             result.record_count = _count_records(worker.config) - start_record_count
     return result

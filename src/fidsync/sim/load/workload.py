@@ -6,6 +6,7 @@ replicator less to merge than a preference for recent files would.
 """
 
 import contextlib
+import enum
 import itertools
 import math
 import random
@@ -14,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
+import numpy as np
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.sim.client import SimulatorClient
@@ -29,6 +31,12 @@ _FILES_PER_DIRECTORY = 1000
 _JOBS_PER_OPEN_LOG = 10
 _LOG_LINE_BYTES = 100
 _MAX_BYTES_IN_FLIGHT = 256 << 20
+_MIN_NUMPY_BYTES = 1024  # NumPy generates bytes faster than `random`, but a call costs more.
+
+
+class Profile(enum.StrEnum):
+    SMALL_FILES = "small-files"
+    LAB = "lab"
 
 
 class WorkloadSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,16 +44,20 @@ class WorkloadSettings(msgspec.Struct, frozen=True, kw_only=True):
     job_count: int = 1000
     mean_file_bytes: int = 1024  # Sizes are distributed exponentially.
     shard_weights: tuple[float, ...] | None = None  # Shares of new directories; equal if None.
+    profile: Profile = Profile.SMALL_FILES
+    # These bound the space that the lab profile uses. A full history file is replaced.
+    output_lifetime_seconds: float = 20.0
+    max_history_bytes: int = 10_000_000
 
 
-_File = tuple[int, bytes, int]  # Parent FID, name and FID.
+File = tuple[int, bytes, int]  # Parent FID, name and FID.
 
 
 @dataclass
 class Job:
     fid: int
     directory_fids: list[int] = field(default_factory=list)  # New files go to the last one.
-    idle_files: list[_File] = field(default_factory=list)  # Those with no change in progress.
+    idle_files: list[File] = field(default_factory=list)  # Those with no change in progress.
     created_file_count: int = 0
 
 
@@ -61,30 +73,32 @@ class Workload:
     def __init__(self, client: SimulatorClient, settings: WorkloadSettings, index: int) -> None:
         self.max_concurrency = _MAX_BYTES_IN_FLIGHT // max(settings.mean_file_bytes, 32 << 10)
         self._client = client
-        self._fids = client.fids
-        self._settings = settings
-        self._random = random.Random(f"{settings.seed}/{index}")
+        self.fids = client.fids
+        self.settings = settings
+        self.random = random.Random(f"{settings.seed}/{index}")
+        self.written_bytes = 0  # Without the checkpoint.
+        self._bit_generator = np.random.SFC64(self.random.getrandbits(64))
         self._logs: list[_Log] = []
         # One replacement at a time, because concurrent renames onto one name starve each other.
         self._may_replace_checkpoint = index == 0
         # Not derived from the seed, so that a repeated run finds its names unused.
         run_id = secrets.token_hex(4).encode()
         self._name_suffixes = (b"%s-%d" % (run_id, number) for number in itertools.count())
-        self._root_fid = client.run_task(self._ensure_directory(ROOT_FID, _ROOT_NAME))
+        self._root_fid = client.run_task(self.ensure_directory(ROOT_FID, _ROOT_NAME))
 
     def open_jobs(self, file_counts: dict[int, float]) -> list[Job]:
         """Create or reopen jobs. `file_counts` maps a job's index to how many old files to list."""
-        return self._run_all(itertools.starmap(self._open_job, file_counts.items()))
+        return self.run_all(itertools.starmap(self._open_job, file_counts.items()))
 
     @contextlib.contextmanager
     def hold_logs_open(self, jobs: list[Job]) -> Iterator[None]:
-        handles = self._run_all(
-            self._fids.create(job.fid, b"log-" + next(self._name_suffixes))
+        handles = self.run_all(
+            self.fids.create(job.fid, b"log-" + next(self._name_suffixes))
             for job in jobs[::_JOBS_PER_OPEN_LOG]
         )
         self._logs = list(map(_Log, handles))
         yield
-        self._run_all(map(self._fids.close, handles))
+        self.run_all(map(self.fids.close, handles))
 
     def generate_changes(self, jobs: list[Job], weights: list[float]) -> Iterator[Task[None]]:
         """Yield changes without end. The caller starts each before it takes the next."""
@@ -96,69 +110,70 @@ class Workload:
             self._change_mode: 12,
         }
         other_changes: dict[Callable[[Job], Task[None]], int] = {
-            self._create_file: 72,
+            self.create_file: 72,
             self._append_to_log: 13,
             self._rewrite_checkpoint: 1,
         }
         counts = file_changes | other_changes
         cycle = [change for change, count in counts.items() for _ in range(count)]
         while True:
-            self._random.shuffle(cycle)
-            drawn_jobs = self._random.choices(jobs, weights, k=len(cycle))
+            self.random.shuffle(cycle)
+            drawn_jobs = self.random.choices(jobs, weights, k=len(cycle))
             for change, job in zip(cycle, drawn_jobs, strict=True):
                 is_possible = job.idle_files or change in other_changes
-                yield change(job) if is_possible else self._create_file(job)
+                yield change(job) if is_possible else self.create_file(job)
 
     def create_files(self, jobs: Iterator[Job]) -> None:
         """Create one file for each element of `jobs`, as fast as the servers allow."""
 
         def create_sequentially() -> Task[None]:
             for job in jobs:
-                yield from self._create_file(job)
+                yield from self.create_file(job)
                 job.idle_files.clear()
 
-        self._run_all(create_sequentially() for _ in range(self.max_concurrency))
+        self.run_all(create_sequentially() for _ in range(self.max_concurrency))
 
-    def _create_file(self, job: Job) -> Task[None]:
+    def create_file(self, job: Job) -> Task[None]:
         job.created_file_count += 1
         if job.created_file_count % _FILES_PER_DIRECTORY == 0:
             yield from self._add_directory(job)
-        parent_fid, name = job.directory_fids[-1], self._create_file_name()
-        fid = yield from self._fids.create_file(parent_fid, name, self._generate_content())
+        parent_fid, name = job.directory_fids[-1], self.create_file_name()
+        fid = yield from self.fids.create_file(parent_fid, name, self._generate_content())
         job.idle_files.append((parent_fid, name, fid))
 
     def _delete_file(self, job: Job) -> Task[None]:
-        yield from self._fids.unlink(*self._take_file(job))
+        yield from self.fids.unlink(*self.take_file(job.idle_files))
 
     def _rewrite_file(self, job: Job) -> Task[None]:
-        _, _, fid = file = self._take_file(job)
-        yield from self._fids.write_file(fid, 0, self._generate_content(), truncates=True)
+        _, _, fid = file = self.take_file(job.idle_files)
+        yield from self.fids.write_file(fid, 0, self._generate_content(), truncates=True)
         job.idle_files.append(file)
 
     def _change_mode(self, job: Job) -> Task[None]:
-        _, _, fid = file = self._take_file(job)
-        yield from self._fids.set_attributes(fid, mode=0o600 | self._random.getrandbits(6))
+        _, _, fid = file = self.take_file(job.idle_files)
+        yield from self.fids.set_attributes(fid, mode=0o600 | self.random.getrandbits(6))
         job.idle_files.append(file)
 
     def _move_file(self, job: Job) -> Task[None]:
         return self._rename_file(job, changes_directory=True)
 
     def _rename_file(self, job: Job, changes_directory: bool = False) -> Task[None]:
-        parent_fid, name, fid = self._take_file(job)
-        new_parent_fid, new_name = parent_fid, self._create_file_name()
+        parent_fid, name, fid = self.take_file(job.idle_files)
+        new_parent_fid, new_name = parent_fid, self.create_file_name()
         while changes_directory and new_parent_fid == parent_fid:
-            new_parent_fid = self._random.choice(job.directory_fids)
-        yield from self._fids.rename(parent_fid, name, new_parent_fid, new_name, fid)
+            new_parent_fid = self.random.choice(job.directory_fids)
+        yield from self.fids.rename(parent_fid, name, new_parent_fid, new_name, fid)
         job.idle_files.append((new_parent_fid, new_name, fid))
 
     def _append_to_log(self, _job: Job) -> Task[None]:
-        log = self._random.choice(self._logs)
+        log = self.random.choice(self._logs)
         offset, log.size = log.size, log.size + _LOG_LINE_BYTES
-        yield from self._fids.write(log.handle, offset, self._random.randbytes(_LOG_LINE_BYTES))
+        yield from self.fids.write(log.handle, offset, self.generate_bytes(_LOG_LINE_BYTES))
 
     def _rewrite_checkpoint(self, _job: Job) -> Task[None]:
         """Rewrite the one file that all clients share."""
-        data = self._random.randbytes(CHECKPOINT_BYTES)
+        data = self.generate_bytes(CHECKPOINT_BYTES)
+        self.written_bytes -= len(data)
         if not self._may_replace_checkpoint:
             yield from self._client.paths.write_file(CHECKPOINT_PATH, data, offset=0)
             return
@@ -169,24 +184,24 @@ class Workload:
             self._may_replace_checkpoint = True
 
     def _replace_checkpoint(self, data: bytes) -> Task[None]:
-        method = self._random.choice(["truncate", "rename", "recreate"])
+        method = self.random.choice(["truncate", "rename", "recreate"])
         if method == "rename":
             name = b"checkpoint-" + next(self._name_suffixes)
-            yield from self._fids.create_file(self._root_fid, name, data)
-            yield from self._fids.rename(self._root_fid, name, self._root_fid, _CHECKPOINT_NAME)
+            yield from self.fids.create_file(self._root_fid, name, data)
+            yield from self.fids.rename(self._root_fid, name, self._root_fid, _CHECKPOINT_NAME)
             return
         if method == "recreate":
             with contextlib.suppress(FileNotFoundError):
-                yield from self._fids.unlink(self._root_fid, _CHECKPOINT_NAME)
+                yield from self.fids.unlink(self._root_fid, _CHECKPOINT_NAME)
         yield from self._client.paths.write_file(CHECKPOINT_PATH, data)
 
     def _open_job(self, job_index: int, file_count: float) -> Task[Job]:
-        job = Job((yield from self._ensure_directory(self._root_fid, b"job-%04d" % job_index)))
-        entries = yield from self._fids.listdir(job.fid)
+        job = Job((yield from self.ensure_directory(self._root_fid, b"job-%04d" % job_index)))
+        entries = yield from self.fids.listdir(job.fid)
         job.directory_fids = [fid for name, fid in entries.items() if name.startswith(b"step-")]
-        for parent_fid in self._random.sample(job.directory_fids, len(job.directory_fids)):
+        for parent_fid in self.random.sample(job.directory_fids, len(job.directory_fids)):
             if len(job.idle_files) < file_count:
-                entries = yield from self._fids.listdir(parent_fid)
+                entries = yield from self.fids.listdir(parent_fid)
                 job.idle_files += [(parent_fid, name, fid) for name, fid in entries.items()]
         while len(job.directory_fids) < 2:
             yield from self._add_directory(job)
@@ -196,34 +211,43 @@ class Workload:
         fid = yield from self._create_directory(job.fid, b"step-" + next(self._name_suffixes))
         job.directory_fids.append(fid)
 
-    def _ensure_directory(self, parent_fid: int, name: bytes) -> Task[int]:
+    def ensure_directory(self, parent_fid: int, name: bytes) -> Task[int]:
+        if fid := (yield from self.fids.find_entry(parent_fid, name)):
+            return fid
         try:
             return (yield from self._create_directory(parent_fid, name))
         except FileExistsError:
-            return (yield from self._fids.lookup(parent_fid, name))
+            return (yield from self.fids.lookup(parent_fid, name))
 
     def _create_directory(self, parent_fid: int, name: bytes) -> Task[int]:
-        shard_indexes = range(self._fids.shard_count)
-        (shard_index,) = self._random.choices(shard_indexes, self._settings.shard_weights)
-        return self._fids.mkdir(parent_fid, name, shard_index=shard_index)
+        shard_indexes = range(self.fids.shard_count)
+        (shard_index,) = self.random.choices(shard_indexes, self.settings.shard_weights)
+        return self.fids.mkdir(parent_fid, name, shard_index=shard_index)
 
-    def _take_file(self, job: Job) -> _File:
-        files = job.idle_files
-        index = self._random.randrange(len(files))
+    def take_file(self, files: list[File]) -> File:
+        index = self.random.randrange(len(files))
         files[index], files[-1] = files[-1], files[index]
         return files.pop()
 
-    def _create_file_name(self) -> bytes:
+    def create_file_name(self) -> bytes:
         return b"field-%s.nc" % next(self._name_suffixes)
 
     def _generate_content(self) -> bytes:
-        size = math.ceil(self._random.expovariate(1) * self._settings.mean_file_bytes)
-        return self._random.randbytes(size)
+        size = math.ceil(self.random.expovariate(1) * self.settings.mean_file_bytes)
+        return self.generate_bytes(size)
 
-    def _run_all(self, tasks: Iterable[Task[T]]) -> list[T]:
+    def generate_bytes(self, length: int) -> bytes:
+        self.written_bytes += length
+        if length < _MIN_NUMPY_BYTES:
+            return self.random.randbytes(length)
+        return self._bit_generator.random_raw(length // 8 + 1).view(np.uint8)[:length].tobytes()
+
+    def run_all(self, tasks: Iterable[Task[T]], concurrency: int | None = None) -> list[T]:
         results = []
-        for outcome in self._client.run_tasks(tasks):
-            if isinstance(outcome, OSError):
-                raise outcome
-            results.append(outcome)
+        remaining_tasks = iter(tasks)
+        while batch := list(itertools.islice(remaining_tasks, concurrency or self.max_concurrency)):
+            for outcome in self._client.run_tasks(batch):
+                if isinstance(outcome, OSError):
+                    raise outcome
+                results.append(outcome)
         return results

@@ -72,7 +72,7 @@ class MetadataService(Service):
             messages.DeregisterConsumer: self._modify_consumer,
             messages.ClearRecords: self._modify_consumer,
             messages.ReadRecords: self._read_records,
-            messages.ListOpenFiles: lambda _: list(self._shard.handles.handle_counts),
+            messages.ListOpenFiles: lambda _: self._shard.handles.open_fids.serialize(),
             messages.GetLinks: self._get_links,
             messages.ReadInodes: self._reader.read_inodes,
             messages.ListEntries: self._reader.start_listing,
@@ -162,7 +162,7 @@ class MetadataService(Service):
         self._idle_intervals.pop(client_id, None)
 
     async def _evict_idle_clients(self) -> None:
-        client_ids = {client_id for client_id, _ in self._shard.handles.list_keys()}
+        client_ids = list(self._shard.handles.client_counts)
         self._idle_intervals = {key: self._idle_intervals.get(key, 0) + 1 for key in client_ids}
         for client_id in client_ids:
             if self._idle_intervals.get(client_id, 0) <= LEASE_TIMEOUT_INTERVALS:

@@ -82,7 +82,7 @@ def _write_blocks(paths: PathApi, operation: trace.Write) -> Task[None]:
         for offset, data in operation.generate_blocks():
             yield from paths.fids.write(handle, offset, data)
 
-    yield from paths.run_and_close(write_all(), handle)
+    yield from paths.fids.write_and_close(write_all(), handle)
 
 
 def _read_segments(lines: Iterable[bytes]) -> Iterator[dict[int, _Stream]]:

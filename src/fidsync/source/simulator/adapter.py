@@ -7,7 +7,7 @@ from typing import cast
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.config import Config
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
@@ -131,7 +131,7 @@ class SimulatorSource:
 
     def list_open_files(self) -> BitMap64:
         fids = broadcast_request(self._metadata_servers, messages.ListOpenFiles())
-        return BitMap64(itertools.chain.from_iterable(fids))
+        return union_bitmaps(map(BitMap64.deserialize, fids))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         """A server that is rolled back would change data without a trace, so that is an error."""
