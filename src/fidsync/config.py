@@ -56,6 +56,10 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     storage_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
     report_changed_ranges: bool = True
     emergency_record_limit: Count = 100_000_000
+    write_back_seconds: SecondsOrZero = 0.0  # Clients write back up to this long after CLOSE.
+    barrier_stops_storage: bool = True
+    barrier_seconds: SecondsOrZero = 0.0  # Time to establish the barrier.
+    snapshot_mount_seconds: SecondsOrZero = 0.0
 
 
 class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):

@@ -7,6 +7,8 @@ class FidsyncError(Exception):
     Subclasses take only a message, so that a remote caller can raise the same class.
     """
 
+    is_request_specific = False  # If true, the error never indicates a faulty server.
+
 
 class ConfigurationError(FidsyncError):
     """The configuration file or a command line argument is invalid."""

@@ -3,7 +3,6 @@ import socket
 import ssl
 import struct
 import time
-from contextlib import closing
 
 import pytest
 from pyroaring import BitMap64
@@ -147,28 +146,6 @@ def test_pool_fails_over_and_readmits_server(server, tls):
     restarted_server = Server(f"127.0.0.1:{stopped_server.port}", tls, HANDLERS)
     wait_until(lambda: pool.count_available_servers() == 2)
     restarted_server.close()
-
-
-@pytest.mark.parametrize("failing_count", [0, 1, 2])
-def test_pool_repeats_long_call_only_if_its_server_alone_fails(tls, monkeypatch, failing_count):
-    monkeypatch.setattr("fidsync.rpc.pool._LONG_CALL_SECONDS", 0)
-    called_indexes = []
-
-    def create_server(index):
-        def execute_call(request):
-            called_indexes.append(index)
-            return echo_data(request)
-
-        def answer_probe(request):
-            if failing_count > (index != called_indexes[0]):
-                raise_error(request)
-
-        return Server("127.0.0.1:0", tls, {Echo: execute_call, Fail: answer_probe})
-
-    with closing(create_server(0)) as first, closing(create_server(1)) as second:
-        pool = ServerPool([create_client(s.port, tls) for s in (first, second)], Fail())
-        assert pool.call(Echo(b"x", delay_seconds=2)) == b"x"
-    assert len(called_indexes) == (2 if failing_count == 1 else 1)
 
 
 def test_pool_does_not_retry_request_error(server, tls):

@@ -1,15 +1,16 @@
 """Blocking client with a pool of connections to one server."""
 
 import socket
+import struct
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Generic
 
 from fidsync.config import TlsConfig, parse_address
-from fidsync.encoding import encode_msgpack
 from fidsync.errors import UnreachableError
+from fidsync.rpc.cancellation import check_cancellation, interrupt_on_cancellation
 from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
     FrameKind,
@@ -17,42 +18,63 @@ from fidsync.rpc.protocol import (
     Request,
     create_tls_context,
     decode_reply,
+    encode_message,
     get_reply_type,
     is_readable,
     receive_frame,
+    require_protocol_version,
     send_frame,
 )
 
 # Firewalls drop idle connections silently, and each such connection would cost one timeout.
 _MAX_IDLE_SECONDS = 60.0
+_DEFAULT_DEADLINE_SECONDS = 600.0
+_NO_LINGER = struct.pack("ii", 1, 0)
 
 
 class Client:
-    """Thread-safe. Connects on demand, and never sends a request twice."""
+    """Thread-safe. Connects on demand, and never sends a request twice.
+
+    A call fails if the server sends nothing for `timeout_seconds`, or only heartbeats for
+    `deadline_seconds`, as when its storage hangs. Each expiry doubles that deadline for the type
+    of the request, so that retries of a request that is merely slow succeed in the end.
+    """
 
     def __init__(
-        self, address: str, tls: TlsConfig, timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS
+        self,
+        address: str,
+        tls: TlsConfig,
+        timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS,
+        deadline_seconds: float = _DEFAULT_DEADLINE_SECONDS,
     ) -> None:
+        create_tls_context(tls, is_server=False)  # Reports invalid files before the first call.
         self.address = address
-        self._context = create_tls_context(tls, is_server=False)
+        self._tls = tls
         self._timeout_seconds = timeout_seconds
+        self._deadline_seconds = deadline_seconds
+        self._extended_deadlines: dict[type, float] = {}
         self._idle_connections: deque[tuple[socket.socket, float]] = deque()
 
-    def call(self, request: Request[ReplyT]) -> ReplyT:
-        """Return the reply, or raise the server's `FidsyncError` or an `UnreachableError`."""
-        return self.send_request(request).receive_reply()
+    def call(self, request: Request[ReplyT], deadline_seconds: float | None = None) -> ReplyT:
+        """Return the reply, or raise the server's error, `UnreachableError` or `CancelledError`.
+
+        `deadline_seconds` replaces the client's deadline with one that is never extended.
+        """
+        return self.send_request(request).receive_reply(deadline_seconds)
 
     def send_request(self, request: Request[ReplyT]) -> "PendingCall[ReplyT]":
         """Send without waiting, so that one thread can call many servers at once."""
-        body = encode_msgpack(request)
+        check_cancellation()
+        body = encode_message(request, f"request {type(request).__name__}")
         connection = self._acquire_connection()
-        with self._close_on_error(connection):
+        with self._use_connection(connection):
             send_frame(connection, FrameKind.MESSAGE, body)
-        return PendingCall(self, connection, get_reply_type(request.__class__))
+        return PendingCall(self, connection, type(request))
 
     def close(self) -> None:
-        while self._idle_connections:
-            self._idle_connections.pop()[0].close()
+        with suppress(IndexError):
+            while True:
+                self._idle_connections.pop()[0].close()
 
     def _acquire_connection(self) -> socket.socket:
         while True:
@@ -66,29 +88,54 @@ class Client:
             connection.close()
 
     def _open_connection(self) -> socket.socket:
+        context = create_tls_context(self._tls, is_server=False)
         try:
             plain = socket.create_connection(parse_address(self.address), self._timeout_seconds)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            return self._context.wrap_socket(plain)
+            connection = context.wrap_socket(plain, do_handshake_on_connect=False)
         except OSError as error:
+            check_cancellation()
             raise UnreachableError(f"cannot connect to {self.address}: {error}") from error
+        with self._use_connection(connection, "cannot connect to"):
+            connection.do_handshake()
+            require_protocol_version(connection, self.address)
+        return connection
 
     @contextmanager
-    def _close_on_error(self, connection: socket.socket) -> Iterator[None]:
+    def _use_connection(
+        self, connection: socket.socket, error_prefix: str = "no reply from"
+    ) -> Iterator[None]:
+        """Close `connection` on an error or a cancellation."""
         try:
-            yield
+            with interrupt_on_cancellation(lambda: _abort_connection(connection)):
+                yield
         except BaseException as error:
             connection.close()
             if isinstance(error, OSError):
-                raise UnreachableError(f"no reply from {self.address}: {error}") from error
+                check_cancellation()
+                raise UnreachableError(f"{error_prefix} {self.address}: {error}") from error
             raise
 
 
+def _abort_connection(connection: socket.socket) -> None:
+    """Wake the thread that uses `connection`, and make its `close` discard unsent data."""
+    with suppress(OSError):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+        # `SSLSocket.shutdown` would remove the TLS state while that thread uses it.
+        socket.socket.shutdown(connection, socket.SHUT_RDWR)
+
+
 class PendingCall(Generic[ReplyT]):
-    def __init__(self, client: Client, connection: socket.socket, reply_type: type[ReplyT]) -> None:
+    def __init__(
+        self, client: Client, connection: socket.socket, request_type: type[Request[ReplyT]]
+    ) -> None:
         self._client = client
         self._connection = connection
-        self._reply_type = reply_type
+        self._request_type: type = request_type
+        self._start_time = time.monotonic()
+        self._deadline_seconds = client._extended_deadlines.get(
+            request_type, client._deadline_seconds
+        )
 
     def fileno(self) -> int:
         return self._connection.fileno()
@@ -97,9 +144,22 @@ class PendingCall(Generic[ReplyT]):
         """Abandon the call."""
         self._connection.close()
 
-    def receive_reply(self, on_heartbeat: Callable[[], None] | None = None) -> ReplyT:
-        """An exception from `on_heartbeat` abandons the call."""
-        with self._client._close_on_error(self._connection):
-            kind, body = receive_frame(self._connection, on_heartbeat=on_heartbeat)
-        self._client._idle_connections.append((self._connection, time.monotonic()))
-        return decode_reply(kind, body, self._reply_type, self._client.address)
+    def receive_reply(self, deadline_seconds: float | None = None) -> ReplyT:
+        """The deadline counts from the end of `send_request`, and is checked at each heartbeat."""
+        client, connection = self._client, self._connection
+        with client._use_connection(connection):
+            kind, body = receive_frame(
+                connection, on_heartbeat=lambda: self._check_deadline(deadline_seconds)
+            )
+        client._idle_connections.append((connection, time.monotonic()))
+        reply_type: type[ReplyT] = get_reply_type(self._request_type)
+        return decode_reply(kind, body, reply_type, client.address)
+
+    def _check_deadline(self, fixed_seconds: float | None) -> None:
+        seconds = self._deadline_seconds if fixed_seconds is None else fixed_seconds
+        # If the caller reads late, the reply can be queued behind old heartbeats.
+        if time.monotonic() - self._start_time < seconds or is_readable(self._connection):
+            return
+        if fixed_seconds is None:
+            self._client._extended_deadlines[self._request_type] = 2 * seconds
+        raise TimeoutError(f"{self._request_type.__name__} exceeded its deadline of {seconds:g} s")

@@ -3,12 +3,13 @@
 A frame is a kind byte, a 32-bit length and a MessagePack body; TLS protects its integrity. A
 connection carries one call at a time. While the server receives and executes a request, it sends
 heartbeat frames, so one short inactivity timeout detects a dead, paused or isolated peer during a
-call of any length.
+call of any length. The TLS handshake negotiates the protocol version (ALPN).
 """
 
 import enum
 import functools
 import logging
+import os
 import select
 import socket
 import ssl
@@ -22,9 +23,12 @@ import msgspec
 
 from fidsync.config import TlsConfig
 from fidsync.encoding import decode_msgpack, encode_msgpack
-from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, UnreachableError
 
 logger = logging.getLogger(__name__)
+
+# Decoders ignore unknown fields, so any change of a message requires a new version.
+PROTOCOL_NAME = "fidsync/2"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0
@@ -34,6 +38,14 @@ FRAME_HEADER = struct.Struct("<BI")
 _TLS_RECORD_BYTES = 16 << 10
 
 ReplyT = TypeVar("ReplyT")
+
+
+class ProtocolVersionError(UnreachableError):
+    """The peer runs an incompatible release. The request was not executed."""
+
+
+class MessageTooLargeError(FidsyncError):
+    """A request or its reply does not fit in a frame. Repeating the call cannot succeed."""
 
 
 class Request(msgspec.Struct, Generic[ReplyT], tag=True):
@@ -87,9 +99,17 @@ def _list_subclasses(base: type[FidsyncError]) -> Iterator[type[FidsyncError]]:
         yield from _list_subclasses(subclass)
 
 
-def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") -> None:
+def encode_message(message: object, description: str) -> bytes:
+    """Return the body of a frame. Raises `MessageTooLargeError` above `MAX_FRAME_BYTES`."""
+    body = encode_msgpack(message)
     if len(body) > MAX_FRAME_BYTES:
-        raise FidsyncError(f"message of {len(body)} bytes exceeds the limit of {MAX_FRAME_BYTES}")
+        raise MessageTooLargeError(
+            f"{description} of {len(body)} bytes exceeds the limit of {MAX_FRAME_BYTES} bytes"
+        )
+    return body
+
+
+def send_frame(connection: socket.socket, kind: FrameKind, body: bytes = b"") -> None:
     header = FRAME_HEADER.pack(kind, len(body))
     if len(body) < _TLS_RECORD_BYTES:
         connection.sendall(header + body)
@@ -153,13 +173,59 @@ def get_common_name(site: str) -> str:
     return f"fidsync {site} site"
 
 
-@functools.cache
+def require_protocol_version(connection: ssl.SSLSocket | ssl.SSLObject, peer_name: str) -> None:
+    if connection.selected_alpn_protocol() != PROTOCOL_NAME:
+        raise ProtocolVersionError(
+            f"{peer_name} does not support protocol {PROTOCOL_NAME}; "
+            "install the same release of fidsync on every host"
+        )
+
+
+_valid_contexts: dict[tuple[TlsConfig, bool], ssl.SSLContext] = {}
+
+
 def create_tls_context(tls: TlsConfig, *, is_server: bool) -> ssl.SSLContext:
+    """Return a cached context for the current files of `tls`, or else for the last valid ones.
+
+    A client calls this for each connection. A server context does so itself in each handshake.
+    """
+    versions = tuple(map(_get_file_version, msgspec.structs.astuple(tls)))
+    return _reload_tls_context(tls, is_server, versions)
+
+
+def _get_file_version(path: str) -> tuple[int, ...]:
+    try:
+        status = os.stat(path)
+    except OSError:
+        return ()
+    return status.st_ino, status.st_ctime_ns, status.st_size
+
+
+@functools.lru_cache
+def _reload_tls_context(tls: TlsConfig, is_server: bool, _versions: object) -> ssl.SSLContext:
+    try:
+        _valid_contexts[tls, is_server] = _load_tls_context(tls, is_server)
+    except ConfigurationError as error:
+        if (tls, is_server) not in _valid_contexts:
+            raise
+        # The certificate and the key cannot be replaced in one step.
+        logger.warning("using the previous certificate: %s", error)
+    return _valid_contexts[tls, is_server]
+
+
+def _load_tls_context(tls: TlsConfig, is_server: bool) -> ssl.SSLContext:
     """Accept exactly the peers whose certificate the deployment's private CA has signed."""
+
+    def select_context(connection: ssl.SSLSocket | ssl.SSLObject, *_arguments: object) -> None:
+        connection.context = create_tls_context(tls, is_server=True)
+
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False  # Certificates identify a site, not a host.
     context.verify_mode = ssl.CERT_REQUIRED
+    context.set_alpn_protocols([PROTOCOL_NAME])
+    if is_server:
+        context.sni_callback = select_context  # Also called without a server name.
     try:
         context.load_verify_locations(tls.ca_file)
         context.load_cert_chain(tls.certificate_file, tls.key_file)

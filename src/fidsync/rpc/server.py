@@ -1,21 +1,23 @@
 """Server with one thread per connection."""
 
-import contextlib
 import logging
 import socket
+import ssl
 import sys
 import threading
 
 from fidsync.config import TlsConfig, parse_address
-from fidsync.encoding import encode_msgpack
-from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
+from fidsync.rpc.cancellation import CancellationToken, cancellation_scope
 from fidsync.rpc.protocol import (
     HEARTBEAT_INTERVAL_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
     FrameKind,
     create_tls_context,
     encode_failure,
+    encode_message,
     receive_frame,
+    require_protocol_version,
     send_frame,
 )
 from fidsync.rpc.router import Handlers, RequestRouter, is_primary_site
@@ -23,18 +25,32 @@ from fidsync.rpc.router import Handlers, RequestRouter, is_primary_site
 logger = logging.getLogger(__name__)
 
 _IDLE_TIMEOUT_SECONDS = 120.0
-# A TLS read reacquires the GIL every 16 KiB. At the default interval of 5 ms, one busy thread
-# would limit every connection of the process to 3 MB/s.
 _THREAD_SWITCH_INTERVAL_SECONDS = 0.0002
+# A thread that is blocked in a system call ignores cancellation, and every retry adds one.
+_MAX_CANCELLED_HANDLERS = 128
+
+
+def reduce_thread_switch_interval() -> None:
+    """For a process that transfers data while other threads execute Python code.
+
+    A TLS read reacquires the GIL every 16 KiB. At the default interval of 5 ms, one busy thread
+    would limit every connection of the process to 3 MB/s.
+    """
+    sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_SECONDS)
 
 
 class Server:
-    """Serves `handlers`, keyed by request type, from construction until `close`."""
+    """Serves `handlers`, keyed by request type, from construction until `close`.
+
+    A handler runs in a cancellation scope that is cancelled when its caller disconnects.
+    """
 
     def __init__(self, address: str, tls: TlsConfig, handlers: Handlers) -> None:
         self._context = create_tls_context(tls, is_server=True)
         self._router = RequestRouter(handlers)
-        self._executing_connections: set[socket.socket] = set()
+        self._executing_calls: dict[socket.socket, CancellationToken] = {}
+        self._cancelled_handler_count = 0
+        self._address = address
         self._heartbeat_lock = threading.Lock()
         self._closed = threading.Event()
         host, port = parse_address(address)
@@ -44,7 +60,6 @@ class Server:
         except OSError as error:
             raise ConfigurationError(f"cannot listen on {address}: {error}") from error
         self.port: int = self._listener.getsockname()[1]
-        sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_SECONDS)
         threading.Thread(target=self._accept_connections, daemon=True).start()
         threading.Thread(target=self._send_heartbeats, daemon=True).start()
 
@@ -75,13 +90,7 @@ class Server:
                     _, body = receive_frame(connection, sends_heartbeats=True)
                     if self._closed.is_set():
                         return
-                    with self._heartbeat_lock:
-                        self._executing_connections.add(connection)
-                    try:
-                        reply = self._execute_request(body, is_from_primary)
-                    finally:
-                        with self._heartbeat_lock:
-                            self._executing_connections.remove(connection)
+                    reply = self._execute_request(connection, body, is_from_primary)
                     send_frame(connection, *reply)
                     del body, reply  # An idle connection must not retain large buffers.
         except FidsyncError as error:
@@ -89,17 +98,34 @@ class Server:
         except OSError as error:
             logger.debug("connection closed: %s", error)
 
-    def _execute_request(self, body: bytearray, is_from_primary: bool) -> tuple[FrameKind, bytes]:
+    def _execute_request(
+        self, connection: ssl.SSLSocket, body: bytearray, is_from_primary: bool
+    ) -> tuple[FrameKind, bytes]:
+        with self._heartbeat_lock:
+            token = self._executing_calls[connection] = CancellationToken()
         try:
-            reply = self._router.call_handler(body, is_from_primary)
-            return FrameKind.MESSAGE, encode_msgpack(reply)
+            require_protocol_version(connection, f"the caller of {self._address}")
+            if self._cancelled_handler_count >= _MAX_CANCELLED_HANDLERS:
+                raise UnreachableError(
+                    f"{self._address} has {self._cancelled_handler_count} cancelled requests "
+                    "that are still blocked; check its storage"
+                )
+            with cancellation_scope(token):
+                reply = self._router.call_handler(body, is_from_primary)
+            return FrameKind.MESSAGE, encode_message(reply, f"reply from {self._address}")
         except Exception as error:
             return FrameKind.FAILURE, encode_failure(error)
+        finally:
+            with self._heartbeat_lock:
+                del self._executing_calls[connection]
 
     def _send_heartbeats(self) -> None:
         while not self._closed.wait(HEARTBEAT_INTERVAL_SECONDS):
             with self._heartbeat_lock:
-                for connection in self._executing_connections:
-                    # The connection's own thread reports the error when it sends the reply.
-                    with contextlib.suppress(OSError):
+                for connection, token in self._executing_calls.items():
+                    try:
                         send_frame(connection, FrameKind.HEARTBEAT)
+                    except OSError:
+                        token.cancel()
+                tokens = self._executing_calls.values()
+                self._cancelled_handler_count = sum(token.is_cancelled for token in tokens)

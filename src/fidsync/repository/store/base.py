@@ -1,7 +1,8 @@
 """The object store under a repository."""
 
 import abc
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from blake3 import blake3
@@ -12,6 +13,8 @@ from fidsync.files import TEMPORARY_SUFFIX
 
 HASH_BYTES = 16
 
+ObjectRange = tuple[str, int, int]  # Key, offset and length.
+
 
 class StoreError(FidsyncError):
     """The storage failed. A write may or may not have taken effect."""
@@ -19,6 +22,8 @@ class StoreError(FidsyncError):
 
 class ObjectMissingError(StoreError):
     """No object has the requested key."""
+
+    is_request_specific = True
 
 
 class Store(abc.ABC):
@@ -49,6 +54,10 @@ class Store(abc.ABC):
     def get_range(self, key: str, offset: int, length: int) -> bytes:
         """Return exactly `length` bytes. Raises `CorruptDataError` if the object is too short."""
 
+    def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
+        """Like `get_range` for many small ranges, at a lower cost for each."""
+        return list(itertools.starmap(self.get_range, ranges))
+
     @abc.abstractmethod
     def scan_keys(self, prefix: str) -> Iterator[str]:
         """Yield the keys that start with `prefix`, including those of unfinished writes.
@@ -59,6 +68,11 @@ class Store(abc.ABC):
     @abc.abstractmethod
     def delete(self, key: str) -> None:
         """Delete an object if it exists. A power loss can undo the deletion."""
+
+    def delete_objects(self, keys: Sequence[str]) -> None:
+        """Like `delete` for many objects, in any order. After an error, any of them can remain."""
+        for key in keys:
+            self.delete(key)
 
     def list_keys(self, prefix: str) -> list[str]:
         """Return the keys of the complete objects that start with `prefix`, sorted."""

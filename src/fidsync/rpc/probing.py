@@ -1,0 +1,49 @@
+"""Distinguishes a hung server from a slow link, by comparing servers with each other."""
+
+import queue
+import threading
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from typing import Any
+
+from fidsync.errors import FidsyncError
+from fidsync.rpc.cancellation import CancellationToken, cancellation_scope
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import Request
+
+PROBE_INTERVAL_SECONDS = 0.1
+PROBE_DEADLINE_SECONDS = 2.0  # If another server has answered.
+MAX_PROBE_DEADLINE_SECONDS = 30.0
+_LATENCY_FACTOR = 4  # A probe on a new connection takes up to this many round trips.
+
+
+def find_unresponsive_servers(clients: Collection[Client], probe: Request[Any]) -> set[Client]:
+    """Return those of `clients` that still fail `probe` long after the first has answered it.
+
+    If none answers, the cause is common to all, and the result is empty.
+    """
+    token = CancellationToken()
+    replies = queue.SimpleQueue[tuple[Client, float]]()
+
+    def repeat_probe(client: Client) -> None:
+        with cancellation_scope(token):
+            while not token.is_cancelled:
+                start_time = time.monotonic()
+                with suppress(FidsyncError):
+                    client.call(probe, MAX_PROBE_DEADLINE_SECONDS)
+                    replies.put((client, time.monotonic() - start_time))
+                    return
+                time.sleep(PROBE_INTERVAL_SECONDS)
+
+    for client in clients:
+        threading.Thread(target=repeat_probe, args=[client], daemon=True).start()
+    unresponsive: set[Client] = set()
+    with suppress(queue.Empty):
+        fastest_client, latency = replies.get(timeout=MAX_PROBE_DEADLINE_SECONDS)
+        unresponsive = set(clients) - {fastest_client}
+        deadline = time.monotonic() + PROBE_DEADLINE_SECONDS + (_LATENCY_FACTOR - 1) * latency
+        while unresponsive:
+            unresponsive.remove(replies.get(timeout=max(deadline - time.monotonic(), 0))[0])
+    token.cancel()
+    return unresponsive
