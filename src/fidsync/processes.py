@@ -1,14 +1,58 @@
-"""Pools of worker processes that cannot outlive their parent."""
+"""Child processes that cannot outlive their parent."""
 
+import contextlib
+import functools
 import gc
+import logging
 import multiprocessing
 import os
 import signal
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from multiprocessing.connection import Connection
 
 from fidsync.errors import FidsyncError
+
+_BACKGROUND_NICENESS = 5
+_RESTART_DELAY_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+ErrorReporter = Callable[[str | None], None]
+
+
+class BackgroundProcess:
+    """Runs a picklable `target` at a lower priority. It receives a function that reports its error.
+
+    Create it before any thread, because the first process is forked to share the loaded libraries.
+    """
+
+    def __init__(self, name: str, target: Callable[[ErrorReporter], None]) -> None:
+        self._name = name
+        self._target = target
+        self._start_process(multiprocessing.get_context("fork").Process)
+
+    def supervise_process(self, report_error: ErrorReporter) -> None:
+        """Forward the errors of the process, and restart it whenever it ends. Never returns."""
+        while True:
+            with contextlib.suppress(EOFError, OSError), self._connection:
+                while True:
+                    report_error(self._connection.recv())
+            self._process.join()
+            message = f"the {self._name} process ended with exit code {self._process.exitcode}"
+            logger.error("restarting a process", extra={"error": message})
+            report_error(message)
+            time.sleep(_RESTART_DELAY_SECONDS)
+            self._start_process(multiprocessing.get_context("spawn").Process)
+
+    def _start_process(self, process_class: type[multiprocessing.process.BaseProcess]) -> None:
+        self._connection, child_connection = multiprocessing.Pipe(duplex=False)
+        with child_connection:
+            arguments = self._target, child_connection
+            self._process = process_class(target=_run_in_background, args=arguments, daemon=True)
+            self._process.start()
 
 
 def create_process_pool(process_count: int, initialize: Callable[[], None]) -> ProcessPoolExecutor:
@@ -28,7 +72,12 @@ def reduce_garbage_collection() -> None:
     gc.set_threshold(100_000)
 
 
-def _initialize_worker(initialize: Callable[[], None]) -> None:
+def _run_in_background(target: Callable[[ErrorReporter], None], connection: Connection) -> None:
+    _initialize_worker(lambda: os.nice(_BACKGROUND_NICENESS))
+    target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+
+
+def _initialize_worker(initialize: Callable[[], object]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     initialize()

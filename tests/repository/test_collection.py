@@ -1,16 +1,18 @@
 """Garbage collection, repacking and repair."""
 
+import os
 import random
 import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from fidsync.errors import CorruptDataError
 from fidsync.repository import pins
-from fidsync.repository.format.manifest import get_plan_prefix
+from fidsync.repository.format.manifest import close_writers, get_plan_prefix
 from fidsync.repository.format.tables import CHUNKS
-from fidsync.repository.maintenance import collector
+from fidsync.repository.maintenance import collector, ledger, listing
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.repair import repair_packs
@@ -76,6 +78,7 @@ def test_sparse_pack_is_rewritten_and_a_nearly_full_one_is_not(repository):
 
 def test_small_packs_are_merged_in_batched_collections(repository, monkeypatch):
     monkeypatch.setattr(collector, "KEYS_PER_BATCH", 3)
+    monkeypatch.setattr(ledger, "SEGMENT_ROWS", 3)
     history = History(repository)
     history.publish_windows(1)
     history.publish_windows(14, hold_probability=1)
@@ -160,9 +163,107 @@ def test_outputs_of_a_plan_that_the_collector_has_not_seen_are_kept(repository):
     assert reclaim_space(repository) == 0
 
 
+def test_foreign_files_delay_no_collection(repository):
+    delete_files(repository, publish_files(repository, [1]), [1])
+    root = Path(repository.store.url)
+    for name in ("pins", "ledger", "reserve"):
+        (root / name).mkdir(exist_ok=True)
+    for directory in [root, *filter(Path.is_dir, root.rglob("*"))]:
+        for name in (".DS_Store", "Thumbs.db", os.fsdecode(b"\xff.pack")):
+            (directory / name).write_bytes(b"\0\1")
+        (directory / "loop").symlink_to("loop")
+    reclaim_space(repository)
+    assert [path for path in list_packs(repository) if path.name.isascii()] == []
+    assert (root / "pins/Thumbs.db").exists()
+
+
+def test_pass_reads_only_what_has_changed(repository, monkeypatch):
+    for fid in range(6):
+        publish_files(repository, [fid])
+    create_maintenance(repository).collect_garbage()
+    old_sequence = repository.read_manifest().sequence
+    window = Window(repository)
+    window.set_chunk(9, 0, b"abandoned")
+    window.write_outputs()
+    repository.chain.commit(close_writers)
+
+    restarted = Repository.open(repository.store.url)
+    store = mock.Mock(wraps=restarted.store)
+    assert create_maintenance(Repository(store)).collect_garbage().deleted_count == 2
+    keys = [call.args[0] for call in store.method_calls if "data/" in call.args[0]]
+    assert min(key.removeprefix("copies/") for key in keys) > get_plan_prefix(old_sequence)
+
+
+@pytest.mark.parametrize("delay_count", [0, 3])
+def test_late_upload_is_found_by_the_second_listing_or_the_audit(
+    repository, monkeypatch, delay_count
+):
+    monkeypatch.setattr(listing, "INTERVAL_NS", 0)
+    monkeypatch.setattr(listing, "AUDIT_PREFIXES_PER_INTERVAL", 1 if delay_count else 0)
+    key = get_plan_prefix(Window(repository).plan_id) + "late.pack"
+    for fid in range(3):
+        publish_files(repository, [fid])
+    for _ in range(1 + delay_count):
+        create_maintenance(repository).collect_garbage()
+    repository.store.put(key, b"")
+    passes = [create_maintenance(repository).collect_garbage() for _ in range(6)]
+    assert sum(stats.deleted_count for stats in passes) == 1
+    assert len(list_packs(repository)) == 3
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_damaged_ledger_loses_and_leaks_no_pack(repository, monkeypatch, seed):
+    monkeypatch.setattr(collector, "KEYS_PER_BATCH", 6)
+    monkeypatch.setattr(ledger, "SEGMENT_ROWS", 2)
+    history = History(repository, seed)
+    for _ in range(6):
+        history.publish_windows(2, hold_probability=0.2)
+        prune_points(repository, KEEP_NOTHING)
+        tasks = create_maintenance(repository)
+        while tasks.compact_once(pruned=repository.read_manifest()):
+            pass
+        tasks.collect_garbage()
+        history.check_points()
+        paths = sorted(Path(repository.store.url, "ledger").iterdir(), key=os.path.getmtime)
+        path = history.random.choice(paths)
+        path.unlink() if seed else path.write_bytes(path.read_bytes()[::-1])
+    reclaim_space(repository)
+    history.check_points()
+    runs = [run for run in list_runs(repository) if run.pack_key_range]
+    usage = [repository.scanner.open_run(run).read_pack_usage() for run in runs]
+    assert len(list_packs(repository)) == len({key for rows in usage for key in rows["pack_key"]})
+
+
+def test_long_pin_delays_only_the_objects_of_its_manifest(repository):
+    state = publish_files(repository, [1])
+    pinned_packs = list_packs(repository)
+    with repository.pin_manifest():
+        publish_files(repository, [2])
+        reclaim_space(repository)
+        delete_files(repository, state, [1, 2])
+        reclaim_space(repository)
+        assert list_packs(repository) == pinned_packs
+    create_maintenance(repository).collect_garbage()
+    assert list_packs(repository) == []
+
+
+def test_files_in_different_runs_still_share_a_repacked_chunk(repository, small_limits):
+    state = delete_files(repository, publish_files(repository, range(5)), range(1, 5))
+    window = Window(repository, state)
+    [location] = read_table(repository.open_plan_view(window.plan_id), CHUNKS).to_dicts()
+    window.set_chunk(99, 0, state.chunks[0, 0], location=location)
+    for fid in range(10, 30):
+        window.set_chunk(fid, 0, b"between")
+    window.publish()
+    reclaim_space(repository)
+    assert len(list_runs(repository)) > 1
+    assert sum(path.stat().st_size for path in list_packs(repository)) < 1.1 * FILE_BYTES
+    assert read_newest_state(repository) == window.state
+
+
 def test_packs_of_a_damaged_run_are_kept_and_the_damage_is_reported(repository):
     delete_files(repository, publish_files(repository, [1, 2]), [1])
-    damaged_key = list_runs(repository)[0].key
+    damaged_key = list_runs(repository)[0].object_key
     repository.store.put(damaged_key, b"damaged")
     prune_points(repository, KEEP_NOTHING)
     tasks = create_maintenance(repository)

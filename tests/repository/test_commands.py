@@ -1,7 +1,8 @@
 import msgspec
+from pyroaring import BitMap64
 
 from fidsync.repository.repository import Repository
-from tests.repository.model import KEEP_NOTHING, History
+from tests.repository.model import KEEP_NOTHING, History, Window
 
 
 def test_hold_release_and_prune(create_cluster):
@@ -24,3 +25,14 @@ def test_hold_release_and_prune(create_cluster):
 
     cluster.run("release", "audit")
     assert "no hold" in cluster.run("release", "audit", expected_exit_code=2).stderr
+
+
+def test_promote_holds_the_last_partial_point_and_the_complete_one(create_cluster):
+    cluster = create_cluster(start=False)
+    repository = Repository.open(cluster.config.repository, create=True)
+    Window(repository).publish()
+    for _ in range(2):
+        Window(repository).publish(unread_fids=BitMap64([1]))
+    result = cluster.run_json("promote", "--yes")
+    assert (result["point_id"], result["partial_point_id"]) == (1, 3)
+    assert sorted(repository.read_manifest().holds.values()) == [1, 3]

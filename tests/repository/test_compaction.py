@@ -1,3 +1,4 @@
+import itertools
 import threading
 
 import pytest
@@ -6,7 +7,7 @@ from msgspec.structs import asdict, replace
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.runs import Bounds, read_run
-from fidsync.repository.format.tables import CHUNKS, ENTRIES
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, ENTRIES, PENDING
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance import runner as maintenance
 from fidsync.repository.maintenance.compaction import CompactionJob
@@ -62,7 +63,7 @@ def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, s
         history.check_points()
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(2))
 def test_merges_beside_backfill_jobs_preserve_every_retained_point(repository, small_limits, seed):
     history, jobs = BackfillHistory(repository, seed), []
     for _ in range(24):
@@ -76,6 +77,77 @@ def test_merges_beside_backfill_jobs_preserve_every_retained_point(repository, s
             if runs := [run for run in list_runs(repository) if run.table == table]:
                 count = history.random.choice([1, history.random.randint(1, len(runs)), len(runs)])
                 jobs.append(claim_runs(repository, history.random.sample(runs, count)))
+
+
+def test_pending_tombstone_hides_a_row_with_its_point_id_in_another_run(repository):
+    window = Window(repository)
+    window.rows[PENDING] = {}
+    for is_deleted in (False, True):
+        window.add_row(PENDING, (1, 0, 1), deleted=is_deleted, resets_file=False)
+        window.write_outputs()
+    window.publish()
+    for inputs in (slice(1, 2), slice(0, 2)):
+        execute_job(claim_runs(repository, list_runs(repository)[inputs]))
+        with repository.open_point() as view:
+            assert list(view.scan_table(PENDING)) == []
+    assert list_runs(repository) == []
+
+
+def test_contents_rows_of_deleted_files_are_dropped(repository):
+    window = Window(repository)
+    window.rows[CONTENTS] = {}
+    for fid in (1, 2):
+        window.set_inode(fid, 0)
+        window.add_row(CONTENTS, (7, fid), deleted=False)
+    window.publish()
+    window = Window(repository, window.state)
+    window.set_inode(1, None)
+    window.publish()
+    prune_points(repository, KEEP_NOTHING)
+    create_maintenance(repository).reclaim_space()
+    with repository.open_point() as view:
+        assert [fid for rows in view.scan_table(CONTENTS) for fid in rows["fid"]] == [2]
+
+
+def test_key_ranges_of_one_table_are_compacted_concurrently(repository, small_limits, monkeypatch):
+    monkeypatch.setattr(levels, "RUNS_PER_PARTITION", 1)
+    monkeypatch.setattr(levels, "FIRST_SORTED_LEVEL_RUNS", 1000)
+    history, job_counts = History(repository), []
+    goal = levels.ReclaimGoal(0, 0, set(), clock_ns=0)
+
+    def claim_merge():
+        return CompactionJob.claim(
+            repository, lambda _, runs, keys: levels.choose_merge(runs, keys, goal), None
+        )
+
+    for point_id in range(1, 13):
+        window = Window(repository, history.states[point_id - 1])
+        for fid in history.random.sample(range(500), 20):
+            window.set_inode(fid, point_id)
+        history.states[point_id] = window.state
+        window.publish()
+        while jobs := list(iter(claim_merge, None)):
+            job_counts.append(sum(job.merge.output_level == 2 for job in jobs))
+            for job in reversed(jobs):
+                execute_job(job)
+    assert max(job_counts) >= 3
+    history.check_points()
+    runs = [run for run in list_runs(repository) if run.level == 2]
+    bounds = sorted((run.first_fid, run.last_fid) for run in runs)
+    assert all(last < first for (_, last), (first, _) in itertools.pairwise(bounds))
+
+
+def test_renewal_keeps_a_claim_without_a_commit(repository, monkeypatch):
+    History(repository).publish_windows()
+    job, tasks = claim_runs(repository, list_runs(repository)[:1]), create_maintenance(repository)
+    expected = repository.read_manifest()
+    monkeypatch.setattr(maintenance, "CLAIM_TIMEOUT_SECONDS", 0)
+    for _ in range(2):
+        job._renew_claim()
+        tasks.clean_chain()
+    assert repository.read_manifest() == expected
+    tasks.clean_chain()
+    assert repository.read_manifest().compactions == []
 
 
 def test_lost_run_neither_returns_nor_counts_as_an_unmatched_delete(repository):

@@ -31,6 +31,7 @@ def run_command(
     """
     config = load_config(config_path)
     repository = Repository.open(config.repository)
+    repository.store.initialize()  # Refuses storage on which deletion is unsafe.
     points = prune_points(repository, config.retention, dry_run=dry_run)
     deleted_count = 0
     if reclaim and not dry_run:

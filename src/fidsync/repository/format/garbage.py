@@ -1,9 +1,8 @@
-"""The manifest's record of the progress of garbage collection."""
+"""What the manifest records for compaction. The progress of collection is in the ledger."""
 
 import msgspec
 
 
 class GarbageState(msgspec.Struct, frozen=True, kw_only=True):
-    collected_sequence: int = 0  # Nothing that an older manifest released remains.
     # The last point at the time when a `Damage` was last dropped. See `VersionFilter`.
     unchecked_point_id: int = 0

@@ -1,9 +1,11 @@
-"""Garbage collection by mark and sweep.
+"""Garbage collection by reference counting.
 
-The roots are the two newest manifests, those that opened the open plan and compactions, and the
-pinned manifests. A later manifest can refer only to what the roots refer to, and to outputs of
-plans and compactions that are open or not yet opened. Everything else is garbage forever, so
-collectors need no lock, and one that pauses for any time deletes nothing that is needed.
+The roots are the two newest manifests, those that opened the open plan, job and compactions, and
+the pinned manifests. A later manifest can refer only to what the roots refer to, and to outputs of
+writers that are open or not yet opened. Everything else is garbage forever, so collectors need no
+lock, and one that pauses for any time deletes nothing that is needed.
+
+A pass reads the pack usage of only the runs that have entered or left the roots since the last one.
 """
 
 import contextlib
@@ -12,6 +14,7 @@ import itertools
 import logging
 import threading
 import time
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
@@ -22,16 +25,18 @@ from fidsync.repository.format.manifest import (
     DATA_PREFIX,
     MANIFEST_PREFIX,
     Manifest,
+    get_plan_prefix,
     parse_sequence,
 )
 from fidsync.repository.format.runs import Run
-from fidsync.repository.maintenance.repack import Repacker, RepackGoal
+from fidsync.repository.maintenance.ledger import Ledger, LedgerInvalidError, sum_counts
+from fidsync.repository.maintenance.listing import take_prefix_ids
 from fidsync.repository.pins import PinMonitor
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError, StoreError
+from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key
 
-KEYS_PER_BATCH = 200_000  # Bounds memory: marking covers only the key range of one batch.
-MAX_REPACKED_PACK_COUNT = 1_000_000  # Per pass.
+KEYS_PER_BATCH = 200_000  # Bounds memory, and the work that a crash discards.
 
 _DELETE_THREAD_COUNT = 8
 
@@ -42,23 +47,26 @@ logger = logging.getLogger(__name__)
 class CollectionStats:
     deleted_count: int = 0
     deletion_seconds: float = 0.0
+    ledger: Ledger | None = None  # Set if it counts every run of the roots.
 
 
 @dataclasses.dataclass
 class _Roots:
     newest: Manifest
     live_run_keys: set[str] = dataclasses.field(default_factory=set)  # Those of `newest`.
-    runs: dict[str, Run] = dataclasses.field(default_factory=dict)
-    page_keys: set[str] = dataclasses.field(default_factory=set)
+    runs: dict[str, Run] = dataclasses.field(default_factory=dict)  # Those that refer to packs.
+    object_keys: set[str] = dataclasses.field(default_factory=set)
 
 
 class Collector:
     """Not thread-safe."""
 
     def __init__(self, repository: Repository) -> None:
+        self.saved_generation: int | None = None  # The last that this collector wrote.
         self._repository = repository
         self._store = repository.store
         self._pins = PinMonitor(repository.store)
+        self._deleted_run_keys: set[str] = set()
 
     def delete_old_manifests(self) -> None:
         newest = self._repository.read_manifest()
@@ -66,34 +74,38 @@ class Collector:
         if pinned_sequences is None:
             return
         kept_sequences = pinned_sequences | newest.open_ids
-        for key in self._store.scan_keys(MANIFEST_PREFIX):
-            sequence = parse_sequence(key)
-            is_old = sequence is not None and sequence + KEPT_MANIFEST_COUNT <= newest.sequence
-            if is_old and sequence not in kept_sequences:
-                self._store.delete(key)
+        for prefix in (get_copy_key(MANIFEST_PREFIX), MANIFEST_PREFIX):
+            for key in self._store.scan_keys(prefix):
+                sequence = parse_sequence(key.removeprefix(COPY_PREFIX))
+                is_old = sequence is not None and sequence + KEPT_MANIFEST_COUNT <= newest.sequence
+                if is_old and sequence not in kept_sequences:
+                    self._store.delete(key)
 
     def delete_unreferenced_data(
-        self, repacker: Repacker, stop: threading.Event
+        self, stop: threading.Event, *, lists_all: bool = False
     ) -> CollectionStats:
-        """Make one pass over all data objects, and set the goal of `repacker`."""
-        result, goal = CollectionStats(), RepackGoal()
-        with contextlib.suppress(StoreError):  # A full disk must not prevent collection.
-            self._repository.chain.duplicate_newest()
-        all_keys = self._store.scan_keys(DATA_PREFIX)
-        while not stop.is_set() and (keys := list(itertools.islice(all_keys, KEYS_PER_BATCH))):
+        """Make one pass. With `lists_all`, it includes a complete audit."""
+        stats = CollectionStats()
+        while not stop.is_set():
+            ledger = Ledger(self._store)
+            generation = ledger.generation
             _, roots = self._repository.chain.apply_to_newest(self._read_roots)
             if roots is None:
-                continue
-            garbage_keys, usage_by_run = self._mark_batch(roots, keys)
-            start_time = time.monotonic()
-            with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
-                result.deleted_count += len(list(executor.map(self._store.delete, garbage_keys)))
-            result.deletion_seconds += time.monotonic() - start_time
-            if len(goal.pack_keys) < MAX_REPACKED_PACK_COUNT:
-                added = repacker.choose_goal(usage_by_run)
-                goal = RepackGoal(goal.pack_keys | added.pack_keys, goal.run_keys | added.run_keys)
-        repacker.goal = goal
-        return result
+                break
+            collection = _Pass(self._repository, ledger, roots, stats, stop)
+            try:
+                collection.run_steps(self._deleted_run_keys, lists_all)
+            except LedgerInvalidError:
+                if ledger.is_current():
+                    raise
+                if lists_all:
+                    continue
+                break  # Another collector is doing the same work.
+            self._deleted_run_keys = ledger.deletable_run_keys
+            if ledger.generation != generation:
+                self.saved_generation = ledger.generation
+            break
+        return stats
 
     def _read_roots(self, newest: Manifest) -> _Roots | None:
         chain, catalog = self._repository.chain, self._repository.catalog
@@ -104,10 +116,10 @@ class Collector:
         roots = _Roots(newest)
 
         def add_root(manifest: Manifest) -> None:
-            roots.page_keys.update(
-                page.key for page in (*manifest.point_pages, *manifest.run_pages)
-            )
-            roots.runs.update((run.object_key, run) for run in catalog.list_runs(manifest))
+            runs = catalog.list_runs(manifest)
+            roots.runs.update((run.object_key, run) for run in runs if run.pack_key_range)
+            pages = (*manifest.point_pages, *manifest.run_pages)
+            roots.object_keys |= {run.object_key for run in runs} | {page.key for page in pages}
 
         add_root(newest)
         roots.live_run_keys.update(roots.runs)
@@ -120,36 +132,145 @@ class Collector:
                 add_root(chain.read_manifest(sequence))
         return roots
 
-    def _mark_batch(
-        self, roots: _Roots, keys: list[str]
-    ) -> tuple[set[str], dict[str, pl.DataFrame]]:
-        """Return the garbage among `keys`, and each live run's usage of the packs among them."""
-        first_key, last_key = min(keys), max(keys)
-        open_ids = roots.newest.open_ids
-        garbage_keys = {
-            key
-            for key in keys
-            if (sequence := parse_sequence(key)) is not None
-            and sequence <= roots.newest.sequence
-            and sequence not in open_ids
-        }
-        garbage_keys.difference_update(roots.runs, roots.page_keys)
-        usage_by_run, is_usage_complete = {}, True
-        for run in roots.runs.values():
-            first_pack, last_pack = run.pack_key_range or ("", "")
-            if last_pack < first_key or last_key < first_pack:
+
+class _Pass:
+    """Brings `ledger` up to date with `roots`, and deletes what they do not refer to."""
+
+    def __init__(
+        self,
+        repository: Repository,
+        ledger: Ledger,
+        roots: _Roots,
+        stats: CollectionStats,
+        stop: threading.Event,
+    ) -> None:
+        self._repository = repository
+        self._store = repository.store
+        self._ledger, self._state = ledger, ledger.state
+        self._roots = roots
+        self._open_ids = roots.newest.open_ids
+        self._stats = stats
+        self._stop = stop
+        self._unreadable_runs: list[Run] = []
+
+    def run_steps(self, deleted_run_keys: set[str], lists_all: bool) -> None:
+        # The previous pass has usually deleted these, but it may have crashed.
+        self._delete_objects(self._ledger.deletable_run_keys - deleted_run_keys, is_counted=False)
+        self._state.released_run_keys = set()
+        clock_ns = self._repository.chain.read_clock()
+        prefix_ids = take_prefix_ids(self._state.listing, self._roots.newest, clock_ns)
+        prefixes = [DATA_PREFIX] if lists_all else list(map(get_plan_prefix, prefix_ids))
+        try:
+            self._sweep_objects(self._count_changed_runs(), prefixes)
+        except LedgerInvalidError as error:
+            if not self._ledger.is_current():
+                raise
+            logger.warning("recounting the packs", extra={"error": str(error)})
+            self._ledger.reset_counts()
+            self._sweep_objects(self._count_changed_runs(), prefixes)
+        if not self._stop.is_set():
+            self._ledger.save_state()
+            self._delete_objects(self._state.released_run_keys)
+            self._stats.ledger = None if self._unreadable_runs else self._ledger
+
+    def _count_changed_runs(self) -> list[pl.DataFrame]:
+        """Mark the runs of the roots as counted. Return the changes that remain to be added."""
+        runs = (self._state.counted_runs | self._roots.runs).values()
+        frames: list[pl.DataFrame] = []
+        self._unreadable_runs.clear()
+        # In key order, the inputs and outputs of a compaction cancel before they fill a batch.
+        for run in sorted(runs, key=lambda run: run.first_row_key):
+            if self._stop.is_set() or (changes := self._count_run(run)) is None:
                 continue
-            try:
-                usage = self._repository.scanner.open_run(run).read_pack_usage()
-            except (CorruptDataError, ObjectMissingError) as error:
-                logger.info("keeping the packs of an unreadable run", extra={"error": str(error)})
-                garbage_keys = {key for key in garbage_keys if not first_pack <= key <= last_pack}
-                is_usage_complete = False  # Its chunks would count as dead.
-                continue
-            if first_pack < first_key or last_key < last_pack:
-                is_in_batch = pl.col("pack_key").is_between(pl.lit(first_key), pl.lit(last_key))
-                usage = usage.filter(is_in_batch)
-            garbage_keys.difference_update(usage["pack_key"])
-            if run.object_key in roots.live_run_keys:
-                usage_by_run[run.object_key] = usage
-        return garbage_keys, usage_by_run if is_usage_complete else {}
+            frames.append(changes)
+            if sum(map(len, frames)) >= 2 * KEYS_PER_BATCH:
+                frames = [_sum_changes(frames)]
+                if frames[0].height >= KEYS_PER_BATCH:
+                    self._ledger.add_counts(frames.pop())
+                    self._ledger.save_state()
+        return frames
+
+    def _count_run(self, run: Run) -> pl.DataFrame | None:
+        state, key = self._state, run.object_key
+        was_counted, is_counted = key in state.counted_runs, key in self._roots.runs
+        was_live = was_counted and key not in state.held_run_keys
+        is_live = key in self._roots.live_run_keys
+        if (was_counted, was_live) == (is_counted, is_live):
+            return None
+        try:
+            usage = self._repository.scanner.open_run(run).read_pack_usage()
+        except (CorruptDataError, ObjectMissingError) as error:
+            if was_counted:
+                raise LedgerInvalidError(str(error)) from error
+            logger.info("keeping the packs of an unreadable run", extra={"error": str(error)})
+            self._unreadable_runs.append(run)
+            return None
+        state.held_run_keys.discard(key)
+        if is_counted:
+            state.counted_runs[key] = run
+            state.held_run_keys.update([] if is_live else [key])
+        else:
+            del state.counted_runs[key]
+            state.released_run_keys.add(key)
+        return usage.with_columns(
+            pl.col("live_bytes") * (is_live - was_live), run_count=is_counted - was_counted
+        )
+
+    def _sweep_objects(self, frames: list[pl.DataFrame], prefixes: list[str]) -> None:
+        """Add the changes in `frames`, and delete the garbage that they or a listing reveal."""
+        changes = _sum_changes(frames)
+        dropped_keys = self._state.object_keys - self._roots.object_keys
+        all_keys = filter(
+            self._may_delete, itertools.chain(dropped_keys, self._scan_keys(prefixes))
+        )
+        while not self._stop.is_set():  # After a stop, some runs may be uncounted.
+            keys = list(itertools.islice(all_keys, KEYS_PER_BATCH))
+            pack_keys = {key for key in keys if key.endswith(".pack")}
+            # The saved ledger, or a concurrent pass, may have yet to subtract these runs.
+            self._state.released_run_keys.update(key for key in keys if key.endswith(".parquet"))
+            self._delete_objects(set(keys) - pack_keys - self._state.released_run_keys)
+            packs = pl.Series("pack_key", list(pack_keys), pl.String).to_frame()
+            self._ledger.add_counts(sum_counts([changes, packs]), self._sweep_packs)
+            changes = changes.clear()
+            if len(keys) < KEYS_PER_BATCH:
+                self._state.object_keys = self._roots.object_keys
+                return
+
+    def _scan_keys(self, prefixes: list[str]) -> Iterator[str]:
+        for prefix in prefixes:
+            yield from self._store.scan_keys(prefix)
+            for key in self._store.scan_keys(get_copy_key(prefix)):
+                yield key.removeprefix(COPY_PREFIX)
+
+    def _sweep_packs(self, packs: pl.DataFrame) -> pl.DataFrame:
+        # Until the source has replaced a lost run, its packs are the only copy of their data.
+        has_damage = any(damage.repaired_point_id is None for damage in self._roots.newest.damage)
+        is_kept = (packs["pack_data_bytes"] > 0) & has_damage
+        for run in self._unreadable_runs:
+            first_key, last_key = run.pack_key_range or ("", "")
+            is_kept |= (packs["pack_key"] >= first_key) & (packs["pack_key"] <= last_key)
+        self._delete_objects(packs["pack_key"].filter(~is_kept))
+        return packs.filter(is_kept)
+
+    def _may_delete(self, key: str) -> bool:
+        """The objects of an open writer are found again when its prefix is listed."""
+        sequence = parse_sequence(key)
+        return (
+            sequence is not None
+            and sequence <= self._roots.newest.sequence
+            and sequence not in self._open_ids
+            and key not in self._roots.object_keys
+        )
+
+    def _delete_objects(self, keys: Iterable[str], *, is_counted: bool = True) -> None:
+        keys = list(filter(self._may_delete, keys))
+        copy_keys = [get_copy_key(key) for key in keys if not key.endswith(".pack")]
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
+            list(executor.map(self._store.delete, keys + copy_keys))
+        self._stats.deleted_count += len(keys) * is_counted
+        self._stats.deletion_seconds += time.monotonic() - start_time
+
+
+def _sum_changes(frames: list[pl.DataFrame]) -> pl.DataFrame:
+    return sum_counts(frames).remove(live_bytes=0, run_count=0)

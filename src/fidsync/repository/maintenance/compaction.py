@@ -1,29 +1,37 @@
 """One compaction: claim input runs, merge them, and replace them in a single commit."""
 
+import contextlib
 import itertools
 import logging
+import random
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Set
 from typing import Self
 
+import numpy as np
 import polars as pl
 from msgspec.structs import replace
 
-from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
+from fidsync.changelog.columns import to_bitmap
+from fidsync.errors import CorruptDataError
+from fidsync.repository.format.manifest import Compaction, Manifest, generate_key, get_plan_prefix
 from fidsync.repository.format.runs import Run, RunWriter
-from fidsync.repository.format.tables import CHUNKS, TABLES
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
+from fidsync.repository.maintenance.coalesce import Coalescer
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.base import ObjectMissingError, Store
 from fidsync.repository.store.redundancy import put_redundant
 
 CLAIM_RENEWAL_SECONDS = 5.0
 CLAIM_TIMEOUT_SECONDS = 20.0
+CHECKED_HINTS_PER_BATCH = 16384  # Each costs a lookup. Later compactions check the others.
 
 logger = logging.getLogger(__name__)
 
@@ -44,10 +52,15 @@ class CompactionJob:
         self._view = View(
             repository.catalog, repository.scanner, base, self._epoch, base.last_point_id
         )
-        runs = self._view.list_runs(self._table)
-        self._other_runs = [run for run in runs if run.object_key not in self.input_keys]
+        self.base_runs = self._view.list_runs(self._table)
+        self._other_runs = [run for run in self.base_runs if run.object_key not in self.input_keys]
         self._filter = VersionFilter(self._table, self._epoch, base, self._other_runs)
-        self._has_changes = len(merge.inputs) > 1
+        self._coalescer = Coalescer(repository.store, base, self._filter)
+        first_run = merge.inputs[0]
+        self._may_split = len(merge.inputs) > 1 or any(
+            first_run.first_fid < fid <= first_run.last_fid for fid in merge.split_fids
+        )
+        self._has_changes = self._may_split
         self._is_claimed = True
         self._repacked_bytes = 0
 
@@ -74,14 +87,17 @@ class CompactionJob:
         manifest = repository.chain.commit(add_claim)
         return None if merge is None else cls(repository, manifest, merge)
 
-    def execute(self, move_chunks: ChunkMover, stop: threading.Event) -> list[Run]:
+    def execute(
+        self, move_chunks: ChunkMover, stop: threading.Event, *, coalesces: bool = False
+    ) -> list[Run]:
         """Merge, commit and return the outputs, unless `stop` is set or the claim expires first.
 
         After an error the claim remains until it expires, which delays the next attempt.
         """
         start_time = time.monotonic()
         batches = itertools.takewhile(
-            lambda _: self._is_claimed and not stop.is_set(), self._merge_inputs(move_chunks)
+            lambda _: self._is_claimed and not stop.is_set(),
+            self._merge_inputs(move_chunks, coalesces),
         )
         try:
             with renew_periodically(CLAIM_RENEWAL_SECONDS, self._renew_claim):
@@ -92,8 +108,9 @@ class CompactionJob:
                 raise
             return []  # The inputs were collected after the claim expired.
         if stop.is_set() or not self._is_claimed:
-            self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._id}))
+            self.cancel_claim()
             return []
+        self._repacked_bytes += self._coalescer.written_bytes
         result = self._repository.chain.commit(lambda base: self._replace_inputs(base, outputs))
         logger.info(
             "runs compacted",
@@ -110,7 +127,10 @@ class CompactionJob:
         )
         return outputs
 
-    def _merge_inputs(self, move_chunks: ChunkMover) -> Iterator[pl.DataFrame]:
+    def cancel_claim(self) -> None:
+        self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._id}))
+
+    def _merge_inputs(self, move_chunks: ChunkMover, coalesces: bool) -> Iterator[pl.DataFrame]:
         scanner = self._repository.scanner
         batches = scanner.scan_versions(self._table, self.merge.inputs, use_cache=False)
         rows = next(batches, None)
@@ -118,12 +138,31 @@ class CompactionJob:
             next_rows = next(batches, None)
             next_fid = None if next_rows is None else next_rows.item(0, 0)
             kept_rows = self._filter.filter_batch(rows, self._find_earlier_resets(rows), next_fid)
-            if self._table is CHUNKS:
+            if self._table is CONTENTS and self.merge.output_level >= levels.FIRST_SORTED_LEVEL:
+                kept_rows = self._drop_stale_hints(kept_rows)
+            if self._table is CHUNKS and kept_rows.height:
+                if coalesces:
+                    kept_rows = self._coalesce_extents(kept_rows, next_fid)
                 kept_rows, written_bytes = move_chunks(kept_rows, self._id)
                 self._repacked_bytes += written_bytes
             self._has_changes = self._has_changes or not kept_rows.equals(rows)
             yield kept_rows
             rows = next_rows
+
+    def _coalesce_extents(self, rows: pl.DataFrame, next_fid: int | None) -> pl.DataFrame:
+        if (merged_rows := self._coalescer.merge_rows(rows)) is not rows:
+            rows = self._filter.drop_tombstones(merged_rows, next_fid)
+        return self._coalescer.colocate_chunks(rows)
+
+    def _drop_stale_hints(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Remove `contents` rows of files that the last point lacks. Only senders read them."""
+        start = random.randrange(0, max(rows.height, 1), CHECKED_HINTS_PER_BATCH)
+        fids = rows["fid"].slice(start, CHECKED_HINTS_PER_BATCH)
+        with contextlib.suppress(CorruptDataError, ObjectMissingError):  # The scrub reports it.
+            live_fids = self._view.read_rows(INODES, to_bitmap(fids))["fid"]
+            deleted_fids = fids.filter(~fids.is_in(live_fids.implode()))
+            return rows.remove(pl.col("fid").is_in(deleted_fids.implode()))
+        return rows
 
     def _find_earlier_resets(self, rows: pl.DataFrame) -> list[int]:
         if not self._table.has_resets:
@@ -135,13 +174,23 @@ class CompactionJob:
         return versions.filter("resets_file")["point_id"].to_list()
 
     def _write_runs(self, batches: Iterator[pl.DataFrame]) -> Iterator[Run]:
-        writer = RunWriter(self._table)
-        for rows in filter(len, batches):
-            is_full = writer.row_count >= levels.RUN_ROWS or writer.size >= levels.RUN_BYTES
-            if is_full and len(self.merge.inputs) > 1:
-                yield self._store_run(writer)
-                writer = RunWriter(self._table)
-            writer.write_rows(rows)
+        writer, writer_partition = RunWriter(self._table), 0
+        split_fids = np.array(self.merge.split_fids, np.uint64)
+        for rows in batches:
+            indexes = rows.to_series(0).to_numpy().searchsorted(split_fids).tolist()
+            for partition, (start, end) in enumerate(itertools.pairwise([0, *indexes, len(rows)])):
+                if start == end:
+                    continue
+                is_full = writer.row_count >= levels.RUN_ROWS or writer.size >= levels.RUN_BYTES
+                if (
+                    self._may_split
+                    and writer.row_count
+                    and (is_full or partition > writer_partition)
+                ):
+                    yield self._store_run(writer)
+                    writer = RunWriter(self._table)
+                writer.write_rows(rows[start:end])
+                writer_partition = partition
         if not self._has_changes:
             yield self.merge.inputs[0]
         elif writer.row_count:
@@ -153,16 +202,10 @@ class CompactionJob:
         return run
 
     def _renew_claim(self) -> None:
-        def update(manifest: Manifest) -> Manifest:
-            claims = [
-                replace(claim, renewal_count=claim.renewal_count + 1)
-                if claim.compaction_id == self._id
-                else claim
-                for claim in manifest.compactions
-            ]
-            return replace(manifest, compactions=claims)
-
-        self._is_claimed = self._id in self._repository.chain.commit(update).open_ids
+        """Write a heartbeat object. A commit would conflict with publications."""
+        self._is_claimed = self._id in self._repository.chain.read_newest().open_ids
+        if self._is_claimed:
+            self._repository.store.put(_get_heartbeat_key(self._id), secrets.token_bytes(8))
 
     def _replace_inputs(self, manifest: Manifest, outputs: list[Run]) -> Manifest:
         claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
@@ -189,6 +232,18 @@ class CompactionJob:
             # Frequent merges into this level must not postpone the descent of its tombstones.
             clocks_ns += [run.clock_ns for run in self.merge.inputs if run.level == level]
         return replace(output, epoch=self._epoch, level=level, clock_ns=min(clocks_ns))
+
+
+def read_heartbeat(store: Store, compaction_id: int) -> bytes:
+    """Return a value that changes for as long as the compaction is running."""
+    try:
+        return store.get(_get_heartbeat_key(compaction_id))
+    except ObjectMissingError:
+        return b""
+
+
+def _get_heartbeat_key(compaction_id: int) -> str:
+    return f"{get_plan_prefix(compaction_id)}heartbeat"
 
 
 def cancel_claims(manifest: Manifest, compaction_ids: Set[int]) -> Manifest:

@@ -5,12 +5,16 @@ Runs in both overlap freely. From level 2 on, a key is in at most one run per le
 has a capacity; a compaction moves one key range down by one level. The versions of a key usually
 get older from level to level. A backfill job adds old rows above newer ones, so only efficiency
 depends on that order: rows that hide each other meet when the upper one descends.
+
+A large table is divided into key ranges, at whose bounds all outputs are split. Merges of
+different ranges then share no run, so several receivers can work on one table.
 """
 
+import bisect
 import dataclasses
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 
 from fidsync.repository.format.runs import Run
 
@@ -21,6 +25,8 @@ FIRST_SORTED_LEVEL_RUNS = 8  # Its capacity, in full runs.
 LEVEL_RATIO = 4  # Between the capacities of consecutive levels; see journal/compaction.md.
 FANOUT = 8  # Windows per merge in level 0, and runs in level 1.
 MAX_OVERLAPPING_INPUTS = 256  # A merge holds one row group of each in memory.
+MAX_PARTITION_COUNT = 8
+RUNS_PER_PARTITION = 8  # At least, in the sorted levels.
 
 # After points are pruned, the runs of a table are rewritten at about this rate to free their rows.
 RECLAIM_ROWS_PER_SECOND = 50_000
@@ -31,6 +37,7 @@ MIN_RECLAIM_INTERVAL_SECONDS = 3.0
 class Merge:
     inputs: list[Run]  # Of one table and epoch.
     output_level: int
+    split_fids: Sequence[int] = ()  # Sorted. Each starts a new output run.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -72,6 +79,22 @@ def find_overlapping(runs: Iterable[Run], sources: list[Run]) -> list[Run]:
     ]
 
 
+def choose_split_fids(sorted_runs: list[Run]) -> list[int]:
+    """Return FIDs that divide the runs into ranges of similar size.
+
+    Each is the number with the most trailing zero bits near its quantile. It therefore rarely
+    changes as the table grows, and all receivers agree on it without storing it.
+    """
+    fids = sorted(run.first_fid for run in sorted_runs if not _is_small(run))
+    count = min(1 << (len(fids) // (2 * RUNS_PER_PARTITION)).bit_length(), MAX_PARTITION_COUNT)
+    split_fids = set()
+    for index in range(1, count):
+        low, high = (fids[len(fids) * (3 * index + side) // (3 * count)] for side in (-1, 1))
+        zero_bit_count = max((low ^ high).bit_length() - 1, 0)
+        split_fids.add(high >> zero_bit_count << zero_bit_count)
+    return sorted(split_fids)
+
+
 class _Tree:
     """The runs of one table and epoch. Each public method yields candidates, the best first."""
 
@@ -88,6 +111,7 @@ class _Tree:
         self.unsorted_runs.sort(
             key=lambda run: (run.min_point_id, run.max_point_id, run.first_row_key)
         )
+        self._split_fids = choose_split_fids(self._sorted_runs)
 
     def merge_windows(self) -> Iterator[Merge]:
         for is_eligible, group in itertools.groupby(
@@ -96,8 +120,9 @@ class _Tree:
             runs = list(group)
             # The batches of a backfill job share a point ID.
             commit_count = len({(run.min_point_id, run.clock_ns) for run in runs})
-            if is_eligible and (commit_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS // 2):
-                yield Merge(_limit_inputs(runs), 1)
+            is_full = commit_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS // 2
+            if is_eligible and (is_full or (self._split_fids and any(map(self._is_due, runs)))):
+                yield Merge(_limit_inputs(runs), 1, self._split_fids)
 
     def drain_full_levels(self) -> Iterator[Merge]:
         for level, runs in reversed(self._levels.items()):
@@ -112,11 +137,15 @@ class _Tree:
         level = FIRST_SORTED_LEVEL
         if _count_rows(self._levels.get(level, [])) > 2 * _get_capacity(level):
             return
-        merged_count = sum(run.level == 1 for run in self.unsorted_runs)
-        if merged_count >= FANOUT or any(map(self._is_due, self.unsorted_runs)):
-            oldest = list(itertools.takewhile(self._is_unclaimed, self.unsorted_runs))
-            if oldest:
-                yield self._merge_into(_limit_inputs(oldest), level)
+        partitions: dict[int, list[Run]] = defaultdict(list)
+        for run in self.unsorted_runs:
+            if run.level or not self._split_fids:  # Runs of level 0 are split first.
+                partitions[self._find_partition(run)].append(run)
+        for runs in partitions.values():
+            if sum(run.level == 1 for run in runs) >= FANOUT or any(map(self._is_due, runs)):
+                oldest = list(itertools.takewhile(self._is_unclaimed, runs))
+                if oldest:
+                    yield self._merge_into(_limit_inputs(oldest), level)
 
     def reclaim_sorted_runs(self) -> Iterator[Merge]:
         for run in filter(self._is_due, filter(self._is_unclaimed, self._sorted_runs)):
@@ -127,12 +156,20 @@ class _Tree:
         targets = [run for run in self._levels.get(level, []) if run.object_key not in source_keys]
         inputs = sources + find_overlapping(targets, sources)
         # Absorbing a small predecessor bounds the run count when keys only grow, or ranges shrink.
-        first_row_key = min(run.first_row_key for run in inputs)
-        predecessors = [run for run in targets if run.last_row_key < first_row_key]
+        first_run = min(inputs, key=lambda run: run.first_row_key)
+        predecessors = [run for run in targets if run.last_row_key < first_run.first_row_key]
         neighbor = max(predecessors, key=lambda run: run.last_row_key, default=None)
-        if neighbor and self._is_unclaimed(neighbor) and _is_small(neighbor):
+        if (
+            neighbor
+            and self._is_unclaimed(neighbor)
+            and _is_small(neighbor)
+            and self._find_partition(neighbor) == self._find_partition(first_run)
+        ):
             inputs.append(neighbor)
-        return Merge(inputs, level)
+        return Merge(inputs, level, self._split_fids)
+
+    def _find_partition(self, run: Run) -> int:
+        return bisect.bisect_right(self._split_fids, run.first_fid)
 
     def _is_due(self, run: Run) -> bool:
         goal = self._goal

@@ -1,21 +1,27 @@
 """Moving the live chunks of sparse or small packs into new packs, as part of a compaction."""
 
+import contextlib
 import dataclasses
 import logging
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Set
 
 import polars as pl
 
-from fidsync.repository.format.manifest import generate_key
+from fidsync.changelog.columns import to_bitmap
+from fidsync.errors import CorruptDataError
+from fidsync.repository.format.manifest import generate_key, get_plan_prefix
 from fidsync.repository.format.packs import (
     SHARED_FRAME_BYTES,
     encode_pack,
     expand_slices,
     read_intact_chunks,
 )
-from fidsync.repository.format.runs import sum_pack_usage
+from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import BLOCK_BYTES, LOCATION_COLUMNS
-from fidsync.repository.store.base import Store
+from fidsync.repository.maintenance.ledger import Ledger
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import ObjectMissingError, Store
 
 PACK_DATA_BYTES = 32 << 20
 # As fractions of the live bytes: the dead bytes at which repacking starts and stops, and the most
@@ -24,6 +30,10 @@ MAX_DEAD_FRACTION = 0.12
 TARGET_DEAD_FRACTION = 0.08
 MAX_MOVED_FRACTION = 0.06
 MIN_SMALL_PACK_COUNT = 8
+MAX_GOAL_SEGMENTS = 8
+# Files can share a chunk across runs. Its move is remembered, so that they share the new copy.
+MIN_REMEMBERED_CHUNK_BYTES = 16 << 10
+MAX_REMEMBERED_MOVES = 250_000
 
 _CHUNK_ID_COLUMNS = ["pack_key", "frame_offset", "offset_in_frame"]
 
@@ -39,48 +49,97 @@ class RepackGoal:
 
 
 class Repacker:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, repository: Repository) -> None:
         self.goal = RepackGoal()
-        self._store = store
+        self._store, self._scanner = repository.store, repository.scanner
         self._damaged_pack_keys: set[str] = set()
+        self._moves: pl.DataFrame | None = None
 
-    def choose_goal(self, usage_by_run: dict[str, pl.DataFrame]) -> RepackGoal:
-        """Select the sparsest packs, given the pack usage of all live runs that refer to them."""
-        if not usage_by_run:
-            return RepackGoal()
-        packs = (
-            sum_pack_usage(list(usage_by_run.values()))
-            .filter(~pl.col("pack_key").is_in(list(self._damaged_pack_keys)))
-            .with_columns(dead_bytes=(pl.col("pack_data_bytes") - pl.col("live_bytes")).clip(0))
-            .sort(pl.col("live_bytes") / pl.col("pack_data_bytes"), descending=True)
-        )
-        live_bytes = int(packs["live_bytes"].sum())
-        if packs["dead_bytes"].sum() <= MAX_DEAD_FRACTION * live_bytes:
-            return RepackGoal()
-        sparser_bytes = pl.col("live_bytes").cum_sum(reverse=True) - pl.col("live_bytes")
-        packs = packs.filter(
-            pl.col("dead_bytes").cum_sum() > TARGET_DEAD_FRACTION * live_bytes,
-            sparser_bytes <= max(MAX_MOVED_FRACTION * live_bytes, BLOCK_BYTES),
-        )
-        references = pl.concat(
-            usage.select("pack_key", run_key=pl.lit(key)) for key, usage in usage_by_run.items()
-        )
-        run_keys = references.join(packs, on="pack_key", how="semi")["run_key"].unique()
-        return RepackGoal(frozenset(packs["pack_key"]), frozenset(run_keys))
+    def update_goal(self, ledger: Ledger) -> None:
+        """Select the sparsest packs, unless runs of the previous goal remain."""
+        state = ledger.state
+        live_keys = state.counted_runs.keys() - state.held_run_keys
+        if self.goal.run_keys.isdisjoint(live_keys):
+            pack_keys = self._select_sparse_packs(ledger)
+            run_keys = frozenset(
+                key
+                for key in live_keys
+                if self._find_used_packs(state.counted_runs[key], pack_keys)
+            )
+            self.goal = RepackGoal(frozenset(pack_keys), run_keys)
 
-    def repack_rows(self, rows: pl.DataFrame, compaction_id: int) -> tuple[pl.DataFrame, int]:
-        """Return `rows` with updated locations, and the size of the packs written."""
+    def repack_rows(
+        self, base_runs: list[Run], rows: pl.DataFrame, compaction_id: int
+    ) -> tuple[pl.DataFrame, int]:
+        """Return `rows` with updated locations, and the size of the packs written.
+
+        `base_runs` are the `chunks` runs of the manifest that opened the compaction.
+        """
+        if self._moves is not None:
+            moves = self._moves.join(rows, on=_CHUNK_ID_COLUMNS, how="semi")
+            rows = _apply_moves(rows, [self._select_usable_moves(moves, base_runs, compaction_id)])
         pack_keys = rows["pack_key"]
         is_selected = pack_keys.is_in(self.goal.pack_keys)
         is_small = rows["pack_data_bytes"] < SHARED_FRAME_BYTES
         if pack_keys.filter(is_small).n_unique() >= MIN_SMALL_PACK_COUNT:
             is_selected |= is_small
         is_selected &= ~pack_keys.is_in(list(self._damaged_pack_keys))
-        return move_chunks(self._store, rows, is_selected, self._read_chunks, compaction_id)
+        frames, written_bytes = _copy_chunks(
+            self._store, rows.filter(is_selected), self._read_chunks, compaction_id
+        )
+        if frames:
+            moves = pl.concat(frames if self._moves is None else [self._moves, *frames])
+            moves = moves.filter(pl.col("length") >= MIN_REMEMBERED_CHUNK_BYTES)
+            moves = moves.unique(_CHUNK_ID_COLUMNS, keep="last", maintain_order=True)
+            self._moves = moves.tail(MAX_REMEMBERED_MOVES) if moves.height else None
+        return _apply_moves(rows, frames), written_bytes
 
     def discard_runs(self, run_keys: Set[str]) -> None:
         """Remove compacted runs from the goal. One that did not change keeps its key."""
         self.goal = dataclasses.replace(self.goal, run_keys=self.goal.run_keys - run_keys)
+
+    def _select_sparse_packs(self, ledger: Ledger) -> list[str]:
+        """Return their sorted keys."""
+        segments = sorted(ledger.state.segments, key=lambda segment: segment.dead_bytes)
+        live_bytes = sum(segment.live_bytes for segment in segments)
+        dead_bytes = sum(segment.dead_bytes for segment in segments)
+        if dead_bytes <= MAX_DEAD_FRACTION * live_bytes:
+            return []
+        live, dead = pl.col("live_bytes"), pl.col("pack_data_bytes") - pl.col("live_bytes")
+        packs = (
+            ledger.read_segments(segments[-MAX_GOAL_SEGMENTS:])
+            .filter(live > 0, dead > TARGET_DEAD_FRACTION * live)
+            .remove(pl.col("pack_key").is_in(list(self._damaged_pack_keys)))
+            .sort(live / pl.col("pack_data_bytes"))
+            .filter(
+                dead.cum_sum() - dead < dead_bytes - TARGET_DEAD_FRACTION * live_bytes,
+                live.cum_sum() - live <= max(MAX_MOVED_FRACTION * live_bytes, BLOCK_BYTES),
+            )
+        )
+        return sorted(packs["pack_key"])
+
+    def _find_used_packs(self, run: Run, pack_keys: list[str]) -> list[str]:
+        """Return those of the sorted `pack_keys` that `run` refers to."""
+        first_key, last_key = run.pack_key_range or ("", "")
+        keys = pack_keys[bisect_left(pack_keys, first_key) : bisect_right(pack_keys, last_key)]
+        if keys:
+            # The run is either compacted and deleted by now, or left to the scrub.
+            with contextlib.suppress(ObjectMissingError, CorruptDataError):
+                used_keys = self._scanner.open_run(run).read_pack_usage()["pack_key"]
+                return used_keys.filter(used_keys.is_in(keys)).to_list()
+        return []
+
+    def _select_usable_moves(
+        self, moves: pl.DataFrame, base_runs: list[Run], compaction_id: int
+    ) -> pl.DataFrame:
+        """A pack is safe from collection only if it is the compaction's own, or in its base."""
+        is_own = pl.col("new_pack_key").str.starts_with(get_plan_prefix(compaction_id))
+        earlier = moves.remove(is_own)
+        fids, pack_keys = to_bitmap(earlier["fid"]), sorted(earlier["new_pack_key"].unique())
+        runs = [run for run in base_runs if pack_keys and run.overlaps_fids(fids)]
+        used_keys = {key for run in runs for key in self._find_used_packs(run, pack_keys)}
+        usable_keys = list(used_keys - self._damaged_pack_keys)
+        return moves.filter(is_own | pl.col("new_pack_key").is_in(usable_keys))
 
     def _read_chunks(self, chunks: pl.DataFrame) -> list[bytes | None]:
         """A damaged chunk stays where it is, for `verify` to report, and blocks no compaction."""
@@ -102,24 +161,46 @@ def move_chunks(
 
     Return `rows` with updated locations, and the size of the packs written.
     """
-    chunks = expand_slices(rows.filter(is_selected).unique(_CHUNK_ID_COLUMNS, maintain_order=True))
+    moves, written_bytes = _copy_chunks(store, rows.filter(is_selected), read_chunks, compaction_id)
+    return _apply_moves(rows, moves), written_bytes
+
+
+def write_pack(
+    store: Store, compaction_id: int, data: bytes, chunks: pl.DataFrame
+) -> tuple[pl.DataFrame, int]:
+    """Store the consecutive `chunks` of `data`. Return their locations, and the pack's size."""
+    key = generate_key(compaction_id, "pack")
+    locations, pack = encode_pack(key, data, chunks)
+    store.put(key, pack)
+    return locations, len(pack)
+
+
+def _copy_chunks(
+    store: Store, rows: pl.DataFrame, read_chunks: ChunkReader, compaction_id: int
+) -> tuple[list[pl.DataFrame], int]:
+    """Return the old and new locations of the copied chunks, and the size of the packs written."""
+    if rows.is_empty():
+        return [], 0
+    chunks = expand_slices(rows.unique(_CHUNK_ID_COLUMNS, maintain_order=True))
     chunks = chunks.with_columns(pack_index=pl.col("length").cum_sum() // PACK_DATA_BYTES)
     moves, written_bytes = [], 0
     for batch in chunks.partition_by("pack_index"):
         data = read_chunks(batch)
         batch = batch.filter(pl.Series([chunk is not None for chunk in data]))
-        if batch.is_empty():
-            continue
-        key = generate_key(compaction_id, "pack")
-        locations, pack = encode_pack(key, b"".join(filter(None, data)), batch)
-        store.put(key, pack)
-        written_bytes += len(pack)
-        new_locations = locations.select(pl.all().name.prefix("new_"))
-        moves.append(batch.select(_CHUNK_ID_COLUMNS).hstack(new_locations))
-    if not moves:
-        return rows, 0
-    joined = rows.join(pl.concat(moves), on=_CHUNK_ID_COLUMNS, how="left", maintain_order="left")
+        if batch.height:
+            locations, size = write_pack(store, compaction_id, b"".join(filter(None, data)), batch)
+            written_bytes += size
+            new_locations = locations.select(pl.all().name.prefix("new_"))
+            moves.append(batch.select("fid", "length", *_CHUNK_ID_COLUMNS).hstack(new_locations))
+    return moves, written_bytes
+
+
+def _apply_moves(rows: pl.DataFrame, frames: list[pl.DataFrame]) -> pl.DataFrame:
+    if not any(map(len, frames)):
+        return rows
+    moves = pl.concat(frames).drop("fid", "length")
+    joined = rows.join(moves, on=_CHUNK_ID_COLUMNS, how="left", maintain_order="left")
     joined = joined.with_columns(
         pl.coalesce(f"new_{name}", name).alias(name) for name in LOCATION_COLUMNS
     )
-    return joined.select(rows.columns), written_bytes
+    return joined.select(rows.columns)

@@ -4,18 +4,18 @@ Every receiver runs every task. They coordinate only through the manifest chain,
 can do all the work.
 """
 
-import itertools
+import contextlib
+import functools
 import logging
 import threading
 import time
 from collections.abc import Callable, Set
-from typing import TypeVar
 
 import polars as pl
 
 from fidsync.config import RetentionConfig
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.format.manifest import Compaction, Manifest
+from fidsync.repository.format.manifest import Manifest, close_writers
 from fidsync.repository.format.runs import Run
 from fidsync.repository.liveness import AgeTracker
 from fidsync.repository.maintenance.collector import CollectionStats, Collector
@@ -23,24 +23,29 @@ from fidsync.repository.maintenance.compaction import (
     CLAIM_TIMEOUT_SECONDS,
     CompactionJob,
     cancel_claims,
+    read_heartbeat,
 )
+from fidsync.repository.maintenance.ledger import LedgerInvalidError, find_newest_generation
 from fidsync.repository.maintenance.levels import (
     FIRST_SORTED_LEVEL,
     Merge,
     ReclaimGoal,
     choose_merge,
 )
-from fidsync.repository.maintenance.repack import Repacker
+from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.base import ObjectMissingError, StoreError
+from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError
 
 POLL_INTERVAL_SECONDS = 1.0
-COLLECTION_TIME_FRACTION = 0.1  # Of one thread, over all receivers.
+COLLECTION_TIME_FRACTION = 0.2  # Of one thread.
+# In poll intervals:
+MAX_IDLE_INTERVALS = 30  # Between the runs of a task while nothing is committed.
+COLLECTOR_TIMEOUT_INTERVALS = 5  # After which another receiver takes over collection.
+FULL_DISK_INTERVALS = 30  # For which compactions move no data after one has run out of space.
 
 logger = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 
 class Maintenance:
@@ -52,10 +57,15 @@ class Maintenance:
         self._repository = repository
         self._node_index = node_index
         self._stop = stop
-        self._repacker = Repacker(repository.store)
+        self._repacker = Repacker(repository)
         self._manifest_collector = Collector(repository)
         self._data_collector = Collector(repository)
-        self._claim_ages = AgeTracker[Compaction]()
+        self._claim_ages = AgeTracker[tuple[int, bytes]]()
+        self._ledger_ages = AgeTracker[int]()
+        self._collection_interval_seconds = 0.0
+        self._next_collection_time = 0.0
+        self._next_move_time = 0.0
+        self._fenced_held_bytes = 0
         self._start_sequence = repository.chain.last_read_sequence
         self._damaged_inputs: tuple[Set[str], FidsyncError] | None = None
 
@@ -78,26 +88,80 @@ class Maintenance:
         if job is None:
             return False
         # Lookups slow down while level 0 waits, so its merges copy no file data.
-        repacks = job.merge.output_level >= FIRST_SORTED_LEVEL
+        moves_data = (
+            job.merge.output_level >= FIRST_SORTED_LEVEL
+            and time.monotonic() >= self._next_move_time
+        )
+        repack_rows = functools.partial(self._repacker.repack_rows, job.base_runs)
         try:
-            job.execute(self._repacker.repack_rows if repacks else _keep_locations, self._stop)
+            job.execute(
+                repack_rows if moves_data else _keep_locations, self._stop, coalesces=moves_data
+            )
         except (CorruptDataError, ObjectMissingError) as error:
             self._damaged_inputs = job.input_keys, error
+            raise
+        except StoreFullError:
+            self._next_move_time = time.monotonic() + FULL_DISK_INTERVALS * POLL_INTERVAL_SECONDS
+            job.cancel_claim()  # Its outputs become garbage.
             raise
         self._repacker.discard_runs(job.input_keys)
         return True
 
-    def collect_garbage(self) -> CollectionStats:
-        return self._data_collector.delete_unreferenced_data(self._repacker, self._stop)
+    def collect_garbage(self, *, lists_all: bool = False, is_idle: bool = True) -> CollectionStats:
+        """Make one pass. While commits continue, `is_idle` is false and saves one more."""
+        if is_idle:
+            with contextlib.suppress(StoreError):  # A full disk must not prevent collection.
+                self._repository.chain.duplicate_newest()
+        stats = self._data_collector.delete_unreferenced_data(self._stop, lists_all=lists_all)
+        if time.monotonic() < self._next_move_time:
+            self._repacker.goal = RepackGoal()
+        elif stats.ledger:
+            try:
+                self._repacker.update_goal(stats.ledger)
+            except LedgerInvalidError:  # The next pass recounts, unless the ledger was replaced.
+                stats.ledger.reset_counts()
+                with contextlib.suppress(LedgerInvalidError):
+                    stats.ledger.save_state()
+        return stats
+
+    def collect_if_due(self, is_idle: bool) -> None:
+        """Collect at a limited rate, unless another process is doing so."""
+        start_time, store = time.monotonic(), self._repository.store
+        if start_time < self._next_collection_time:
+            return
+        [(generation, age)] = self._ledger_ages.measure_ages(
+            [find_newest_generation(store)]
+        ).items()
+        timeout_seconds = (COLLECTOR_TIMEOUT_INTERVALS + (self._node_index or 0)) * max(
+            POLL_INTERVAL_SECONDS, self._collection_interval_seconds / 2
+        )
+        if generation not in (0, self._data_collector.saved_generation) and age < timeout_seconds:
+            self._repacker.goal = RepackGoal()
+            return
+        stats = self.collect_garbage(is_idle=is_idle)
+        # Deletion is not rate-limited, or garbage could accumulate faster than it is deleted.
+        search_seconds = time.monotonic() - start_time - stats.deletion_seconds
+        self._collection_interval_seconds = search_seconds / COLLECTION_TIME_FRACTION
+        self._next_collection_time = start_time + self._collection_interval_seconds
+        if stats.ledger:
+            # If the same bytes are still held after a fence, a reader holds them.
+            held_bytes = sum(segment.held_bytes for segment in stats.ledger.state.segments)
+            if held_bytes != self._fenced_held_bytes and (not held_bytes or self._fence_if_full()):
+                self._fenced_held_bytes = held_bytes
 
     def clean_chain(self) -> None:
         """Cancel abandoned compactions and delete old manifests."""
+        store = self._repository.store
 
         def update(manifest: Manifest) -> Manifest:
+            claims = {claim.compaction_id: claim.node_index for claim in manifest.compactions}
+            ages = self._claim_ages.measure_ages(
+                (claim_id, read_heartbeat(store, claim_id)) for claim_id in claims
+            )
             abandoned_ids = {
-                claim.compaction_id
-                for claim, age in self._claim_ages.measure_ages(manifest.compactions).items()
-                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claim)
+                claim_id
+                for (claim_id, _), age in ages.items()
+                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claim_id, claims[claim_id])
             }
             return cancel_claims(manifest, abandoned_ids)
 
@@ -119,19 +183,40 @@ class Maintenance:
     def reclaim_space(self) -> int:
         """Free the space of all pruned points now. Return the number of data objects deleted."""
         pruned, deleted_count = self._repository.read_manifest(), 0
-        for round_index in itertools.count():
-            has_progress = round_index == 0
-            while self.compact_once(pruned=pruned):
-                has_progress = True
-                self.clean_chain()
-            deleted_count += self.collect_garbage().deleted_count
-            if not (has_progress and self._repacker.goal.pack_keys):
-                break
-        return deleted_count
+        self._fence_if_full()
+        previous_goal, has_failed = None, False
+        while True:
+            try:
+                while self.compact_once(pruned=pruned):
+                    has_failed = False
+                    self.clean_chain()
+            except StoreFullError:
+                # This frees the inputs of the finished compactions, for the next attempt.
+                deleted_count += self.collect_garbage(lists_all=True).deleted_count
+                if has_failed:
+                    raise
+                has_failed = True
+                continue
+            deleted_count += self.collect_garbage(lists_all=previous_goal is None).deleted_count
+            goal = self._repacker.goal.pack_keys
+            if not goal or goal == previous_goal:
+                return deleted_count
+            previous_goal = goal
 
-    def _precedes_restart(self, claim: Compaction) -> bool:
-        is_own = self._node_index is not None and claim.node_index == self._node_index
-        return is_own and claim.compaction_id <= self._start_sequence
+    def _fence_if_full(self) -> bool:
+        """After a failed upload, release the bases and the outputs of the open plan and job."""
+        try:
+            self._repository.store.get(FULL_MARKER_KEY)
+        except ObjectMissingError:
+            return False
+        logger.warning("closing the open plan and backfill job to free space")
+        self._repository.chain.commit(close_writers)
+        self._repository.store.delete(FULL_MARKER_KEY)
+        return True
+
+    def _precedes_restart(self, compaction_id: int, node_index: int | None) -> bool:
+        is_own = self._node_index is not None and node_index == self._node_index
+        return is_own and compaction_id <= self._start_sequence
 
 
 def run_maintenance(
@@ -146,11 +231,13 @@ def run_maintenance(
     maintenance = Maintenance(repository, node_index, stop)
     errors: dict[str, str] = {}
     errors_lock = threading.Lock()
+    chain, has_claims = repository.chain, False
 
-    def run_step(name: str, step: Callable[[], T]) -> T | None:
-        result, message = None, None
+    def run_step(name: str, step: Callable[[], object]) -> bool:
+        """Return whether `step` has failed."""
+        message = None
         try:
-            result = step()
+            step()
         except Exception as error:  # A thread that ended would let the repository grow unnoticed.
             message = f"{name} failed: {error}"
             if errors.get(name) != message:
@@ -161,38 +248,44 @@ def run_maintenance(
             if message:
                 errors[name] = message
             report_error(min(errors.values(), default=None))
-        return result
+        return message is not None
 
-    def compact_continuously(name: str, level_0_only: bool) -> None:
+    def run_task(name: str, step: Callable[[bool], object], min_intervals: int) -> None:
+        """Repeat `step`, at growing intervals while nothing is committed. It receives `is_idle`."""
+        intervals, sequence = min_intervals, None
         while not stop.is_set():
-            if not run_step(name, lambda: maintenance.compact_once(level_0_only=level_0_only)):
+            is_idle, sequence = sequence == chain.last_read_sequence, chain.last_read_sequence
+            has_failed = run_step(name, functools.partial(step, is_idle))
+            backs_off = is_idle and not has_failed and not has_claims
+            intervals = min(intervals + 1, MAX_IDLE_INTERVALS) if backs_off else min_intervals
+            for count in range(1, intervals + 1):
                 stop.wait(POLL_INTERVAL_SECONDS)
+                if count >= min_intervals and sequence != chain.last_read_sequence:
+                    break
 
-    def collect_continuously() -> None:
-        delay_seconds = POLL_INTERVAL_SECONDS * (node_index + 1)
-        while not stop.wait(delay_seconds):
-            start_time = time.monotonic()
-            result = (
-                run_step("garbage collection", maintenance.collect_garbage) or CollectionStats()
-            )
-            # Deletion is not rate-limited, or garbage could accumulate faster than it is deleted.
-            search_seconds = time.monotonic() - start_time - result.deletion_seconds
-            interval_seconds = search_seconds / COLLECTION_TIME_FRACTION
-            delay_seconds = max(interval_seconds, POLL_INTERVAL_SECONDS) * node_count
+    def compact_runs(name: str, level_0_only: bool) -> None:
+        while not stop.is_set() and maintenance.compact_once(level_0_only=level_0_only):
+            if name in errors:
+                return  # So that an earlier error of this task is cleared.
 
-    threads = [
-        threading.Thread(target=compact_continuously, args=["level 0 compaction", True]),
-        threading.Thread(target=compact_continuously, args=["compaction", False]),
-        threading.Thread(target=collect_continuously),
+    def poll_manifest() -> None:
+        nonlocal has_claims
+        has_claims = bool(chain.read_newest().compactions)
+
+    tasks: list[tuple[str, Callable[[bool], object], int]] = [
+        ("level 0 compaction", lambda _: compact_runs("level 0 compaction", True), 1),
+        ("compaction", lambda _: compact_runs("compaction", False), 1),
+        ("garbage collection", maintenance.collect_if_due, 1),
+        ("manifest cleanup", lambda _: maintenance.clean_chain(), 2),
+        ("retention", lambda _: prune_points(repository, retention), 2),
+        ("integrity check", lambda _: maintenance.check_integrity(), 2),
     ]
+    # Every task is safe to abandon at any time.
+    threads = [threading.Thread(target=run_task, args=task, daemon=True) for task in tasks]
     for thread in threads:
-        thread.daemon = True  # Every task is safe to abandon at any time.
         thread.start()
-    while not stop.is_set():
-        run_step("manifest cleanup", maintenance.clean_chain)
-        run_step("retention", lambda: prune_points(repository, retention))
-        run_step("integrity check", maintenance.check_integrity)
-        stop.wait(2 * POLL_INTERVAL_SECONDS)
+    while not stop.wait(POLL_INTERVAL_SECONDS):
+        run_step("reading the manifest", poll_manifest)
     for thread in threads:
         thread.join()
 

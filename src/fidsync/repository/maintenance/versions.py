@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, Run
-from fidsync.repository.format.tables import ENTRIES, PENDING, Table
+from fidsync.repository.format.tables import ENTRIES, PENDING, Key, Table
 
 Mask = NDArray[np.bool_]
 
@@ -25,12 +25,13 @@ class VersionFilter:
     def __init__(self, table: Table, epoch: int, base: Manifest, other_runs: Sequence[Run]) -> None:
         self.unmatched_delete_count = 0
         self._table = table
+        self._batch_keys: tuple[Key, Key] = (), ()  # Of the last batch, before it was filtered.
         self._backfill_point_id = _find_backfill_point_id(base)
         retained_ids = get_point_ids(base)
         retained_ids.add(self._backfill_point_id)
         self.retained_ids = np.array(retained_ids.to_array(), np.int64)
         damage = [item for item in base.damage if (item.table, item.epoch) == (table.name, epoch)]
-        self.other_bounds: list[Bounds] = [*other_runs, *damage]
+        self._other_bounds: list[Bounds] = [*other_runs, *damage]
         # Up to this point, a tombstone can have lost its entry together with a run.
         self._unchecked_point_id = max(
             [item.repaired_point_id or base.last_point_id for item in damage]
@@ -45,6 +46,7 @@ class VersionFilter:
         The rows of a file can span batches and runs. `first_file_reset_ids` are the point IDs
         of the first file's resets that precede `rows`, and `next_fid` starts the next batch.
         """
+        self._batch_keys = self._table.get_key(rows, 0), self._table.get_key(rows, -1)
         has_next = self._table.match_next_key(rows)
         if self._table is ENTRIES:
             rows = self._check_deletes(rows, has_previous=np.roll(has_next, 1))
@@ -55,10 +57,29 @@ class VersionFilter:
             # A superseded reset must still hide older rows at other offsets.
             is_marker = is_superseded & rows["resets_file"].to_numpy() & ~is_hidden
             kept_columns = [*self._table.key_columns, "resets_file", "point_id", "deleted"]
-            rows = convert_to_tombstones(rows, is_marker, pl.exclude(kept_columns))
+            rows = _convert_to_tombstones(rows, is_marker, pl.exclude(kept_columns))
             is_superseded = (is_superseded & ~is_marker) | is_hidden
         rows = rows.filter(~is_superseded)
-        return self._drop_tombstones(rows, next_fid) if rows["deleted"].any() else rows
+        return self.drop_tombstones(rows, next_fid)
+
+    def find_merge_intervals(self, rows: pl.DataFrame) -> NDArray[np.intp]:
+        """Return equal numbers for rows of one file that neither a point nor another run separates.
+
+        The number is negative if another run can have a row of the file with the same point ID.
+        """
+        point_ids, fids = rows["point_id"].to_numpy(), rows["fid"].to_numpy()
+        intervals = self.retained_ids.searchsorted(point_ids)
+        is_shared = point_ids == self._backfill_point_id
+        first_row_key, last_row_key = self._batch_keys
+        for run in self._other_bounds:
+            # The resets that precede the batch have already been applied to it.
+            if run.first_row_key <= last_row_key and first_row_key <= run.last_row_key:
+                start = fids.searchsorted(np.uint64(run.first_fid))
+                span = slice(start, fids.searchsorted(np.uint64(run.last_fid), "right"))
+                is_newer = point_ids[span] > run.max_point_id
+                intervals[span] += is_newer
+                is_shared[span] |= ~is_newer & (point_ids[span] >= run.min_point_id)
+        return np.where(is_shared, -1, intervals)
 
     def _check_deletes(self, rows: pl.DataFrame, has_previous: Mask) -> pl.DataFrame:
         """Count the tombstones that match no entry, and clear the FID of each one checked."""
@@ -71,7 +92,7 @@ class VersionFilter:
         is_counted = is_unchecked & (rows["point_id"].to_numpy() > self._unchecked_point_id)
         self.unmatched_delete_count += int((is_counted & is_unmatched).sum())
         is_decided = is_unchecked & (is_matched | is_unmatched)
-        return convert_to_tombstones(rows, is_decided, pl.col("fid"))
+        return _convert_to_tombstones(rows, is_decided, pl.col("fid"))
 
     def _find_reset_rows(
         self, rows: pl.DataFrame, intervals: NDArray[np.intp], first_file_reset_ids: Sequence[int]
@@ -88,7 +109,10 @@ class VersionFilter:
         is_hidden: Mask = (reset_scopes[newest] == scopes) & (point_ids < reset_ids[newest])
         return is_hidden
 
-    def _drop_tombstones(self, rows: pl.DataFrame, next_fid: int | None) -> pl.DataFrame:
+    def drop_tombstones(self, rows: pl.DataFrame, next_fid: int | None) -> pl.DataFrame:
+        """Remove the tombstones that can hide no row."""
+        if not rows["deleted"].any():
+            return rows
         is_live = ~rows["deleted"].to_numpy()
         follows_live_row = np.roll(self._table.match_next_key(rows) & is_live, 1)
         is_needed = is_live | follows_live_row | self._may_have_older_rows(rows)
@@ -112,7 +136,7 @@ class VersionFilter:
             self._table.get_key(rows, index)[:key_length] for index in (0, -1)
         )
         mask = np.zeros(rows.height, np.bool_)
-        for run in self.other_bounds:
+        for run in self._other_bounds:
             start_key, end_key = run.first_row_key[:key_length], run.last_row_key[:key_length]
             if (
                 start_key <= last_row_key
@@ -134,7 +158,7 @@ def _find_backfill_point_id(base: Manifest) -> int:
     return base.last_point_id + 1
 
 
-def convert_to_tombstones(rows: pl.DataFrame, mask: Mask, columns: pl.Expr) -> pl.DataFrame:
+def _convert_to_tombstones(rows: pl.DataFrame, mask: Mask, columns: pl.Expr) -> pl.DataFrame:
     """Set `deleted`, and clear `columns`, in the rows that `mask` selects."""
     if not mask.any():
         return rows

@@ -149,7 +149,7 @@ class DirectoryStore(Store):
             if error.errno == errno.ENOENT or (error.errno == errno.ESTALE and is_deleted):
                 raise ObjectMissingError(message) from error
             if error.errno in reserve.NO_SPACE_ERRNOS:
-                message += " (backup disk full)"
+                raise reserve.StoreFullError(f"{message} (backup disk full)") from error
             raise StoreError(message) from error
 
 

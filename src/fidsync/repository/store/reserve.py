@@ -10,6 +10,8 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+from fidsync.repository.store.base import StoreError
+
 RESERVE_PREFIX = "reserve/"
 FULL_MARKER_KEY = f"{RESERVE_PREFIX}full"  # Exists after an upload has failed for lack of space.
 NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
@@ -18,6 +20,10 @@ NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 UPLOAD_FILE_COUNT = 16
 COMPACTION_FILE_COUNT = 4
 COMMIT_FILE_COUNT = 0
+
+
+class StoreFullError(StoreError):
+    """The file system or the quota has no space for a write."""
 
 
 class Reserve:
