@@ -15,7 +15,6 @@ import logging
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
 
@@ -37,8 +36,6 @@ from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key
 
 KEYS_PER_BATCH = 200_000  # Bounds memory, and the work that a crash discards.
-
-_DELETE_THREAD_COUNT = 8
 
 logger = logging.getLogger(__name__)
 
@@ -266,8 +263,7 @@ class _Pass:
         keys = list(filter(self._may_delete, keys))
         copy_keys = [get_copy_key(key) for key in keys if not key.endswith(".pack")]
         start_time = time.monotonic()
-        with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
-            list(executor.map(self._store.delete, keys + copy_keys))
+        self._store.delete_objects(keys + copy_keys)
         self._stats.deleted_count += len(keys) * is_counted
         self._stats.deletion_seconds += time.monotonic() - start_time
 

@@ -192,6 +192,13 @@ class Ledger:
         return f"{LEDGER_PREFIX}{self.generation + increment:012d}.{suffix}"
 
 
+def read_pack_data_bytes(store: Store) -> int | None:
+    """Return the uncompressed size of all packs, or None before the first collection."""
+    ledger = Ledger(store)
+    sizes = (item.live_bytes + item.dead_bytes + item.held_bytes for item in ledger.state.segments)
+    return sum(sizes) if ledger.generation else None
+
+
 def _copy_state(state: LedgerState) -> LedgerState:
     return decode_json(encode_json(state), LedgerState, "the ledger")
 

@@ -5,7 +5,8 @@ import errno
 import functools
 import itertools
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from operator import itemgetter
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from fidsync.repository.store.nfs import check_mount_options
 # NFS reports ESTALE for a file or directory that another host has deleted.
 _MISSING_ERRNOS = (errno.ENOENT, errno.ESTALE)
 _MAX_WRITE_ATTEMPTS = 100
+_DELETE_THREAD_COUNT = 8
 
 
 class DirectoryStore(Store):
@@ -91,7 +93,7 @@ class DirectoryStore(Store):
                     os.close(descriptor)
         return results
 
-    def scan_keys(self, prefix: str) -> Iterator[str]:
+    def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
         directory = prefix[: prefix.rfind("/") + 1]
         try:
             with self._translate_errors("list", prefix), os.scandir(self._root / directory) as scan:
@@ -100,8 +102,11 @@ class DirectoryStore(Store):
         except ObjectMissingError:
             return
         for key in sorted(keys):
-            if key.startswith(prefix):
-                yield from self.scan_keys(key) if key.endswith("/") else [key]
+            if key.startswith(prefix) and (key > start_after or start_after.startswith(key)):
+                if key.endswith("/"):
+                    yield from self.scan_keys(key, start_after)
+                elif key > start_after:
+                    yield key
 
     def delete(self, key: str) -> None:
         path = self._get_path(key)
@@ -110,6 +115,10 @@ class DirectoryStore(Store):
         with contextlib.suppress(OSError):  # Stop at the first directory that is not empty.
             for directory in path.parents[: max(key.count("/") - 1, 0)]:
                 directory.rmdir()
+
+    def delete_objects(self, keys: Iterable[str]) -> None:
+        with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
+            list(executor.map(self.delete, keys))
 
     def _get_path(self, key: str) -> Path:
         return self._root / validate_key(key)
