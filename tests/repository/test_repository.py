@@ -98,7 +98,7 @@ def test_window_cannot_alter_a_published_point(repository):
     window.point_id = 1
     window.set_inode(1, 1)
     for point_id in (1, 2):
-        with pytest.raises(CorruptDataError, match=f"of plan {window.plan_id}"):
+        with pytest.raises(CorruptDataError, match=r"not (the result|an output) of (the )?plan"):
             window.publish(point_id=point_id)
     window = Window(repository, cut=replace(window.plan.cut, indexes=[0]))
     with pytest.raises(CorruptDataError, match="precedes"):

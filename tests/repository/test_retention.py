@@ -30,7 +30,7 @@ def test_default_policy_thins_forty_days_of_points(repository):
 def test_last_point_of_an_epoch_is_kept_like_a_daily_point(repository):
     template = Window(repository).publish().newest_point
     points = [
-        replace(template, epoch=epoch, clock_ns=clock_ns)
+        replace(template, point_id=clock_ns, epoch=epoch, clock_ns=clock_ns)
         for epoch, clock_ns in [(1, 1), (1, 2), (2, 3), (2, 9 * DAY_NS)]
     ]
     assert select_expired_points(points, (), RetentionConfig()) == points[:1]
@@ -58,6 +58,40 @@ def test_points_do_not_expire_while_nothing_is_published(repository, monkeypatch
     History(repository).publish_windows(3)
     monkeypatch.setattr(time, "monotonic_ns", (time.monotonic_ns() + 99 * DAY_NS).__int__)
     assert prune_points(repository, RetentionConfig()) == []
+
+
+def test_outage_does_not_age_points_after_publication_resumes(repository, monkeypatch):
+    history = History(repository)
+    history.publish_windows(3)
+    repository.read_manifest()  # The receiver keeps running.
+    monkeypatch.setattr(time, "monotonic_ns", (time.monotonic_ns() + 99 * DAY_NS).__int__)
+    history.publish_windows(2)
+    assert prune_points(repository, RetentionConfig()) == []
+
+
+def test_points_age_at_any_steady_cut_interval(repository, monkeypatch):
+    history, start_ns = History(repository), time.monotonic_ns()
+    for index in range(25):
+        monkeypatch.setattr(time, "monotonic_ns", (start_ns + index * HOUR_NS // 6).__int__)
+        history.publish_windows()
+        repository.read_manifest()
+    prune_points(repository, RetentionConfig(keep_hourly_seconds=0, keep_daily_seconds=0))
+    assert len(repository.list_points()) == 7
+
+
+def test_each_hour_keeps_its_last_complete_point_and_a_later_partial_one(repository):
+    template = Window(repository).publish().newest_point
+    pending_counts = [0, 0, 1, 1, 1, 1, 0, 0, 0, 0, 1, 1]  # Four points per hour.
+    points = [
+        replace(template, point_id=index, clock_ns=index * HOUR_NS // 4, pending_file_count=count)
+        for index, count in enumerate(pending_counts)
+    ]
+    for retention, expected_ids in [
+        (RetentionConfig(keep_all_seconds=0), {1, 3, 7, 9, 11}),
+        (KEEP_NOTHING, {9, 11}),
+    ]:
+        expired_ids = {point.point_id for point in select_expired_points(points, (), retention)}
+        assert set(range(len(points))) - expired_ids == expected_ids
 
 
 def test_newest_and_held_points_are_never_pruned(repository, small_limits):

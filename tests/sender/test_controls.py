@@ -55,12 +55,12 @@ def test_bandwidth_limit_can_be_lifted_during_window(cluster, client):
     cluster.run("sync", "--timeout", 60)
 
 
-def test_unreadable_file_blocks_publication_until_excluded(cluster, client, tmp_path):
+def test_unreadable_file_prevents_complete_points_until_excluded(cluster, client, tmp_path):
     cluster.run("pause")
     client.write_file("/damaged", b"data")
     client.set_unreadable("/damaged")
     cluster.run("resume")
-    wait_until(lambda: "cannot read file" in str(cluster.get_status()))
+    wait_until(lambda: "/damaged" in str(cluster.get_status()))
     cluster.run("exclude", "/damaged")
     request_sync(cluster.config, timeout_seconds=60)
     result = cluster.run("restore", tmp_path / "excluded", expected_exit_code=None)

@@ -7,8 +7,12 @@ from fidsync.errors import UnreachableError
 from fidsync.receiver.messages import ListKeys
 from fidsync.receiver.tasks import TaskResult
 from fidsync.repository.format.manifest import WindowStats
+from fidsync.rpc.cancellation import CancelledError, check_cancellation
 from fidsync.rpc.protocol import Request
+from fidsync.scheduler import runner
 from fidsync.sender.coordinator import dispatcher
+from fidsync.sender.coordinator.executor import collect_results
+from tests.support.waiting import wait_until
 
 
 class CountTask(Request[TaskResult]):
@@ -31,8 +35,8 @@ def run_tasks(objects, execute_task):
     senders = SimpleNamespace(
         call=call_sender, count_available_servers=lambda: 2, has_idle_server=lambda: True
     )
-    runner = dispatcher.Dispatcher(1, True, senders, uplink, dispatcher.Progress(), lambda: None)
-    return [result.stats.record_count for result in runner.run_on_senders(TASKS)]
+    executor = dispatcher.Dispatcher(senders, uplink, dispatcher.Progress(), 1, is_resumed=True)
+    return [result.stats.record_count for result in collect_results(executor, TASKS)]
 
 
 def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
@@ -46,18 +50,20 @@ def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
     assert len(executed) == 2
 
 
-def test_slow_task_is_duplicated(monkeypatch):
-    monkeypatch.setattr(dispatcher, "_MIN_SLOW_TASK_SECONDS", 0.01)
-    executed, released = [], threading.Event()
+def test_slow_task_is_duplicated_and_then_cancelled(monkeypatch):
+    monkeypatch.setattr(runner, "_MIN_SLOW_TASK_SECONDS", 0.01)
+    executed, cancelled = [], threading.Event()
 
     def block_first_attempt(count):
         executed.append(count)
         if count == 1 and executed.count(1) == 1:
-            released.wait()
+            with pytest.raises(CancelledError):
+                wait_until(check_cancellation)
+            cancelled.set()
 
     assert run_tasks({}, block_first_attempt) == [0, 1, 2]
     assert executed.count(1) == 2
-    released.set()
+    assert cancelled.wait(30)
 
 
 def test_task_error_ends_step():

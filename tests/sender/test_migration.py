@@ -8,7 +8,7 @@ import polars as pl
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.dirty import compute_dirty_set
 from fidsync.changelog.fid import ROOT_FID, parse_fid
@@ -41,8 +41,9 @@ class ListingSnapshot:
         ]
         return pl.DataFrame(rows, {"fid": pl.UInt64, "mode": pl.UInt32}, orient="row")
 
-    def list_parents(self, fids):
-        return BitMap64(parent for (parent, _), fid in self.entries.items() if fid in fids)
+    def list_links(self, fids):
+        rows = [(*key, fid) for key, fid in self.entries.items() if fid in fids]
+        return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
 
     def resolve_migrations(self, fids):
         absent = {fid: 0 for fid in fids if fid not in self._fids}

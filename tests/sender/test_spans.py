@@ -3,11 +3,13 @@ from types import SimpleNamespace
 import polars as pl
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from pyroaring import BitMap, BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.repository.format.packs import CHUNK_BYTES
-from fidsync.sender.tasks.messages import Span
-from fidsync.sender.tasks.spans import count_data_bytes, list_spans, partition_spans
+from fidsync.changelog.ranges import MAX_FILE_BYTES
+from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.sender.coordinator.pending import SpanQueue
+from fidsync.sender.tasks.spans import count_data_bytes, list_spans
 
 FILE_SCHEMA = {
     "fid": pl.UInt64,
@@ -15,9 +17,15 @@ FILE_SCHEMA = {
     "size_base": pl.Int64,
     "data_version_base": pl.UInt64,
 }
+TASK = SimpleNamespace(
+    window=SimpleNamespace(point_id=1),
+    damaged_fids=BitMap64(),
+    unverified_fids=BitMap64(),
+    unverified_range=(0, MAX_FILE_BYTES),
+)
 
 offsets = st.builds(
-    lambda index, delta: max(index * CHUNK_BYTES + delta, 0), st.integers(0, 8), st.integers(-1, 1)
+    lambda index, delta: max(index * BLOCK_BYTES + delta, 0), st.integers(0, 8), st.integers(-2, 2)
 )
 ranges = st.lists(st.tuples(offsets, offsets), max_size=3)
 
@@ -34,57 +42,63 @@ def compute_spans(files, is_tracked=True):
         list_changed_ranges=lambda _: create_ranges(3) if is_tracked else None,
     )
     rows = [(fid, size, base_size, 1) for fid, (size, base_size, _, _) in enumerate(files)]
-    return list_spans(snapshot, pl.DataFrame(rows, FILE_SCHEMA, orient="row"))
+    frame = pl.DataFrame(rows, FILE_SCHEMA, orient="row")
+    return list_spans(snapshot, TASK, frame, RANGE_SCHEMA.to_frame(), BitMap64())
 
 
-def list_chunk_indexes(byte_ranges, size):
-    return {
-        index
-        for offset, length in byte_ranges
-        if (end := min(offset + length, size)) > offset
-        for index in range(offset // CHUNK_BYTES, (end - 1) // CHUNK_BYTES + 1)
-    }
+def partition_spans(spans, task_bytes, priority_fids=()):
+    queue, groups = SpanQueue(spans, BitMap64(priority_fids)), []
+    while len(queue.spans):
+        groups.append(queue.take_spans(task_bytes))
+    return groups
+
+
+def collect_offsets(byte_ranges):
+    return BitMap().union(*(BitMap(range(start, start + length)) for start, length in byte_ranges))
 
 
 @settings(max_examples=150)
 @given(st.lists(st.tuples(offsets, offsets, ranges, ranges), min_size=1, max_size=3), st.booleans())
-def test_spans_cover_exactly_the_changed_chunks(files, is_tracked):
-    groups = partition_spans(compute_spans(files, is_tracked), 2 * CHUNK_BYTES)
-    spans = [span for group in groups for span in group]
+def test_spans_cover_exactly_the_changed_bytes(files, is_tracked):
+    groups = partition_spans(compute_spans(files, is_tracked), 2 * BLOCK_BYTES)
+    spans = [(index, *row[:4]) for index, group in enumerate(groups) for row in group.rows()]
     for fid, (size, base_size, extents, changes) in enumerate(files):
-        changed_ranges = [*(changes if is_tracked else [(0, size)]), (size, base_size - size)]
-        changed = list_chunk_indexes(changed_ranges, 2**63)
-        allocated = list_chunk_indexes(extents, size)
-        expected = [(index, True) for index in changed & allocated]
-        old_indexes = list_chunk_indexes([(0, base_size)], base_size)
-        expected += [(index, False) for index in (changed - allocated) & old_indexes]
-        actual = [
-            (offset / CHUNK_BYTES, span.has_data)
-            for span in spans
-            if span.fid == fid
-            for offset in range(span.offset, span.offset + span.length, CHUNK_BYTES)
-        ]
-        assert sorted(actual) == sorted(expected)
+        changed = collect_offsets([*(changes if is_tracked else [(0, size)])])
+        changed |= collect_offsets([(size, base_size - size)])
+        allocated = collect_offsets(extents) & BitMap(range(size))
+        expected = {
+            True: changed & allocated,
+            False: (changed - allocated) & BitMap(range(base_size)),
+        }
+        for has_data, expected_offsets in expected.items():
+            actual = [span[2:4] for span in spans if (span[1], span[4]) == (fid, has_data)]
+            assert collect_offsets(actual) == expected_offsets
+            assert sum(length for _, length in actual) == len(expected_offsets)
+    task_indexes = {}
+    for index, fid, offset, length, _ in spans:
+        for block in range(offset // BLOCK_BYTES, (offset + length - 1) // BLOCK_BYTES + 1):
+            assert task_indexes.setdefault((fid, block), index) == index
 
 
 def test_largest_file_does_not_overflow():
-    size = 2**63 - 1
+    size = MAX_FILE_BYTES
     spans = compute_spans([(size, size, [(size - 1, 1)], [(0, size)])])
-    last_offset = 2**63 - CHUNK_BYTES
-    assert spans == [
-        Span(0, 0, last_offset, has_data=False, has_base=True),
-        Span(0, last_offset, CHUNK_BYTES - 1, has_data=True, has_base=True),
+    assert spans["offset", "length", "has_data"].rows() == [
+        (0, size - 1, False),
+        (size - 1, 1, True),
     ]
+    assert sum(group["length"].sum() for group in partition_spans(spans, 128 << 20)) == size
 
 
-def test_one_file_is_divided_among_tasks():
-    groups = partition_spans([Span(1, 0, 10 * CHUNK_BYTES + 1, True, False)], 4 * CHUNK_BYTES)
-    expected = [4 * CHUNK_BYTES, 4 * CHUNK_BYTES, 2 * CHUNK_BYTES + 1]
-    assert [count_data_bytes(group) for group in groups] == expected
+def test_priority_files_come_first_and_then_the_smallest_changes():
+    files = [(size * BLOCK_BYTES, 0, [(0, size * BLOCK_BYTES)], []) for size in (3, 1, 2, 4)]
+    groups = partition_spans(compute_spans(files, False), BLOCK_BYTES, priority_fids=[3])
+    assert [group["fid"].item() for group in groups] == [3, 3, 3, 3, 1, 2, 2, 0, 0, 0]
+    assert set(map(count_data_bytes, groups)) == {BLOCK_BYTES}
 
 
 def test_large_hole_is_divided_into_bounded_number_of_tasks():
     def count_tasks(length):
-        return len(list(partition_spans([Span(1, 0, length, False, True)], CHUNK_BYTES)))
+        return len(partition_spans(compute_spans([(0, length, [], [])]), 128 << 20))
 
-    assert [count_tasks(length) for length in (1 << 30, 1 << 40, 1 << 62)] == [1, 8, 1024]
+    assert [count_tasks(length) for length in (1 << 30, 1 << 44, 1 << 62)] == [1, 8, 64]

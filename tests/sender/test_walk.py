@@ -1,11 +1,11 @@
 """Walks that span many windows, on a tree that keeps changing."""
 
 import contextlib
-import os
 import random
 import stat
 
 import pytest
+from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
@@ -123,31 +123,32 @@ def test_walks_converge_to_source(create_cluster, seed, backlog_cap):
 
 
 def test_inode_without_entry_is_deleted_after_records_are_lost(create_cluster):
-    settings = SETTINGS | {"walk_inodes_per_window": 2}
+    settings = SETTINGS | {"walk_inodes_per_window": 2, "min_interval_seconds": 3600}
     cluster = create_cluster({"replication": settings}, start=False, shards=1, storage_nodes=1)
     cluster.start([node for node in cluster.list_nodes() if node.role != "sender"])
     source, consumer = open_source(cluster.config), cluster.config.replication.consumer
     state = SourceState(source, consumer)
     with SimulatorClient(cluster.config) as client:
         client.run_tasks(client.paths.mknod(f"/{index}") for index in range(60))
-        # The walk cannot pass this file, however late the sender is killed.
-        client.write_file("/unreadable", b"data")
-        client.set_unreadable("/unreadable")
         client.mkdir("/unlisted")
-        # The first window copies an open file, long before the walk lists its directory.
-        handle = client.open("/unlisted/log", os.O_CREAT | os.O_WRONLY)
         cluster.start_nodes()
-        wait_until(state.read_publication, interval_seconds=0.01)
+        first_point_id = wait_until(state.read_publication).point_id
         cluster.kill_node("sender0")
+        # Each start takes one cut. This one copies the file long before its directory is listed.
+        fid = client.write_file("/unlisted/log", b"data")
+        cluster.start_nodes()
+        wait_until(lambda: state.read_publication().point_id > first_point_id)
+        cluster.kill_node("sender0")
+        with Repository.open(cluster.config.repository).open_point(first_point_id + 1) as view:
+            assert len(view.read_inodes(BitMap64([fid]))) == 1
         assert state.read_publication().walk.listed_directory_count < 2
         source.shards[0].deregister_consumer(consumer)
-        client.close_file(handle)
         cluster.start_nodes()
         first_loss = wait_until(lambda: state.read_publication().record_loss, interval_seconds=0.01)
         cluster.kill_node("sender0")
         source.shards[0].deregister_consumer(consumer)
         client.unlink("/unlisted/log")
-        client.set_unreadable("/unreadable", False)
+        cluster.update_settings({"replication": SETTINGS})
         cluster.start_nodes()
         assert_tables_equal_source(cluster, client)
         assert state.read_publication().record_loss != first_loss

@@ -42,6 +42,12 @@ def to_series(fids: BitMap64) -> pl.Series:
     return pl.Series("fid", np.frombuffer(fids.to_array(), np.uint64))
 
 
+def select_fids(rows: pl.DataFrame, predicate: pl.Expr) -> BitMap64:
+    if rows.is_empty():
+        return BitMap64()
+    return to_bitmap(rows.select(pl.col("fid").filter(predicate)).to_series())
+
+
 def is_in_bitmap(fids: BitMap64, column: str = "fid") -> pl.Expr:
     return pl.col(column).is_in(to_series(fids).implode())
 

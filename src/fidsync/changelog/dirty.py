@@ -7,7 +7,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.fid import default_to_empty, union_bitmaps
 from fidsync.changelog.merge import CREATING_TYPES, UNLINKING_TYPES, has_record_type
 from fidsync.changelog.records import (
     CLF_LAST_LINK,
@@ -27,6 +27,7 @@ class DirtySet(msgspec.Struct, frozen=True):
     touched: BitMap64  # Their data may have changed, but probably did not.
     truncated: BitMap64  # Their data changes after the record, possibly after the cut.
     migrations: dict[int, int]  # Old FID to new FID.
+    renamed: BitMap64 = default_to_empty()
 
 
 def _has_flags(mask: int) -> pl.Expr:
@@ -62,9 +63,11 @@ def compute_dirty_set(records: pl.DataFrame) -> DirtySet:
         has_record_type(RecordType.MIGRATE), pl.col("fid") != pl.col("source_fid")
     )
     directories = _collect_fids(records, "parent_fid", "source_parent_fid")
+    renamed = _collect_fids(records, "source_fid")
     return DirtySet(
-        fids=_collect_fids(records, "fid", "source_fid") | directories,
+        fids=_collect_fids(records, "fid") | renamed | directories,
         directories=directories,
+        renamed=renamed,
         migrations=dict(migrations.select("source_fid", "fid").iter_rows()),
         **{mask.name: to_bitmap(records["fid"].filter(mask)) for mask in masks},
     )
@@ -75,7 +78,7 @@ def union_dirty_sets(dirty_sets: Sequence[DirtySet]) -> DirtySet:
         migrations={old: new for dirty in dirty_sets for old, new in dirty.migrations.items()},
         **{
             field: union_bitmaps(getattr(dirty, field) for dirty in dirty_sets)
-            for field in ("fids", "directories", *_TARGET_FILTERS)
+            for field in ("fids", "directories", "renamed", *_TARGET_FILTERS)
         },
     )
 

@@ -6,6 +6,7 @@ Lustre grants sequences in ranges of 2^30 per server, and at most 2^17 object ID
 
 from collections.abc import Iterable
 
+import msgspec
 from pyroaring import BitMap64
 
 from fidsync.errors import FidsyncError
@@ -50,4 +51,20 @@ def union_bitmaps(bitmaps: Iterable[BitMap64]) -> BitMap64:
     return BitMap64().union(*bitmaps)
 
 
+def take_first_fids(fids: BitMap64, count: int) -> BitMap64:
+    return fids.copy() if count >= len(fids) else fids[:count] if count > 0 else BitMap64()
+
+
+def slice_fids(fids: BitMap64, first_fid: int, last_fid: int) -> BitMap64:
+    """Return those of `fids` within the inclusive bounds."""
+    start, end = fids.rank(first_fid) - (first_fid in fids), fids.rank(last_fid)
+    return fids[start:end] if start < end else BitMap64()
+
+
+def default_to_empty() -> BitMap64:
+    """Declare a struct field whose default is a new empty set."""
+    return msgspec.field(default_factory=BitMap64)
+
+
+MAX_FID = (1 << 64) - 1
 ROOT_FID = pack_fid(0x200000007, 1)

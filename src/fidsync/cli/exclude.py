@@ -1,5 +1,6 @@
 """`fidsync exclude`."""
 
+import os
 from typing import Annotated
 
 import typer
@@ -10,6 +11,8 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state, resolve_target
 from fidsync.config import load_config
+from fidsync.errors import ConfigurationError
+from fidsync.source.interface import Source
 
 
 def run_command(
@@ -21,11 +24,13 @@ def run_command(
 ) -> None:
     """Publish recovery points without the data of unreadable files, and list the excluded files.
 
-    Names and attributes are still replicated, and earlier points keep the data. Only regular files
-    are affected: excluding a directory does not exclude its contents.
+    Names and attributes are still replicated, and earlier points keep the data. To omit a whole
+    directory, add it to `exclude` in the section `paths` of the configuration.
     """
     with open_source_state(load_config(config_path)) as (source, state):
         if fids := BitMap64(resolve_target(source, file) for file in files or []):
+            if not remove:
+                _refuse_directories(source, fids)
             combine = BitMap64.difference if remove else BitMap64.union
             state.update_controls(lambda old: {"excluded_fids": combine(old.excluded_fids, fids)})
         excluded_fids = state.read_controls().excluded_fids
@@ -33,3 +38,12 @@ def run_command(
     print_line(f"Excluded files: {len(excluded_fids)}")
     for fid in excluded_fids:
         print_line(f"{format_fid(fid)} ".encode() + paths.get(fid, b"(deleted)"))
+
+
+def _refuse_directories(source: Source, fids: BitMap64) -> None:
+    for fid, path in source.resolve_fids(fids).items():
+        if source.resolve_path(path.rstrip(b"/") + b"/.") == fid:
+            raise ConfigurationError(
+                f"{os.fsdecode(path)!r} is a directory, and this command excludes only files; "
+                "add it to `exclude` under [paths] in the configuration, and restart the senders"
+            )

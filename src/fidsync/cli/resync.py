@@ -23,7 +23,7 @@ def run_command(
 ) -> None:
     """Compare a subtree with the backup, whatever the change logs say, and send the differences.
 
-    The next recovery point is published when the comparison is complete.
+    The comparison runs in the background, and recovery points continue meanwhile.
     """
     with open_source_state(load_config(config_path)) as (source, state):
         state.request_resync(resolve_target(source, path))

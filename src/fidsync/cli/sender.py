@@ -4,6 +4,7 @@ from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import find_node, load_config
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
+from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.sender.node import Sender
 from fidsync.source.factory import open_source
 
@@ -13,5 +14,6 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     config = load_config(config_path)
     node = find_node(config.senders, name)
     configure_logging(name)
+    reduce_thread_switch_interval()
     start_monitoring(config, node)
     Sender(config, node, open_source(config)).run()

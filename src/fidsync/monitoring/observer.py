@@ -173,13 +173,13 @@ def _query_shard(shard: Shard, consumer: str) -> ShardObservation:
 
 def _query_sender(client: Client, name: str) -> _NodeReply:
     status = client.call(GetSenderStatus())
-    progress = f"{status.task_type} {status.completed_task_count} of {status.task_count}"
+
     node = NodeStatus(
         name=name,
         role="sender",
         is_coordinator=status.is_coordinator,
         errors=status.errors,
-        activity=progress if status.task_type else None,
+        activity=status.activity,
         sent_bytes=status.sent_bytes,
     )
     return _NodeReply(node)

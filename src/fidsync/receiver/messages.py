@@ -1,11 +1,18 @@
-"""The requests that cross the link. All are idempotent, and any receiver can execute them."""
+"""The requests that cross the link. All are idempotent, and any receiver can execute them.
+
+A `plan_id` names an open plan or backfill job, and a lookup reads its base. A field of type `bytes`
+without another description is a frame from `encode_frame`.
+"""
 
 import msgspec
-import polars as pl
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import default_to_empty
 from fidsync.receiver.tasks import TaskResult, WindowId
-from fidsync.repository.format.manifest import Manifest, WindowStats
+from fidsync.repository.backfill import BackfillBatch
+from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.rpc.protocol import CrossSiteRequest, Request
@@ -17,40 +24,84 @@ class ReceiverStatus(msgspec.Struct, frozen=True):
     errors: list[str]
 
 
+class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
+    """The part of a durable manifest that the coordinator needs."""
+
+    repository_id: str
+    sequence: int
+    clock_ns: int
+    epoch: int
+    source_identity: str | None
+    consumer: str | None
+    promoted: bool
+    position: ResumePosition | None
+    plan: Plan | None
+    plan_id: int | None
+    backfill: Backfill | None
+    last_point_id: int
+    complete_point_id: int  # Of the newest complete point, or 0.
+    complete_point_time_ns: int
+    damage: list[Damage]  # That affects the next point.
+    # Of the files with pending ranges, in the last point.
+    pending_file_count: int
+    job_file_count: int
+    job_bytes: int
+    clearable_indexes: list[int]  # No change up to these is pending.
+
+
 class Predecessor(msgspec.Struct, frozen=True):
-    """A file whose chunks a new file may have. Only a hint: chunks are reused by hash."""
+    """A file whose data a new file may have. Only a hint: data is reused by hash."""
 
     fid: int
     point_id: int | None = None  # When it last existed, if not in the plan's base.
-
-
-class ReduceResult(TaskResult, frozen=True):
-    replacements: bytes  # Frame with the `new_fid` and `old_fid` of each name that has both.
-    unlinked_fids: BitMap64  # Of the removed entries. Empty unless the task lists directories.
 
 
 class GetReceiverStatus(CrossSiteRequest[ReceiverStatus]):
     pass
 
 
-class GetManifest(CrossSiteRequest[Manifest]):
-    """Return the newest manifest, without its lists of runs and older points."""
+class ProbeStorage(CrossSiteRequest[None]):
+    """Fail or block unless the receiver can read the repository and write to it durably."""
 
 
-class OpenPlan(Request[Manifest]):
+class GetManifest(CrossSiteRequest[ReplicationState]):
+    plan_id: int | None = None  # Selects the manifest that opened this plan, and not the newest.
+
+
+class OpenPlan(Request[ReplicationState]):
+    """The reply omits `plan` and `position`, which the caller has."""
+
     plan: Plan
 
 
-class Publish(Request[Manifest]):
+class Publish(Request[ReplicationState]):
     plan_id: int
     position: ResumePosition
     runs: list[Run]
     stats: WindowStats
+    pending_changes: PendingChanges
+    run_lists: dict[str, str] = {}  # The keys and checksums of objects with further `runs`.
+
+
+class OpenBackfill(Request[ReplicationState]):
+    point_id: int
+    snapshot_name: str
+
+
+class CommitBackfill(Request[ReplicationState]):
+    batch: BackfillBatch
 
 
 class AddHold(CrossSiteRequest[int]):
     label: str
     point_id: int
+
+
+class FindExactPoint(CrossSiteRequest[int | None]):
+    """Return the newest point from `min_point_id` on in which nothing of `paths` is pending."""
+
+    paths: list[bytes]
+    min_point_id: int
 
 
 class PutObject(Request[None]):
@@ -69,25 +120,53 @@ class ListKeys(Request[list[str]]):
     prefix: str
 
 
-class LookupInodes(Request[bytes]):
-    """Return the `inodes` rows of the plan's base, with `xattrs` replaced by its hash."""
+class BaseInodes(msgspec.Struct, frozen=True):
+    rows: bytes  # Of the table `inodes`, after `hash_xattrs`.
+    pending_fids: BitMap64  # They have pending ranges,
+    job_fids: BitMap64  # some of which belong to the open backfill job.
+
+
+class LookupInodes(Request[BaseInodes]):
+    """Return the inodes of `fids`, and of those of `optional_fids` that have pending ranges."""
+
+    plan_id: int
+    fids: BitMap64
+    optional_fids: BitMap64
+
+
+class LookupAncestors(Request[bytes]):
+    """Return the links to `fids` and to their ancestors."""
 
     plan_id: int
     fids: BitMap64
 
 
-class ListWalkedInodes(Request[BitMap64]):
-    """Return the inodes of the plan's base that were written after the epoch's newest point."""
+class HashRanges(Request[bytes]):
+    """Return `fid`, `offset`, `length` and `hash` of the stored start of each of the `ranges`.
+
+    They are sorted, disjoint and within one block each. The reply omits a range that has no data,
+    or that is cheaper to send than to compare. One with `is_damaged` is read from its packs.
+    """
 
     plan_id: int
+    ranges: bytes
+    point_id: int | None = None  # An earlier point than the base.
 
 
-class LookupChunks(Request[bytes]):
-    """Return the `chunks` rows in `ranges`, at the plan's base or at an earlier `point_id`."""
+class LookupIntactChunks(Request[bytes]):
+    """Return the `chunks` rows, clipped, of those `ranges` whose data is intact in its packs."""
 
     plan_id: int
     ranges: bytes
     point_id: int | None
+
+
+class ReplaceChunks(Request[TaskResult]):
+    """Store a run that removes the base's data in the `cleared` ranges and adds `chunks`."""
+
+    window: WindowId
+    cleared: bytes
+    chunks: bytes
 
 
 class FindPredecessors(Request[dict[int, Predecessor]]):
@@ -97,22 +176,85 @@ class FindPredecessors(Request[dict[int, Predecessor]]):
     entries: dict[int, EntryKey]
 
 
+class FindOriginals(Request[dict[int, Predecessor]]):
+    """For each row of `fid`, `fingerprint` and `size`, find a file of which it may be a copy."""
+
+    plan_id: int
+    files: bytes
+
+
+class PendingPage(msgspec.Struct, frozen=True):
+    fids: BitMap64
+    rows: bytes  # All pending ranges of `fids`.
+    priority_fids: BitMap64
+    next_fid: int | None = None  # The start of a job's next page.
+
+
+class ListWindowRanges(Request[PendingPage]):
+    """Return a page of the pending files that the open backfill job does not own."""
+
+    plan_id: int
+    changed_fids: BitMap64  # After the priority files, these are preferred.
+
+
+class ListJobRanges(Request[PendingPage]):
+    """Return a page of the files that are pending in the job's point."""
+
+    plan_id: int
+    start_fid: int
+    is_priority: bool
+
+
+class RecentInodes(msgspec.Struct, frozen=True, tag=True):
+    """At least those that changed within this time before the base."""
+
+    seconds: float
+
+
+class OrphanInodes(msgspec.Struct, frozen=True, tag=True):
+    """Those without a link."""
+
+
+class DamagedInodes(msgspec.Struct, frozen=True, tag=True):
+    """Those that the damage of this object may affect."""
+
+    object_key: str
+
+
+class IncludedInodes(msgspec.Struct, frozen=True, tag=True):
+    """The files and subtrees whose data the base omits, but these patterns include."""
+
+    exclude_patterns: list[str]
+
+
+InodeSelection = RecentInodes | OrphanInodes | DamagedInodes | IncludedInodes
+
+
+class FidPage(msgspec.Struct, frozen=True):
+    fids: BitMap64
+    next_fid: int | None
+
+
+class SelectInodes(Request[FidPage]):
+    plan_id: int
+    selection: InodeSelection
+    start_fid: int
+
+
+class ReduceResult(TaskResult, frozen=True):
+    replacements: list[bytes] = []  # The `new_fid` and `old_fid` of each name that has both.
+    # The FIDs of the entries that were added to and removed from listed directories.
+    linked_fids: BitMap64 = default_to_empty()
+    unlinked_fids: BitMap64 = default_to_empty()
+
+
 class ReduceTask(Request[ReduceResult]):
     """Sum the weights of the entries with `start <= key < end`, and store the changes."""
 
     window: WindowId
     start: EntryKey | None
     end: EntryKey | None
-    record_runs: list[Run]
-    ignored_directories: BitMap64  # The weights in `record_runs` do not apply under these.
-    listing_runs: list[Run]
-    listed_directories: BitMap64  # `listing_runs` has all their entries.
-    original_fids: dict[int, int]  # Substituted in `record_runs`; see `MigrationEffects`.
-
-
-def encode_frame(frame: pl.DataFrame) -> bytes:
-    return frame.write_ipc_stream(None, compression="zstd").getvalue()
-
-
-def decode_frame(data: bytes) -> pl.DataFrame:
-    return pl.read_ipc_stream(data)
+    weight_runs: list[Run]
+    ignored_directories: BitMap64  # The weights do not apply under these.
+    listed_directories: BitMap64  # The weights are all their entries.
+    original_fids: dict[int, int]  # Substituted in the weights; see `MigrationEffects`.

@@ -12,9 +12,9 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.merge import merge_weights, substitute_fids
-from fidsync.receiver.messages import ReduceResult, ReduceTask, encode_frame
-from fidsync.receiver.tasks import TaskOutput
-from fidsync.repository.format.runs import Run, read_run
+from fidsync.receiver.messages import ReduceResult, ReduceTask
+from fidsync.receiver.tasks import TaskOutput, encode_frame
+from fidsync.repository.format.runs import read_run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import put_redundant
@@ -25,7 +25,7 @@ _MAX_BUFFERED_ROWS = 500_000
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
     output = TaskOutput(task.window, functools.partial(put_redundant, repository.store))
     replacements = []
-    unlinked_fids = BitMap64()
+    linked_fids, unlinked_fids = BitMap64(), BitMap64()
     frames: list[pl.DataFrame] = []
     has_old_fid, has_new_fid = pl.col("old_fid") != 0, pl.col("new_fid") != 0
     for changes in map(merge_weights, _read_weight_batches(repository, task)):
@@ -36,6 +36,7 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
         )
         replacements.append(changes.select("new_fid", "old_fid").filter(has_new_fid, has_old_fid))
         if task.listed_directories:
+            linked_fids |= to_bitmap(changes.filter(has_new_fid)["new_fid"])
             unlinked_fids |= to_bitmap(changes.filter(has_old_fid)["old_fid"])
         frames.append(changes)
         if sum(map(len, frames)) >= _MAX_BUFFERED_ROWS:
@@ -43,7 +44,11 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
             frames.clear()
     _write_changes(output, frames)
     return ReduceResult(
-        output.runs, output.stats, encode_frame(pl.concat(replacements)), unlinked_fids
+        output.runs,
+        output.stats,
+        [encode_frame(pl.concat(replacements))],
+        linked_fids,
+        unlinked_fids,
     )
 
 
@@ -66,15 +71,10 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
 
     The task's range bounds the size of its runs, but not the number of entries in the base.
     """
-
-    def read_weights(runs: list[Run]) -> pl.DataFrame:
-        frames = [read_run(repository.store, run, task.start, task.end) for run in runs]
-        return WEIGHTS.concat_rows(frames)
-
-    weights = read_weights(task.record_runs)
+    frames = [read_run(repository.store, run, task.start, task.end) for run in task.weight_runs]
+    weights = WEIGHTS.concat_rows(frames)
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
     weights = substitute_fids(weights, task.original_fids)
-    weights = pl.concat([weights, read_weights(task.listing_runs)])
     if task.listed_directories:
         weights = weights.sort(WEIGHTS.key_columns)
         base = repository.open_plan_view(task.window.plan_id)

@@ -8,7 +8,7 @@ from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import CHUNKS, CONTENTS, PENDING
+from fidsync.repository.format.tables import CHUNKS, PENDING
 from fidsync.repository.publication import StalePlanError, add_runs
 
 
@@ -25,17 +25,25 @@ class BackfillBatch(msgspec.Struct, frozen=True, kw_only=True):
 def open_job(manifest: Manifest, point_id: int, snapshot_name: str) -> Manifest:
     """Open a job on the last point, or take over the job that is open on `point_id`."""
     pending, last_point = manifest.pending, manifest.last_point
-    if not (manifest.backfill and manifest.backfill.point_id == point_id):
-        is_last = last_point and last_point.point_id == point_id and not last_point.is_complete
-        # The window of an open plan may be writing data of the files that the job would own.
-        if not is_last or manifest.plan or manifest.promoted or not manifest.position:
-            raise StalePlanError(
-                f"no backfill job can open on point {point_id} in manifest {manifest.sequence}"
-            )
-        pending = pending.open_job()
-    job_id = manifest.sequence + 1
-    job = Backfill(job_id=job_id, batch_id=job_id, point_id=point_id, snapshot_name=snapshot_name)
-    return replace(manifest, backfill=job, pending=pending)
+    job, job_id = manifest.backfill, manifest.sequence + 1
+    if job and job.point_id == point_id:
+        return replace(manifest, backfill=replace(job, job_id=job_id, batch_id=job_id))
+    # The window of an open plan may be writing data of the files that the job would own.
+    is_blocked = manifest.plan or manifest.promoted or not manifest.position
+    if is_blocked or not last_point or last_point.point_id != point_id or last_point.is_complete:
+        raise StalePlanError(
+            f"no backfill job can open on point {point_id} in manifest {manifest.sequence}"
+        )
+    job = Backfill(
+        job_id=job_id,
+        batch_id=job_id,
+        point_id=point_id,
+        snapshot_name=snapshot_name,
+        unavailable_servers=last_point.unavailable_servers,
+        exclude_patterns=last_point.exclude_patterns,
+        start_clock_ns=manifest.clock_ns,
+    )
+    return replace(manifest, backfill=job, pending=pending.open_job())
 
 
 def commit_batch(
@@ -46,7 +54,7 @@ def commit_batch(
     if manifest.backfill != job:
         return manifest
     for run in batch.runs:
-        if run.table not in (CHUNKS.name, PENDING.name, CONTENTS.name):
+        if run.table not in (CHUNKS.name, PENDING.name):
             raise CorruptDataError(f"backfill job {job.job_id} cannot write table {run.table}")
     manifest = add_runs(catalog, manifest, clock_ns, job.job_id, job.point_id, batch.runs)
     pending = manifest.pending.apply_job_batch(batch.changes, batch.remaining_bytes)

@@ -29,6 +29,7 @@ def is_mass_deletion(old_entry_count: int, new_entry_count: int) -> bool:
 
 def hold_before_mass_deletion(manifest: Manifest, points: Iterator[Point]) -> Manifest:
     """Hold the point that precedes a mass deletion. `points` starts at the newest point."""
+    points, all_points = itertools.tee(points)
     newest, previous = next(points), next(points, None)
     if not previous or previous.epoch != newest.epoch or previous.entry_count <= newest.entry_count:
         return manifest
@@ -54,4 +55,8 @@ def hold_before_mass_deletion(manifest: Manifest, points: Iterator[Point]) -> Ma
         clock_ns=newest.clock_ns,
     )
     holds = manifest.holds | {deletion.hold_label: peak.point_id}
+    if not peak.is_complete:
+        earlier = (p for p in all_points if p.point_id < peak.point_id)
+        if complete := next((point for point in earlier if point.is_complete), None):
+            holds[f"{MASS_DELETION_LABEL_PREFIX}{complete.point_id}"] = complete.point_id
     return replace(manifest, holds=holds, mass_deletion=deletion)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from typing import Protocol
 
 from msgspec.structs import replace
 from pyroaring import BitMap64
@@ -16,6 +17,7 @@ from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import hold_before_mass_deletion
 
 _MIN_CLOCK_STEP_NS = 2 * 10**9
+_MAX_ABANDONED_POINT_COUNT = 1 << 28
 
 
 class StalePlanError(FidsyncError):
@@ -30,7 +32,18 @@ class PromotedError(FidsyncError):
     """The backup was promoted, so the former primary can no longer publish."""
 
 
-def check_source(manifest: Manifest, source_identity: str, consumer: str) -> None:
+class Ownership(Protocol):
+    @property
+    def epoch(self) -> int: ...
+    @property
+    def promoted(self) -> bool: ...
+    @property
+    def source_identity(self) -> str | None: ...
+    @property
+    def consumer(self) -> str | None: ...
+
+
+def check_source(manifest: Ownership, source_identity: str, consumer: str) -> None:
     """Raise an error unless this source and consumer may publish onto `manifest`."""
     if manifest.promoted:
         raise PromotedError(
@@ -57,7 +70,8 @@ def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
     if manifest.plan == plan:
         return manifest
     base_name = manifest.position.cut.snapshot_name if manifest.position else None
-    if plan.base_snapshot_name != base_name or plan.point_id <= manifest.last_point_id:
+    is_next_point = 0 < plan.point_id - manifest.last_point_id <= _MAX_ABANDONED_POINT_COUNT
+    if plan.base_snapshot_name != base_name or not is_next_point:
         raise StalePlanError(
             f"the plan of point {plan.point_id} starts at cut {plan.base_snapshot_name}, "
             f"but the repository is at point {manifest.last_point_id} and cut {base_name}"
@@ -97,6 +111,13 @@ def publish_window(
         abandoned_point_ids=manifest.abandoned_point_ids
         | BitMap64(range(manifest.last_point_id + 1, position.point_id)),
         entry_count=manifest.entry_count + stats.inserted_entry_count - stats.deleted_entry_count,
+        damage=[
+            replace(damage, repaired_point_id=position.point_id)
+            if position.rebuild_cursors.get(damage.object_key, 0) is None
+            and damage.repaired_point_id is None
+            else damage
+            for damage in manifest.damage
+        ],
         pending=manifest.pending.apply_window(pending_changes, plan.start_indexes),
     )
     return _add_point(catalog, manifest, clock_ns, plan_id, plan, stats)

@@ -17,7 +17,7 @@ from fidsync.repository.format.manifest import (
     WindowStats,
     close_writers,
 )
-from fidsync.repository.format.pending import PendingChanges
+from fidsync.repository.format.pending import PendingChanges, PendingState
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import validate_label
@@ -134,6 +134,7 @@ class Repository:
                 promoted=False,
                 position=None,
                 entry_count=0,
+                pending=PendingState(),
             )
 
         return self.chain.commit(update)

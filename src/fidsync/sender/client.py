@@ -6,7 +6,7 @@ import logging
 import math
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from fidsync.config import Config
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
@@ -21,6 +21,7 @@ from fidsync.sender.messages import (
     NotCoordinatorError,
     Sync,
     SyncReply,
+    WaitForPaths,
 )
 from fidsync.text import escape_text
 
@@ -36,12 +37,21 @@ class SyncTimeoutError(FidsyncError):
 
 
 def request_sync(
-    config: Config, timeout_seconds: float | None = None, hold_label: str | None = None
+    config: Config,
+    timeout_seconds: float | None = None,
+    hold_label: str | None = None,
+    paths: Sequence[bytes] = (),
 ) -> int:
-    """Wait for a recovery point whose cut begins after this call, and return its ID."""
+    """Wait for a point whose cut begins after this call, and return its ID.
+
+    The point is complete or, if there are `paths`, has nothing pending under them.
+    """
     coordinator = _CoordinatorClient(config, timeout_seconds)
     while True:
-        point_id = coordinator.call(Sync(uuid.uuid4().hex, keep_snapshot=False)).point_id
+        request = Sync(uuid.uuid4().hex, keep_snapshot=False, accepts_partial=bool(paths))
+        point_id = coordinator.call(request).point_id
+        if paths:
+            point_id = coordinator.call(WaitForPaths(list(paths), point_id))
         if hold_label is None or coordinator.call(HoldPoint(hold_label, point_id)):
             return point_id
 
@@ -102,5 +112,8 @@ class _CoordinatorClient:
     def _explain_delay(self) -> str:
         with contextlib.suppress(UnreachableError):
             if (status := self.sender.call(GetSenderStatus())).is_coordinator:
-                return "; ".join(status.errors) or "a window is still in progress"
+                return "; ".join(status.errors) or (
+                    f"{status.activity or 'a window is in progress'}; "
+                    "`fidsync status` shows what is pending"
+                )
         return "no reachable sender holds the coordinator lease"

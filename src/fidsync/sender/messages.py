@@ -18,10 +18,7 @@ class SenderStatus(msgspec.Struct, frozen=True):
     is_coordinator: bool
     errors: list[str]
     sent_bytes: int  # Since the sender started.
-    # The current step of the coordinator's window, if any.
-    task_type: str | None
-    completed_task_count: int
-    task_count: int
+    activity: str | None  # The coordinator's current step.
 
 
 class GetSenderStatus(CrossSiteRequest[SenderStatus]):
@@ -49,6 +46,14 @@ class Sync(CrossSiteRequest[SyncReply | None]):
 
     request_id: str
     keep_snapshot: bool  # For as long as the caller keeps repeating the request.
+    accepts_partial: bool = False
+
+
+class WaitForPaths(CrossSiteRequest[int | None]):
+    """Return a point from `min_point_id` on in which `paths` are exact, or None after a while."""
+
+    paths: list[bytes]
+    min_point_id: int
 
 
 class CancelSync(CrossSiteRequest[None]):

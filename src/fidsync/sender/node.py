@@ -1,7 +1,6 @@
 """A sender process: executes tasks, enforces the backlog cap and, with the lease, coordinates."""
 
 import contextlib
-import functools
 import logging
 import threading
 import time
@@ -10,10 +9,11 @@ from typing import Any, NoReturn
 
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError, UnreachableError
-from fidsync.receiver.messages import AddHold
+from fidsync.receiver.messages import AddHold, FindExactPoint
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.publication import StalePlanError
 from fidsync.repository.store.base import StoreError
+from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.server import Server
@@ -22,12 +22,10 @@ from fidsync.sender.backlog.limiter import BacklogLimiter
 from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
+from fidsync.sender.errors import log_error
 from fidsync.sender.state import SourceState
-from fidsync.sender.tasks import messages as tasks
-from fidsync.sender.tasks.chunks import copy_chunks
 from fidsync.sender.tasks.context import TaskContext
-from fidsync.sender.tasks.inodes import copy_inodes
-from fidsync.sender.tasks.log_scan import list_directories, scan_segment
+from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
 from fidsync.sender.uplink import Uplink
 from fidsync.source.interface import Source
 
@@ -59,6 +57,7 @@ class Sender:
         self._is_paused = False
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
+        self._cycle_token = CancellationToken()
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
         self._cycle_error_time = 0.0
@@ -68,14 +67,12 @@ class Sender:
     def run(self) -> NoReturn:
         config, node = self._config, self._node
         handlers: dict[type, Callable[[Any], object]] = {
-            tasks.ScanTask: functools.partial(self._execute_task, scan_segment),
-            tasks.ListTask: functools.partial(self._execute_task, list_directories),
-            tasks.InodeTask: functools.partial(self._execute_task, copy_inodes),
-            tasks.ChunkTask: functools.partial(self._execute_task, copy_chunks),
+            **dict.fromkeys(TASK_HANDLERS, self._execute_task),
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.ProbeSites: lambda _: self._probe_sites(),
             messages.ApplyControls: lambda _: self._apply_controls(),
             messages.HoldPoint: self._hold_point,
+            messages.WaitForPaths: self._wait_for_paths,
             messages.Sync: self._poll_sync,
             messages.CancelSync: self._coordinator.sync_requests.cancel_request,
         }
@@ -83,6 +80,7 @@ class Sender:
         lease_interval = min(_POLL_INTERVAL_SECONDS, config.replication.lease_timeout_seconds / 4)
         self._start_loop("lease", self._lease.renew_or_acquire, lease_interval)
         self._start_loop("controls", self._load_controls, _POLL_INTERVAL_SECONDS)
+        self._start_loop("watchdog", self._watch_coordinator, _POLL_INTERVAL_SECONDS / 2)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
             limiter = BacklogLimiter(shard, index, config.replication, is_preferred)
@@ -101,42 +99,53 @@ class Sender:
         is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
         if self._cycle_error and is_recent:
             errors.add(self._cycle_error)
+        if self._coordinator.jobs.error and self._lease.is_held:
+            errors.add(self._coordinator.jobs.error)
         if link_error := self._uplink.receivers.get_outage_error():
             errors.add(f"no receiver is available: {link_error}")
         return messages.SenderStatus(
             is_coordinator=self._lease.is_held,
             errors=sorted(errors),
             sent_bytes=self._uplink.sent_bytes,
-            task_type=progress.task_type,
-            completed_task_count=progress.completed_task_count,
-            task_count=progress.task_count,
+            activity=progress.activity,
         )
 
     def _coordinate_once(self) -> None:
         coordinator = self._coordinator
         delay_seconds = coordinator.controller.next_cut_time - time.monotonic()
-        coordinator.sync_requests.wait_for_request(delay_seconds)
+        is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
+        self._cycle_token = CancellationToken()
         try:
-            with self._cycle_lock:
+            with self._cycle_lock, cancellation_scope(self._cycle_token):
                 self._load_controls()
                 self._check_coordinator()
-                coordinator.run_cycle()
-        except (messages.NotCoordinatorError, messages.PausedError, StalePlanError):
+                if is_cut_due:
+                    coordinator.run_cycle()
+                else:
+                    coordinator.continue_backfill()
+        except (messages.NotCoordinatorError, messages.PausedError, StalePlanError, CancelledError):
             self._cycle_error = None
             self._recover_from_failure()
         except Exception as error:
-            self._cycle_error, self._cycle_error_time = _log_error("cycle", error), time.monotonic()
+            self._cycle_error, self._cycle_error_time = log_error("cycle", error), time.monotonic()
             self._has_network_error = isinstance(error, UnreachableError)
             self._recover_from_failure()
         else:
             self._cycle_error = None
             self._progress.completion_time = time.monotonic()
 
+    def _watch_coordinator(self) -> None:
+        """End work that must not continue, even if its calls never return."""
+        is_stalled = time.monotonic() - self._progress.completion_time > _STALLED_SNAPSHOT_SECONDS
+        if is_stalled or self._is_paused or not self._lease.is_held:
+            self._cycle_token.cancel()
+            self._coordinator.jobs.cancel_job()
+        if is_stalled and self._lease.is_held:
+            self._coordinator.release_snapshots()
+            self._progress.completion_time = time.monotonic()
+
     def _recover_from_failure(self) -> None:
-        with contextlib.suppress(FidsyncError):
-            stall_seconds = time.monotonic() - self._progress.completion_time
-            if self._lease.is_held and stall_seconds > _STALLED_SNAPSHOT_SECONDS:
-                self._coordinator.release_snapshots()
+        self._coordinator.sync_requests.interrupt_wait()  # A job may have to be taken over.
         self._controls_applied.wait(_POLL_INTERVAL_SECONDS)
         self._controls_applied.clear()
 
@@ -183,6 +192,7 @@ class Sender:
         self._load_controls()
         self._controls_applied.set()
         if self._is_paused:
+            self._watch_coordinator()
             with self._cycle_lock:
                 pass
 
@@ -190,6 +200,15 @@ class Sender:
         self._load_controls()
         self._check_coordinator()
         return self._coordinator.sync_requests.poll_request(request)
+
+    def _wait_for_paths(self, request: messages.WaitForPaths) -> int | None:
+        self._check_pause()
+        with contextlib.suppress(StoreError):
+            query = FindExactPoint(request.paths, request.min_point_id)
+            if point_id := self._uplink.receivers.call(query):
+                return point_id
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        return None
 
     def _hold_point(self, request: messages.HoldPoint) -> bool | None:
         try:
@@ -203,18 +222,12 @@ class Sender:
 
     def _create_dispatcher(self, plan_id: int, is_resumed: bool) -> Dispatcher:
         self._has_network_error = False  # The cycle has reached both sites, so it keeps the lease.
-        return Dispatcher(
-            plan_id,
-            is_resumed,
-            self._senders,
-            self._uplink,
-            self._progress,
-            self._check_coordinator,
-        )
+        return Dispatcher(self._senders, self._uplink, self._progress, plan_id, is_resumed)
 
-    def _execute_task(self, execute: Callable[[TaskContext, Any], object], task: Any) -> object:
+    def _execute_task(self, task: Any) -> object:
         consumer = self._config.replication.consumer
-        return execute(TaskContext(task.window, self._source, consumer, self._uplink), task)
+        context = TaskContext(task.window, self._source, consumer, self._uplink)
+        return TASK_HANDLERS[type(task)](context, task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
         def run_loop() -> NoReturn:
@@ -224,15 +237,7 @@ class Sender:
                     self._background_errors.pop(name, None)
                 except Exception as error:
                     if name not in self._background_errors:
-                        self._background_errors[name] = _log_error(name, error)
+                        self._background_errors[name] = log_error(name, error)
                 time.sleep(interval_seconds)
 
         threading.Thread(target=run_loop, name=name, daemon=True).start()
-
-
-def _log_error(activity: str, error: Exception) -> str:
-    """Return the text for `status`. Only a defect is logged with its traceback."""
-    is_defect = not isinstance(error, FidsyncError)
-    text = f"internal error: {error!r}" if is_defect else str(error)
-    logger.error("activity failed", extra={"activity": activity, "error": text}, exc_info=is_defect)
-    return text

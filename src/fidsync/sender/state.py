@@ -24,6 +24,7 @@ class WalkProgress(msgspec.Struct, frozen=True, kw_only=True):
     listed_directory_count: int
     pending_inode_count: int
     pending_directory_count: int
+    visited_bytes: int = 0
 
 
 def summarize_walk(walk: Walk) -> WalkProgress:
@@ -32,6 +33,7 @@ def summarize_walk(walk: Walk) -> WalkProgress:
         start_time_ns=walk.start_time_ns,
         visited_inode_count=walk.visited_inode_count,
         listed_directory_count=walk.listed_directory_count,
+        visited_bytes=walk.visited_bytes,
         pending_inode_count=len(walk.pending_fids),
         pending_directory_count=len(walk.pending_directories),
     )
@@ -53,7 +55,7 @@ class Publication(msgspec.Struct, frozen=True, kw_only=True):
     recovery_point_id: int | None
     recovery_point_time_ns: int | None
     walk: WalkProgress | None
-    record_loss: RecordLoss | None  # The last one, also after its full comparison has ended.
+    record_loss: RecordLoss | None  # The last one, also after the backup has caught up.
 
 
 class Controls(msgspec.Struct, frozen=True, kw_only=True):
@@ -137,7 +139,9 @@ class SourceState:
         request = {uuid.uuid4().hex: fid}
         self.update_controls(lambda old: {"resync_requests": old.resync_requests | request})
 
-    def complete_resync_requests(self, requests: dict[str, int]) -> None:
-        self.update_controls(
-            lambda old: {"resync_requests": dict(old.resync_requests.items() - requests.items())}
-        )
+    def complete_resync_requests(self, request_ids: list[str]) -> None:
+        def get_changes(old: Controls) -> dict[str, object]:
+            requests = {k: fid for k, fid in old.resync_requests.items() if k not in request_ids}
+            return {"resync_requests": requests}
+
+        self.update_controls(get_changes)

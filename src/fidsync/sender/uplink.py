@@ -6,9 +6,10 @@ from collections.abc import Callable
 
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
-from fidsync.receiver.messages import GetManifest, PutObject
-from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.receiver.messages import ProbeStorage, PutObject
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import StoreError, compute_checksum
+from fidsync.rpc.cancellation import check_cancellation
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import Ping, ReplyT, Request
@@ -18,6 +19,7 @@ _RETRY_INTERVAL_SECONDS = 0.05
 _ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
 _MAX_PACK_BYTES = 12 << 20  # malloc maps larger buffers afresh, which costs a fifth of the rate.
 _TARGET_UPLOAD_SECONDS = 0.5
+_MAX_UNPAID_SECONDS = 0.2
 
 
 class Uplink:
@@ -32,15 +34,24 @@ class Uplink:
         self.max_bytes_per_second: float | None = None
         self.sent_bytes = 0
         # An outage loses the uploads in flight, so packs shrink on a slow or unstable link.
-        self.pack_bytes = _MAX_PACK_BYTES // 4
+        self.pack_bytes = BLOCK_BYTES
         self.receivers = ServerPool(
             [Client(node.address, config.primary_tls) for node in config.receivers],
-            probe=GetManifest(),
+            probe=ProbeStorage(),
             server_errors=(UnreachableError, StoreError),
         )
         self._find_connected_peer = find_connected_peer
         self._check_pause = check_pause
         self._pacing_lock = threading.Lock()
+        self._counter_lock = threading.Lock()
+        self._unpaid_bytes = 0
+
+    @property
+    def is_fast(self) -> bool:
+        return self.pack_bytes == _MAX_PACK_BYTES and not self.max_bytes_per_second
+
+    def read_clock(self) -> float:
+        return time.monotonic()
 
     def probe_backup(self) -> None:
         self.receivers.call(Ping())
@@ -51,6 +62,7 @@ class Uplink:
         deadline = check_time + _OUTAGE_TIMEOUT_SECONDS
         while True:
             self._check_pause()
+            check_cancellation()
             try:
                 return self.receivers.call(request)
             except UnreachableError as error:
@@ -69,17 +81,28 @@ class Uplink:
         self.call(PutObject(key, compute_checksum(data), memoryview(data)))
         duration = time.monotonic() - start_time
         if duration > 2 * _TARGET_UPLOAD_SECONDS:
-            self.pack_bytes = max(self.pack_bytes // 2, CHUNK_BYTES)
+            self.pack_bytes = max(
+                int(self.pack_bytes * _TARGET_UPLOAD_SECONDS / duration), BLOCK_BYTES
+            )
         elif duration < _TARGET_UPLOAD_SECONDS / 2 and len(data) > self.pack_bytes // 8:
             self.pack_bytes = min(self.pack_bytes * 2, _MAX_PACK_BYTES)
 
     def _wait_for_bandwidth(self, byte_count: int) -> None:
+        with self._counter_lock:
+            # A window's metadata must not wait behind packs. The next pack is delayed instead.
+            self._unpaid_bytes += byte_count
+            if self._unpaid_bytes < _MAX_UNPAID_SECONDS * (self.max_bytes_per_second or 0):
+                self.sent_bytes += byte_count
+                return
+            paid_bytes, self._unpaid_bytes = self._unpaid_bytes, 0
         with self._pacing_lock:
             start_time = time.monotonic()
             # Sleep in steps, because the operator can change the limit meanwhile.
             while limit := self.max_bytes_per_second:
-                remaining_seconds = start_time + byte_count / limit - time.monotonic()
+                remaining_seconds = start_time + paid_bytes / limit - time.monotonic()
                 if remaining_seconds <= 0:
                     break
+                check_cancellation()
                 time.sleep(min(remaining_seconds, _RETRY_INTERVAL_SECONDS))
+        with self._counter_lock:
             self.sent_bytes += byte_count

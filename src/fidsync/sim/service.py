@@ -28,7 +28,7 @@ class _LastBatch(Row, frozen=True):
     """Committed with the batch's changes, so that a resent batch repeats none of them."""
 
     sequence: int = 0
-    outcomes: Outcomes = []  # noqa: RUF012 (msgspec copies the default)
+    outcomes: Outcomes = []
     is_evicted: bool = False
 
 

@@ -6,6 +6,8 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import default_to_empty
+
 
 class Backfill(msgspec.Struct, frozen=True, kw_only=True):
     """The only job that can commit. Like an open plan, it protects its base and its outputs."""
@@ -14,20 +16,23 @@ class Backfill(msgspec.Struct, frozen=True, kw_only=True):
     batch_id: int  # Of its next commit: the sequence number of its previous one.
     point_id: int
     snapshot_name: str
+    unavailable_servers: list[str] = []
+    exclude_patterns: list[str] = []
+    start_clock_ns: int = 0  # When the first job on this point was opened.
 
 
 class PendingChanges(msgspec.Struct, frozen=True, kw_only=True):
     """The effect of one commit on the files that have pending ranges."""
 
-    added_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    resolved_fids: BitMap64 = msgspec.field(default_factory=BitMap64)  # Copied or deleted.
-    priority_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    unreadable_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    added_fids: BitMap64 = default_to_empty()
+    resolved_fids: BitMap64 = default_to_empty()  # Copied or deleted.
+    priority_fids: BitMap64 = default_to_empty()
+    unreadable_fids: BitMap64 = default_to_empty()
     added_bytes: int = 0  # Net of the resolved ones.
 
 
 class PendingFiles(msgspec.Struct, frozen=True, kw_only=True):
-    fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    fids: BitMap64 = default_to_empty()
     byte_count: int = 0  # An estimate: a range that changed in several windows counts for each.
     start_indexes: list[int] | None = None  # Of the cut before the oldest of the changes.
 
@@ -49,8 +54,8 @@ class PendingState(msgspec.Struct, frozen=True, kw_only=True):
 
     job: PendingFiles = PendingFiles()  # With ranges that the last job has not resolved.
     later: PendingFiles = PendingFiles()  # With ranges that windows have added since it opened.
-    priority_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    unreadable_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    priority_fids: BitMap64 = default_to_empty()
+    unreadable_fids: BitMap64 = default_to_empty()
 
     @property
     def files(self) -> PendingFiles:

@@ -3,6 +3,8 @@
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import default_to_empty
+
 
 class Cut(msgspec.Struct, frozen=True, kw_only=True):
     """One moment on all shards, and the snapshot that preserves it."""
@@ -22,11 +24,18 @@ class Cut(msgspec.Struct, frozen=True, kw_only=True):
 class Walk(msgspec.Struct, frozen=True, kw_only=True):
     """The pending set of an initial sync, a full comparison or a requested resync."""
 
-    # Directories whose inode row is older than this point are not listed yet. None for a
-    # requested resync, where the records are complete and only the named subtrees are walked.
+    # A full walk has not found the directories whose inode row is older than this point. None if
+    # the records are complete, and only some subtrees are walked.
     start_point_id: int | None
     pending_fids: BitMap64  # Inodes to compare.
     pending_directories: BitMap64  # Directories to list.
+    directory_stack: list[BitMap64] = []  # A partition of those. The last part is listed first.
+    # Subsets of the pending inodes and directories, which their children join. The backup is known
+    # to lack the first. The second are walked even where a full walk has already been.
+    missing_fids: BitMap64 = default_to_empty()
+    subtree_fids: BitMap64 = default_to_empty()
+    priority_directories: BitMap64 = default_to_empty()
+    is_requested: bool = False  # It includes a `resync`, for which `sync` waits.
     start_time_ns: int
     reason: str = ""
     visited_inode_count: int = 0
@@ -43,9 +52,13 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True):
     walk: Walk | None
     directory_aliases: dict[int, int]  # Old FID to new FID of migrated directories.
     # The inodes that have a `pending` row of length 0, and those among them that failed to read.
-    unread_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    unreadable_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    unread_fids: BitMap64 = default_to_empty()
+    unreadable_fids: BitMap64 = default_to_empty()
+    unverified_fids: BitMap64 = default_to_empty()  # Unread, and affected by damage.
     exclude_patterns: list[str] = []
+    resync_request_ids: list[str] = []  # Accepted, but possibly still among the controls.
+    # By the key of a damaged object: the next FID to rebuild, or None once all are rebuilt.
+    rebuild_cursors: dict[str, int | None] = {}
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -57,9 +70,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     point_id: int  # Written on every row of the window.
     start_indexes: list[int]
     cut: Cut
-    starts_full_walk: bool  # Records before `start_indexes` are missing.
+    # If records are missing, the window asks the source for the changed inodes, or starts a walk.
+    lists_changed_inodes: bool = False
+    starts_full_walk: bool
     walk_reason: str = ""
     unlogged_fids: BitMap64
     excluded_fids: BitMap64
     resync_requests: dict[str, int]  # Request ID to the FID of a subtree root.
     task_slot_count: int  # Each step is divided into at least this many tasks, if large enough.
+    resync_request_ids: list[str] = []  # Also those that earlier windows accepted.
+    exclude_patterns: list[str] = []
+    priority_patterns: list[str] = []

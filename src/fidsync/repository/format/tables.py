@@ -107,9 +107,17 @@ PARENTS = Table(
     pl.Schema({"fid": pl.UInt64(), **ENTRY_SCHEMA, **_VERSION_SCHEMA}),
     ["fid", "parent_fid", "name"],
 )
-# `tail_hash` is null, or the hash of the end of a growing file. It lets a sender prove an append.
 INODES = Table(
-    "inodes", pl.Schema({**INODE_SCHEMA, "tail_hash": pl.Binary(), **_VERSION_SCHEMA}), ["fid"]
+    "inodes",
+    pl.Schema(
+        {
+            **INODE_SCHEMA,
+            "tail_hash": pl.Binary(),  # Optional. Lets a sender prove that a change is an append.
+            "fingerprint": pl.UInt64(),  # Optional. The file's key in `contents`.
+            **_VERSION_SCHEMA,
+        }
+    ),
+    ["fid"],
 )
 # At any point, the rows of a file are disjoint extents. Bytes that none covers are zeros.
 CHUNKS = Table(
@@ -140,6 +148,9 @@ PENDING = Table(
             "batch_id": pl.Int64(),  # Unique to the commit that adds the row. Ranges can overlap.
             "length": pl.Int64(),
             "has_data": pl.Boolean(),  # Otherwise the range has become a hole, or was truncated.
+            "is_damaged": pl.Boolean(),  # The backup's rows of the range cannot be trusted.
+            "file_size": pl.Int64(),
+            "stored_size": pl.Int64(),  # The backup has no data of the file from this offset on.
             "changed_point_id": pl.Int64(),  # The file has been pending since this point.
             "reason": pl.String(),  # A `PendingReason`.
             "resets_file": pl.Boolean(),

@@ -1,42 +1,50 @@
-"""Which recovery points to keep.
+"""Which points to keep.
 
-A point's age is its distance from the newest point on the repository clock. So no wall clock can
-expire history, and nothing expires while replication is stopped.
+A point's age is its distance from the last point on the repository clock, less any time without
+publication. So no wall clock can expire history, and neither can an outage.
 """
 
 import itertools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
+import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
 from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.tables import PENDING
 from fidsync.repository.repository import Repository
 
 HOUR_NS = 3600 * 10**9
 DAY_NS = 24 * HOUR_NS
+
+# Expired partial points wait for this many others, because pruning them scans `pending`.
+_MIN_PARTIAL_POINT_COUNT = 32
 
 
 def select_expired_points(
     points: Sequence[Point], held_ids: Collection[int], retention: RetentionConfig
 ) -> list[Point]:
     """Return the `points`, given oldest first, that no rule keeps."""
-    expired = []
-    for point, successor in itertools.pairwise(points):
-        keep_seconds = retention.keep_all_seconds
-        if point.clock_ns // HOUR_NS != successor.clock_ns // HOUR_NS:
-            keep_seconds = max(keep_seconds, retention.keep_hourly_seconds)
-        if (
-            point.clock_ns // DAY_NS != successor.clock_ns // DAY_NS
-            or point.epoch != successor.epoch
+    keep_seconds = {point.point_id: retention.keep_all_seconds for point in points}
+    for candidates in (points, [point for point in points if point.is_complete]):
+        for period_ns, seconds in (
+            (HOUR_NS, retention.keep_hourly_seconds),
+            (DAY_NS, retention.keep_daily_seconds),
         ):
-            keep_seconds = max(keep_seconds, retention.keep_daily_seconds)
-        age_seconds = max(points[-1].clock_ns - point.clock_ns - MAX_CLOCK_LEAD_NS, 0) / 1e9
-        if age_seconds >= keep_seconds and point.point_id not in held_ids:
-            expired.append(point)
-    return expired
+            for point in _select_last_points(candidates, period_ns):
+                keep_seconds[point.point_id] = max(keep_seconds[point.point_id], seconds)
+        for point in candidates[-1:]:
+            keep_seconds[point.point_id] = float("inf")
+    end_ns = _get_active_time(points[-1]) - MAX_CLOCK_LEAD_NS if points else 0
+    return [
+        point
+        for point in points
+        if max(end_ns - _get_active_time(point), 0) / 1e9 >= keep_seconds[point.point_id]
+        and point.point_id not in held_ids
+    ]
 
 
 def prune_points(
@@ -45,23 +53,88 @@ def prune_points(
     """Remove and return the expired points. Compaction and collection free their space later."""
     catalog = repository.catalog
     expired: list[Point] = []
+    # The scan is outside the commit, which a publication could otherwise repeat forever.
+    _, allowed_ids = repository.chain.apply_to_newest(
+        lambda manifest: _list_prunable_ids(repository, manifest, retention)
+    )
 
     def update(manifest: Manifest) -> Manifest:
         nonlocal expired
         points = catalog.list_points(manifest)
-        expired = select_expired_points(points, set(manifest.holds.values()), retention)
+        expired = [
+            p for p in _list_expired(manifest, points, retention) if p.point_id in allowed_ids
+        ]
         if not expired or dry_run:
             return manifest
         manifest = catalog.remove_points(manifest, BitMap64(point.point_id for point in expired))
-        epochs = {manifest.epoch, *(point.epoch for point in catalog.scan_points(manifest))}
-        unused_keys = {
-            run.object_key for run in catalog.list_runs(manifest) if run.epoch not in epochs
-        }
+        points = catalog.list_points(manifest)
+        epochs = {manifest.epoch, *(point.epoch for point in points)}
+        runs = catalog.list_runs(manifest)
+        damage = [
+            damage
+            for damage in manifest.damage
+            if any(damage.affects_point(point.epoch, point.point_id) for point in points)
+        ]
+        if damage != manifest.damage:
+            garbage = replace(manifest.garbage, unchecked_point_id=manifest.last_point_id)
+            manifest = replace(manifest, damage=damage, garbage=garbage)
         return replace(
-            catalog.remove_runs(manifest, unused_keys),
+            catalog.remove_runs(manifest, {r.object_key for r in runs if r.epoch not in epochs}),
             prune_clock_ns=repository.chain.read_clock(),
             prune_point_id=manifest.last_point_id,
         )
 
-    repository.chain.commit(update)
+    if allowed_ids:
+        repository.chain.commit(update)
     return expired
+
+
+def _list_expired(
+    manifest: Manifest, points: list[Point], retention: RetentionConfig
+) -> list[Point]:
+    # Until a complete point follows damage, an older one may be the last that can be restored.
+    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    for damage in manifest.damage:
+        is_repaired = damage.repaired_point_id and damage.repaired_point_id <= complete_id
+        if damage.epoch == manifest.epoch and not is_repaired:
+            return []
+    held_ids = set(manifest.holds.values())
+    if manifest.backfill:
+        held_ids.add(manifest.backfill.point_id)
+    return select_expired_points(points, held_ids, retention)
+
+
+def _list_prunable_ids(
+    repository: Repository, manifest: Manifest, retention: RetentionConfig
+) -> set[int]:
+    """Omit each point that precedes a change which is still pending, at most one per hour.
+
+    It is the newest point in which the subtree of that file is exact.
+    """
+    points = repository.catalog.list_points(manifest)
+    expired_ids = {point.point_id for point in _list_expired(manifest, points, retention)}
+    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    partial_ids = {point_id for point_id in expired_ids if point_id > complete_id}
+    if not partial_ids:
+        return expired_ids
+    if len(partial_ids) < _MIN_PARTIAL_POINT_COUNT < points[-1].pending_file_count:
+        return expired_ids - partial_ids
+    start_ids = BitMap64()
+    for rows in repository.open_view(manifest, points[-1].point_id).scan_table(PENDING):
+        start_ids.update(rows.group_by("fid").agg(id=pl.min("changed_point_id"))["id"].unique())
+    preceding = [
+        point
+        for point, successor in itertools.pairwise(points)
+        if start_ids.range_cardinality(point.point_id + 1, successor.point_id + 1)
+    ]
+    # Of one hour, the first is exact for all these subtrees.
+    return expired_ids - {p.point_id for p in _select_last_points(reversed(preceding), HOUR_NS)}
+
+
+def _select_last_points(points: Iterable[Point], period_ns: int) -> Iterable[Point]:
+    """Return the last of `points` in each period of each epoch."""
+    return {(point.epoch, _get_active_time(point) // period_ns): point for point in points}.values()
+
+
+def _get_active_time(point: Point) -> int:
+    return point.clock_ns - point.outage_ns

@@ -18,13 +18,13 @@ from fidsync.sender.backlog.segments import require_consumer
 from fidsync.sender.backlog.summaries import SummaryStore
 from fidsync.sender.coordinator.rollback import record_cut
 from fidsync.source.errors import BarrierError, ConsumerMissingError
-from fidsync.source.interface import Consumer, Shard, Source
+from fidsync.source.interface import Barrier, Consumer, Shard, Source
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_INTERVAL_MARGIN = 1.1  # The mean lags a rising load, and clips long barriers.
+_INTERVAL_MARGIN = 1.1  # The mean of past barriers underestimates the next one if load rises.
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
 _FAILED_BARRIER_BACKOFF_FACTOR = 3
 _MAX_CLOCK_SKEW_NS = 10 * 10**9
@@ -33,6 +33,7 @@ _MAX_CLOCK_SKEW_NS = 10 * 10**9
 class _RecheckMark(NamedTuple):
     recheck_index: int
     consumer: Consumer
+    boot_id: str
 
 
 class CutResult(NamedTuple):
@@ -46,6 +47,7 @@ class SourceController:
 
     def __init__(self, source: Source, settings: ReplicationConfig) -> None:
         self.next_cut_time = 0.0  # On the monotonic clock.
+        self.cut_interval_seconds = settings.min_interval_seconds
         self._source = source
         self._settings = settings
         self._consumer = settings.consumer
@@ -70,7 +72,8 @@ class SourceController:
         open_fids = self._source.list_open_files()
 
         time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
-        indexes = self._create_snapshot(snapshot_name)
+        barrier = self._create_snapshot(snapshot_name)
+        indexes, unavailable_servers = barrier.indexes, sorted(barrier.unavailable_servers)
         logger.info(
             "cut taken",
             extra={
@@ -82,13 +85,25 @@ class SourceController:
         )
 
         # Without a consumer a shard logs nothing, and its indexes show no gap.
-        registration_ids = self._map_shards(self._get_registration_id)
+        logs = self._map_shards(lambda _, shard: shard.get_log_state(self._consumer))
+        registration_ids = [require_consumer(log, self._consumer).registration_id for log in logs]
+        if [log.boot_id for log in logs] != [mark.boot_id for mark in recheck_marks]:
+            raise BarrierError("a metadata server restarted during a cut")
         if registration_ids != [point.consumer.registration_id for point in recheck_marks]:
             raise ConsumerMissingError(f"consumer {self._consumer!r} was deregistered during a cut")
         cut_counts = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
         unlogged = self._source.list_unlogged_changes(
             previous.unlogged_cursor if previous else None, snapshot_name
         )
+        unlogged_fids = unlogged.fids
+        if previous and unlogged_fids is not None:
+            # A server that has stopped cannot say which open files it has received writes for.
+            if not set(unavailable_servers) <= set(previous.unavailable_servers):
+                snapshot = self._source.open_snapshot(snapshot_name, unavailable_servers)
+                unlogged_fids = unlogged_fids | snapshot.select_unavailable(open_fids)
+            open_fids &= unlogged_fids | previous.open_fids
+        elif not previous:
+            open_fids = BitMap64()
         # Hide skew between senders, but do not perpetuate the time of a clock that had jumped.
         if previous and 0 <= previous.time_ns - time_ns < _MAX_CLOCK_SKEW_NS:
             time_ns = previous.time_ns + 1000
@@ -99,21 +114,24 @@ class SourceController:
             recheck_indexes=[point.recheck_index for point in recheck_marks],
             registration_ids=registration_ids,
             cut_counts=dict(enumerate(cut_counts)),
+            boot_ids=[log.boot_id for log in logs],
+            unavailable_servers=unavailable_servers,
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
         )
-        return CutResult(cut, [point.consumer.position for point in recheck_marks], unlogged.fids)
+        return CutResult(cut, [point.consumer.position for point in recheck_marks], unlogged_fids)
 
-    def clear_logs(self, published: Cut) -> None:
-        """Release the records, flags and change tracking that a published cut has made obsolete."""
+    def clear_logs(self, published: Cut, end_indexes: list[int]) -> None:
+        """Clear the records up to `end_indexes`, and what else a published cut makes obsolete."""
 
         def clear_log(shard_index: int, shard: Shard) -> None:
-            if end_index := published.indexes[shard_index]:  # Index 0 would clear every record.
+            if end_index := end_indexes[shard_index]:  # Index 0 would clear every record.
                 shard.clear_records(self._consumer, end_index)
                 logger.info(
                     "records cleared", extra={"shard_index": shard_index, "end_index": end_index}
                 )
-                SummaryStore(shard, self._consumer).delete_summaries(end_index)
+            # Above the backlog cap, `pending` rows take the place of the summaries.
+            SummaryStore(shard, self._consumer).delete_summaries(published.indexes[shard_index])
 
         self._map_shards(clear_log)
         self._source.release_unlogged_changes(published.unlogged_cursor)
@@ -129,14 +147,12 @@ class SourceController:
         log = shard.get_log_state(self._consumer)
         consumer = require_consumer(log, self._consumer)
         if consumer.position == consumer.origin_index:
-            return _RecheckMark(consumer.position, consumer)  # No clear to repeat: carry over all.
+            # No clear can be repeated, so the FIDs of all records are checked again.
+            return _RecheckMark(consumer.position, consumer, log.boot_id)
         shard.clear_records(self._consumer, consumer.position)
-        return _RecheckMark(log.current_index, consumer)
+        return _RecheckMark(log.current_index, consumer, log.boot_id)
 
-    def _get_registration_id(self, _shard_index: int, shard: Shard) -> int:
-        return require_consumer(shard.get_log_state(self._consumer), self._consumer).registration_id
-
-    def _create_snapshot(self, name: str) -> list[int]:
+    def _create_snapshot(self, name: str) -> Barrier:
         settings = self._settings
         timeout_seconds = max(
             settings.barrier_timeout_seconds,
@@ -155,8 +171,9 @@ class SourceController:
         if frozen_seconds is None:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
         self._barrier_durations.append(frozen_seconds)
-        self.next_cut_time = start_time + self._compute_cut_interval()
-        return barrier.indexes
+        self.cut_interval_seconds = self._compute_cut_interval()
+        self.next_cut_time = start_time + self.cut_interval_seconds
+        return barrier
 
     def _compute_cut_interval(self) -> float:
         intervals = [d / self._settings.max_frozen_fraction for d in self._barrier_durations]

@@ -8,24 +8,28 @@ import logging
 import time
 from collections.abc import Callable
 
+from msgspec.structs import asdict, replace
+
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
+from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError
-from fidsync.receiver.messages import GetManifest, OpenPlan, Publish
-from fidsync.repository.format.manifest import Manifest, WindowStats
+from fidsync.receiver.messages import GetManifest, OpenPlan, Publish, ReplicationState
+from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.position import Plan
 from fidsync.repository.publication import check_source
-from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.base import ObjectMissingError, compute_checksum
+from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.cut import SourceController
-from fidsync.sender.coordinator.dispatcher import Dispatcher
+from fidsync.sender.coordinator.executor import Executor
+from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sender.coordinator.planning import advance_publication, check_repository, create_plan
 from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.coordinator.sync_requests import SyncRequests
 from fidsync.sender.coordinator.window import replicate_window
-from fidsync.sender.messages import SyncReply
 from fidsync.sender.state import SourceState
 from fidsync.sender.uplink import Uplink
-from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
+from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError
 from fidsync.source.interface import Source
 
 logger = logging.getLogger(__name__)
@@ -37,8 +41,8 @@ _PLAN_ERRORS = (
     MissingRecordsError,
     ObjectMissingError,
     SnapshotMissingError,
-    UnreadableFileError,
 )
+_MAX_RUNS_PER_MESSAGE = 4096
 
 
 class Coordinator:
@@ -47,98 +51,159 @@ class Coordinator:
         config: Config,
         source: Source,
         uplink: Uplink,
-        create_dispatcher: Callable[[int, bool], Dispatcher],
+        create_executor: Callable[[int, bool], Executor],
     ) -> None:
         self.sync_requests = SyncRequests()
         self.controller = SourceController(source, config.replication)
+        self.jobs = JobSupervisor(
+            config, source, uplink, create_executor, self.sync_requests.interrupt_wait
+        )
         self._config = config
         self._source = source
         self._state = SourceState(source, config.replication.consumer)
         self._uplink = uplink
-        self._create_dispatcher = create_dispatcher
-        self._missing_records: dict[int, str] = {}  # Error by the point ID of the plan's base.
+        self._create_executor = create_executor
+        self._plan_errors: dict[str | None, MissingRecordsError] = {}  # By the base's cut.
+        self._needs_job = False  # The last window left ranges that it could have read.
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
-        manifest = self._read_manifest()
-        is_resumed = self.release_snapshots(manifest.plan)
-        if not is_resumed:
-            manifest = self._open_plan(manifest)
-        assert manifest.plan is not None
-        plan = manifest.plan
+        state = self._read_state()
+        self._answer_requests(state)
+        snapshot_names = self.release_snapshots(state)
+        state = self.jobs.supervise_job(state, snapshot_names)
+        is_resumed = state.plan is not None and state.plan.cut.snapshot_name in snapshot_names
+        # A job may have committed since the plan was opened.
+        base = (
+            self._uplink.call(GetManifest(state.plan_id)) if is_resumed else self._open_plan(state)
+        )
+        assert base.plan is not None
+        plan = base.plan
         try:
-            published = self._publish_window(manifest, plan, is_resumed)
+            state = self._publish_window(base, plan, is_resumed)
         except _PLAN_ERRORS as error:
             if isinstance(error, MissingRecordsError):
                 # If another coordinator has published those records, the next base differs.
-                self._missing_records = {manifest.last_point_id: str(error)}
+                self._plan_errors = {plan.base_snapshot_name: error}
             self._source.destroy_snapshot(plan.cut.snapshot_name)
             raise
-        self._release_window(published, plan)
+        # A window that ran beside a job had to defer the job's files. The next one can usually
+        # copy what remains, whereas another job would make it defer them again.
+        if not base.backfill or self._has_time_for_job():
+            state = self._start_job(state)
+        self._state.publication.update_value(lambda old: advance_publication(old, state, plan))
+        if plan.resync_request_ids:
+            self._state.complete_resync_requests(plan.resync_request_ids)
+        self._release_source(state)
 
-    def release_snapshots(self, open_plan: Plan | None = None) -> bool:
-        """Destroy the snapshots that are not in use. Return whether `open_plan` has its own."""
-        plan_names = {open_plan.cut.snapshot_name} if open_plan else set()
-        kept_names = plan_names | self.sync_requests.list_kept_snapshots()
-        return bool(self.controller.destroy_snapshots(kept_names) & plan_names)
+    def continue_backfill(self) -> None:
+        """Call between two cuts, after a job has stopped."""
+        state = self._read_state()
+        self._answer_requests(state)  # Before the job's snapshot is released.
+        state = self.jobs.supervise_job(state, self.release_snapshots(state))
+        if self._has_time_for_job():
+            state = self._start_job(state)
+        if state.position:
+            self._state.publication.update_value(lambda old: advance_publication(old, state, None))
+            self._release_source(state)
+        if not state.backfill:
+            self.sync_requests.request_new_cut()
 
-    def _read_manifest(self) -> Manifest:
+    def release_snapshots(self, state: ReplicationState | None = None) -> set[str]:
+        """Destroy the snapshots that `state` does not use, and return the others."""
+        names = self.sync_requests.list_kept_snapshots()
+        if state and state.plan:
+            names.add(state.plan.cut.snapshot_name)
+        if state and state.backfill:
+            names.add(state.backfill.snapshot_name)
+        if state and state.position and self._needs_job and self._has_time_for_job():
+            names.add(state.position.cut.snapshot_name)  # For the job's successor.
+        return self.controller.destroy_snapshots(names)
+
+    def _read_state(self) -> ReplicationState:
         publication = self._state.read_publication()
-        manifest = self._uplink.call(GetManifest())
-        check_source(manifest, self._source.get_identity(), self._config.replication.consumer)
-        check_repository(manifest, publication, self._state.read_controls())
-        return manifest
+        state = self._uplink.call(GetManifest())
+        check_source(state, self._source.get_identity(), self._config.replication.consumer)
+        check_repository(state, publication, self._state.read_controls())
+        return state
 
-    def _open_plan(self, manifest: Manifest) -> Manifest:
+    def _open_plan(self, state: ReplicationState) -> ReplicationState:
         snapshot_name = self.controller.generate_snapshot_name()
         self.sync_requests.assign_cut(snapshot_name)
-        previous_cut = manifest.position.cut if manifest.position else None
+        previous_cut = state.position.cut if state.position else None
         plan = create_plan(
-            manifest,
+            state,
             self.controller.take_cut(snapshot_name, previous_cut),
             self._state.read_controls(),
-            source_identity=self._source.get_identity(),
-            consumer=self._config.replication.consumer,
-            sender_count=len(self._config.senders),
-            missing_records=self._missing_records.get(manifest.last_point_id),
+            self._config,
+            self._source.get_identity(),
+            self._plan_errors.get(previous_cut.snapshot_name if previous_cut else None),
         )
-        if plan.starts_full_walk and previous_cut:
-            logger.warning("full comparison required", extra={"reason": plan.walk_reason})
-        manifest = self._uplink.call(OpenPlan(plan))
-        logger.info("plan opened", extra={"plan_id": manifest.plan_id, "point_id": plan.point_id})
-        return manifest
+        if plan.walk_reason and previous_cut:
+            message = "full comparison required" if plan.starts_full_walk else "records were lost"
+            logger.warning(message, extra={"reason": plan.walk_reason})
+        opened = self._uplink.call(OpenPlan(plan))
+        logger.info("plan opened", extra={"plan_id": opened.plan_id, "point_id": plan.point_id})
+        return replace(opened, plan=plan, position=state.position)
 
-    def _publish_window(self, manifest: Manifest, plan: Plan, is_resumed: bool) -> Manifest:
-        assert manifest.plan_id is not None
-        plan_id, snapshot_name = manifest.plan_id, plan.cut.snapshot_name
-        steps = WindowSteps(plan_id, plan, self._create_dispatcher(plan_id, is_resumed))
-        position = replicate_window(
-            steps, manifest.position, self._source, self._config.replication
+    def _publish_window(
+        self, base: ReplicationState, plan: Plan, is_resumed: bool
+    ) -> ReplicationState:
+        assert base.plan_id is not None
+        steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
+        budget = Budget(
+            self._config.replication,
+            self.controller.cut_interval_seconds,
+            has_job=base.backfill is not None,
+            is_priority_only=self.jobs.needs_whole_link(),
         )
+        request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()
-        published = self._uplink.call(
-            Publish(plan_id, position, steps.runs, WindowStats(**steps.counters))
-        )
+        state = self._uplink.call(self._bound_request(request))
+        self.jobs.count_window_bytes(request.stats.sent_bytes)
+        self._needs_job = state.pending_file_count > failed_file_count
         logger.info(
             "window published",
             extra={
-                "point_id": position.point_id,
-                "snapshot_name": snapshot_name,
+                "point_id": request.position.point_id,
+                "snapshot_name": plan.cut.snapshot_name,
                 "indexes": plan.cut.indexes,
-                "is_recovery_point": position.walk is None,
+                "is_recovery_point": state.complete_point_id == request.position.point_id,
+                "pending_file_count": state.pending_file_count + len(request.position.unread_fids),
                 "publication_seconds": round(time.monotonic() - publication_start_time, 4),
-                **steps.counters,
+                **asdict(request.stats),
             },
         )
-        return published
+        return state
 
-    def _release_window(self, published: Manifest, plan: Plan) -> None:
-        self._state.publication.update_value(lambda old: advance_publication(old, published, plan))
-        self.controller.clear_logs(plan.cut)
-        if plan.resync_requests:
-            self._state.complete_resync_requests(plan.resync_requests)
-        if published.position and published.position.walk is None:
-            reply = SyncReply(published.last_point_id, plan.cut.snapshot_name)
-            self.sync_requests.send_replies(reply)
-        if plan.cut.snapshot_name not in self.sync_requests.list_kept_snapshots():
-            self._source.destroy_snapshot(plan.cut.snapshot_name)
+    def _bound_request(self, request: Publish) -> Publish:
+        """Store all but the first runs as objects."""
+        run_lists = {}
+        for start in range(_MAX_RUNS_PER_MESSAGE, len(request.runs), _MAX_RUNS_PER_MESSAGE):
+            key = generate_key(request.plan_id, "outputs")
+            data = encode_msgpack(request.runs[start : start + _MAX_RUNS_PER_MESSAGE])
+            self._uplink.put_object(key, data)
+            run_lists[key] = compute_checksum(data)
+        return replace(request, runs=request.runs[:_MAX_RUNS_PER_MESSAGE], run_lists=run_lists)
+
+    def _has_time_for_job(self) -> bool:
+        idle_seconds = self.controller.next_cut_time - time.monotonic()
+        return idle_seconds > self._config.replication.window_budget_seconds
+
+    def _start_job(self, state: ReplicationState) -> ReplicationState:
+        # While rows are lost, the `pending` table may be incomplete.
+        is_blocked = state.backfill or state.plan or state.damage
+        if is_blocked or not (self._needs_job and state.pending_file_count and state.position):
+            return state
+        self._needs_job = False
+        return self.jobs.start_job(state.last_point_id, state.position.cut.snapshot_name)
+
+    def _answer_requests(self, state: ReplicationState) -> None:
+        if state.position:
+            self.sync_requests.send_replies(state.position, state.complete_point_id, state.backfill)
+
+    def _release_source(self, state: ReplicationState) -> None:
+        assert state.position is not None
+        self.controller.clear_logs(state.position.cut, state.clearable_indexes)
+        self._answer_requests(state)
+        self.release_snapshots(state)

@@ -1,40 +1,42 @@
-"""Runs the tasks of one plan on a pool of servers, and saves their results for a successor."""
+"""Runs the tasks of one plan on the senders and receivers, and saves results for a successor."""
 
 import dataclasses
 import logging
-import queue
 import threading
 import time
-from collections import deque
-from collections.abc import Callable, Sequence
-from typing import Any, TypeVar
+from collections.abc import Iterable, Iterator, Sized
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
-from fidsync.receiver.messages import GetObject, ListKeys
+from fidsync.receiver.messages import GetObject, ListKeys, ReduceTask
 from fidsync.receiver.tasks import TaskResult
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.pool import ServerPool
-from fidsync.rpc.protocol import Request, get_reply_type
+from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
+from fidsync.scheduler.runner import run_tasks
+from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, ResultT
+from fidsync.sender.tasks.messages import ChunkTask, InodeTask, ListTask, ScanTask
 from fidsync.sender.uplink import Uplink
 
 logger = logging.getLogger(__name__)
 
-ResultT = TypeVar("ResultT", bound=TaskResult)
-
-TASKS_PER_SERVER = 3  # One reads, one computes and one uploads.
-
-_MIN_SLOW_TASK_SECONDS = 15.0
-_SLOW_TASK_FACTOR = 4
-_MIN_SAVED_WINDOW_SECONDS = 1.0  # A shorter window is cheaper to repeat than to save.
+_MIN_SAVED_WINDOW_SECONDS = 3.0  # A shorter window is cheaper to repeat than to save.
+_MIN_SLOW_UPLOAD_SECONDS = 15.0
+# These depend on the clock, and are committed within seconds.
+_UNSAVED_TASK_TYPES: set[type] = {ChunkTask}
+_ACTIVITIES: dict[type, str] = {
+    ScanTask: "reading change logs",
+    ListTask: "listing directories",
+    ReduceTask: "updating directories",
+    InodeTask: "copying attributes and small files",
+    ChunkTask: "copying file data",
+}
 
 
 @dataclasses.dataclass
 class Progress:
-    task_type: str | None = None
-    completed_task_count: int = 0
-    task_count: int = 0
-    completion_time: float = dataclasses.field(default_factory=time.monotonic)  # Of any task.
+    activity: str | None = None
+    completion_time: float = dataclasses.field(default_factory=time.monotonic)  # Of any call.
 
 
 class Dispatcher:
@@ -42,90 +44,82 @@ class Dispatcher:
 
     def __init__(
         self,
-        plan_id: int,
-        is_resumed: bool,
         senders: ServerPool,
         uplink: Uplink,
         progress: Progress,
-        check_cancellation: Callable[[], None],
+        plan_id: int,
+        is_resumed: bool,
     ) -> None:
         self._prefix = f"{get_plan_prefix(plan_id)}result."
         self._senders = senders
-        self.uplink = uplink
+        self._uplink = uplink
         self._progress = progress
-        self._check_cancellation = check_cancellation
         self._start_time = time.monotonic()
         saved_keys = uplink.call(ListKeys(self._prefix)) if is_resumed else []
         self._saved_keys = {key.split(".")[-2]: key for key in saved_keys}
         self._unsaved_results: dict[str, TaskResult] = {}
         self._lock = threading.Lock()
 
-    def run_on_senders(self, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
-        return self._run_tasks(tasks, self._senders, self._senders.call)
+    @property
+    def pack_bytes(self) -> int:
+        return self._uplink.pack_bytes
 
-    def run_on_receivers(self, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
-        return self._run_tasks(tasks, self.uplink.receivers, self.uplink.call)
+    def call(self, request: Request[ReplyT]) -> ReplyT:
+        reply = self._uplink.call(request)
+        self._progress.completion_time = time.monotonic()
+        return reply
 
-    def _run_tasks(
-        self, tasks: Sequence[Request[ResultT]], pool: ServerPool, call: Callable[[Any], Any]
-    ) -> list[ResultT]:
-        """Return the results in task order. Running attempts are abandoned on an error."""
-        if not tasks:
-            return []
-        progress, task_type = self._progress, type(tasks[0]).__name__
-        logger.info("tasks started", extra={"task_type": task_type, "count": len(tasks)})
-        outcomes: queue.SimpleQueue[tuple[int, ResultT | Exception]] = queue.SimpleQueue()
+    def put_object(self, key: str, data: bytes) -> None:
+        self._uplink.put_object(key, data)
 
-        def run_attempt(index: int) -> None:
-            try:
-                outcomes.put((index, self._load_or_execute(tasks[index], call)))
-            except Exception as error:
-                outcomes.put((index, error))
+    def read_clock(self) -> float:
+        return time.monotonic()
 
-        results: dict[int, ResultT] = {}
-        queued_indexes = deque(range(len(tasks)))
-        start_times: dict[int, float] = {}
-        duplicated_indexes: set[int] = set()
-        slow_seconds = _MIN_SLOW_TASK_SECONDS
-        while len(results) < len(tasks):
-            progress.task_type, progress.task_count = task_type, len(tasks)  # Steps can overlap.
-            progress.completed_task_count = len(results)
-            self._check_cancellation()
-            now, server_count = time.monotonic(), pool.count_available_servers()
-            started_indexes = set()
-            while queued_indexes and len(start_times) < max(server_count, 1) * TASKS_PER_SERVER:
-                start_times[queued_indexes[0]] = now
-                started_indexes.add(queued_indexes.popleft())
-            # Duplicates would only add load unless a server is idle.
-            if pool.has_idle_server() and not (started_indexes or self.uplink.max_bytes_per_second):
-                slow_indexes = {i for i, start in start_times.items() if now > start + slow_seconds}
-                started_indexes |= slow_indexes - duplicated_indexes
-                duplicated_indexes |= slow_indexes
-            for index in sorted(started_indexes):
-                threading.Thread(target=run_attempt, args=[index], daemon=True).start()
-            try:
-                index, outcome = outcomes.get(timeout=0.2)
-            except queue.Empty:
-                continue
-            if index not in results:
-                if isinstance(outcome, Exception):
-                    raise outcome
-                results[index] = outcome
-                duration = time.monotonic() - start_times.pop(index)
-                slow_seconds = max(slow_seconds, _SLOW_TASK_FACTOR * duration)
-        progress.task_type = None
-        return [results[index] for index in range(len(tasks))]
+    def count_slots(self) -> int:
+        return max(self._senders.count_available_servers(), 1) * TASKS_PER_SERVER
 
-    def _load_or_execute(self, task: Request[ResultT], call: Callable[[Any], ResultT]) -> ResultT:
+    def may_repeat(self, task: object, elapsed_seconds: float) -> bool:
+        # A task that sends data may be slow because the link is, which a second attempt worsens.
+        if isinstance(task, ChunkTask | InodeTask) and elapsed_seconds < _MIN_SLOW_UPLOAD_SECONDS:
+            return self._senders.has_idle_server() and self._uplink.is_fast
+        return self._senders.has_idle_server() and not self._uplink.max_bytes_per_second
+
+    def run_tasks(
+        self, tasks: Iterable[Request[ResultT]]
+    ) -> Iterator[tuple[Request[ResultT], ResultT]]:
+        task_count = len(tasks) if isinstance(tasks, Sized) else None
+
+        def announce_tasks() -> Iterator[Request[ResultT]]:
+            for index, task in enumerate(tasks):
+                if index == 0:
+                    fields = {"task_type": type(task).__name__, "count": task_count}
+                    logger.info("tasks started", extra=fields)
+                share = f" ({index / task_count:.0%})" if task_count else ""
+                self._progress.activity = f"{_ACTIVITIES.get(type(task))}{share}"
+                yield task
+
+        try:
+            yield from run_tasks(announce_tasks(), self._load_or_execute, self)
+        finally:
+            self._progress.activity = None
+
+    def _load_or_execute(self, task: Request[ResultT]) -> ResultT:
+        if type(task) in _UNSAVED_TASK_TYPES:
+            return self._execute_task(task)
         task_hash = compute_checksum(encode_msgpack(task))
         if key := self._saved_keys.get(task_hash):
-            data = self.uplink.call(GetObject(key))
+            data = self.call(GetObject(key))
             if key.endswith(compute_checksum(data)):
                 reply_type: type[ResultT] = get_reply_type(task.__class__)
                 return decode_msgpack(data, reply_type, f"object {key}")
-        result = call(task)
-        self._progress.completion_time = time.monotonic()
+        result = self._execute_task(task)
         self._save_result(task_hash, result)
+        return result
+
+    def _execute_task(self, task: Request[ResultT]) -> ResultT:
+        is_for_receiver = type(task) is ReduceTask
+        result = self.call(task) if is_for_receiver else self._senders.call(task)
+        self._progress.completion_time = time.monotonic()
         return result
 
     def _save_result(self, task_hash: str, result: TaskResult) -> None:
@@ -137,4 +131,4 @@ class Dispatcher:
             results, self._unsaved_results = self._unsaved_results, {}
         for unsaved_hash, unsaved_result in results.items():
             data = encode_msgpack(unsaved_result)
-            self.uplink.put_object(f"{self._prefix}{unsaved_hash}.{compute_checksum(data)}", data)
+            self.put_object(f"{self._prefix}{unsaved_hash}.{compute_checksum(data)}", data)

@@ -37,7 +37,7 @@ def find_migration_effects(
         return MigrationEffects(BitMap64(), {}, {})
     aliases, directories, file_fids = base.directory_aliases, BitMap64(), BitMap64()
     if new_fids := BitMap64(dirty.migrations.values()):
-        directories |= snapshot.list_parents(new_fids)
+        directories |= to_bitmap(snapshot.list_links(new_fids)["parent_fid"])
         files = snapshot.read_inodes(new_fids).filter(~has_file_type(stat.S_IFDIR))
         file_fids = to_bitmap(files["fid"])
         aliases = aliases | {

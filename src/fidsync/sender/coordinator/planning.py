@@ -2,9 +2,12 @@
 
 from pyroaring import BitMap64
 
+from fidsync.changelog.merge import MissingRecordsError
+from fidsync.config import Config
 from fidsync.errors import FidsyncError
-from fidsync.repository.format.manifest import Manifest
+from fidsync.receiver.messages import ReplicationState
 from fidsync.repository.format.position import Plan
+from fidsync.sender.coordinator.changes import UnknownChangesError
 from fidsync.sender.coordinator.cut import CutResult
 from fidsync.sender.state import Controls, Publication, RecordLoss, summarize_walk
 
@@ -14,92 +17,103 @@ class RepositoryMismatchError(FidsyncError):
 
 
 def check_repository(
-    manifest: Manifest, publication: Publication | None, controls: Controls
+    state: ReplicationState, publication: Publication | None, controls: Controls
 ) -> None:
-    """`publication` must have been read before `manifest`."""
+    """`publication` must have been read before `state`."""
     if publication is None:
         return
-    _check_repository_id(manifest, publication)
+    _check_repository_id(state, publication)
     is_abandoned = publication.point_id == controls.abandoned_point_id
-    if manifest.last_point_id < publication.point_id and not is_abandoned:
+    is_older = state.last_point_id < publication.point_id
+    if is_older and not is_abandoned:
         raise RepositoryMismatchError(
-            f"the repository was rolled back: it ends at point {manifest.last_point_id}, but point "
+            f"the repository was rolled back: it ends at point {state.last_point_id}, but point "
             f"{publication.point_id} was published; put the newer copy back, or run "
             "`fidsync resync / --accept-rollback`"
         )
 
 
 def create_plan(
-    manifest: Manifest,
+    state: ReplicationState,
     result: CutResult,
     controls: Controls,
-    *,
+    config: Config,
     source_identity: str,
-    consumer: str,
-    sender_count: int,
-    missing_records: str | None,
+    earlier_error: MissingRecordsError | None,
 ) -> Plan:
-    """`missing_records` is the error of an earlier plan that had the same base."""
-    base = manifest.position
-    last_point_id = max(manifest.last_point_id, controls.abandoned_point_id or 0)
-    full_walk_reason: str | None
+    """`earlier_error` is that of an earlier plan that had the same base."""
+    base, consumer = state.position, config.replication.consumer
+    last_point_id = max(state.last_point_id, controls.abandoned_point_id or 0)
+    needs_walk, has_restarted, loss = False, False, ""
     if base is None:
-        full_walk_reason = "initial sync"
-    elif last_point_id > manifest.last_point_id:
-        full_walk_reason = "the repository was rolled back"
-    elif result.cut.registration_ids != base.cut.registration_ids:
-        full_walk_reason = f"records are missing: consumer {consumer!r} was deregistered"
+        needs_walk, loss = True, "initial sync"
+    elif last_point_id > state.last_point_id:
+        needs_walk, loss = True, "the repository was rolled back"
     elif result.unlogged_fids is None:
-        full_walk_reason = "the source has lost track of writes that leave no record"
+        needs_walk, loss = True, "the source has lost track of writes that leave no record"
+    elif earlier_error:
+        needs_walk, loss = isinstance(earlier_error, UnknownChangesError), str(earlier_error)
+    elif result.cut.registration_ids != base.cut.registration_ids:
+        loss = f"records are missing: consumer {consumer!r} was deregistered"
     else:
-        full_walk_reason = missing_records
-    # Requests wait for a running walk, which may already have passed their subtrees.
-    is_walking = base and base.walk and not full_walk_reason
+        # A restarted shard can lack its last records, although other shards have their effects.
+        has_restarted = bool(base.cut.boot_ids) and result.cut.boot_ids != base.cut.boot_ids
+    start_indexes = base.cut.indexes if base else result.cleared_indexes
+    if loss or has_restarted:
+        start_indexes = list(map(max, start_indexes, result.cleared_indexes))
+    accepted_ids = base.resync_request_ids if base else []
     return Plan(
         source_identity=source_identity,
         consumer=consumer,
         base_snapshot_name=base.cut.snapshot_name if base else None,
         point_id=last_point_id + 1,
-        start_indexes=base.cut.indexes if base and not full_walk_reason else result.cleared_indexes,
+        start_indexes=start_indexes,
         cut=result.cut,
-        starts_full_walk=full_walk_reason is not None,
-        walk_reason=full_walk_reason or "requested by `fidsync resync`",
+        starts_full_walk=needs_walk,
+        lists_changed_inodes=bool(loss or has_restarted) and not needs_walk,
+        walk_reason=loss,
         unlogged_fids=result.unlogged_fids or BitMap64(),
         excluded_fids=controls.excluded_fids,
-        resync_requests={} if is_walking else controls.resync_requests,
-        task_slot_count=sender_count,
+        resync_requests={
+            id_: fid for id_, fid in controls.resync_requests.items() if id_ not in accepted_ids
+        },
+        resync_request_ids=sorted(controls.resync_requests),
+        exclude_patterns=config.paths.exclude,
+        priority_patterns=config.paths.priority,
+        task_slot_count=len(config.senders),
     )
 
 
 def advance_publication(
-    publication: Publication | None, manifest: Manifest, plan: Plan
+    publication: Publication | None, state: ReplicationState, plan: Plan | None
 ) -> Publication:
-    """Return the newer of `publication` and that of `plan`, which `manifest` published."""
+    """Return the newer of `publication` and that of `state`, which may have published `plan`."""
     if publication:
-        _check_repository_id(manifest, publication)
-        if publication.point_id > manifest.last_point_id:
+        _check_repository_id(state, publication)
+        old_ids = publication.point_id, publication.recovery_point_id or 0
+        if old_ids > (state.last_point_id, state.complete_point_id):
             return publication
-    assert manifest.position is not None
-    point, walk = manifest.newest_point, manifest.position.walk
+    assert state.position is not None
+    walk = state.position.walk
     record_loss = publication.record_loss if publication else None
-    if plan.starts_full_walk and plan.base_snapshot_name:
+    if plan and plan.walk_reason and plan.base_snapshot_name:
         record_loss = RecordLoss(plan.cut.time_ns, plan.walk_reason)
     return Publication(
-        repository_id=manifest.repository_id,
-        point_id=manifest.last_point_id,
-        indexes=plan.cut.indexes,
-        cut_time_ns=plan.cut.time_ns,
-        recovery_point_id=point.point_id if point else None,
-        recovery_point_time_ns=point.cut_time_ns if point else None,
+        repository_id=state.repository_id,
+        point_id=state.last_point_id,
+        indexes=state.position.cut.indexes,
+        cut_time_ns=state.position.cut.time_ns,
+        recovery_point_id=state.complete_point_id or None,
+        recovery_point_time_ns=state.complete_point_time_ns or None,
         walk=summarize_walk(walk) if walk else None,
         record_loss=record_loss,
     )
 
 
-def _check_repository_id(manifest: Manifest, publication: Publication) -> None:
-    if publication.repository_id != manifest.repository_id:
+def _check_repository_id(state: ReplicationState, publication: Publication) -> None:
+    if publication.repository_id != state.repository_id:
         raise RepositoryMismatchError(
             f"this consumer replicates to repository {publication.repository_id}, not "
-            f"{manifest.repository_id}; give a second backup its own replication.consumer, or run "
+            f"{state.repository_id}; give a second backup its own replication.consumer, or run "
             "`fidsync deregister` and `fidsync resume` to abandon the other repository"
         )

@@ -1,198 +1,204 @@
-"""The steps of a window. Each partitions its input into tasks and combines their results.
+"""The metadata steps of a window. Each partitions its input into tasks and merges their results.
 
 Partitions depend only on the plan and on earlier results, so a new coordinator derives the same
 tasks and finds the saved ones.
 """
 
+import dataclasses
 import itertools
-import threading
-from collections import Counter
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from msgspec.structs import asdict
+import polars as pl
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap, to_series
-from fidsync.changelog.dirty import DirtySet
-from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
+from fidsync.changelog.dirty import union_dirty_sets
+from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
 from fidsync.receiver.messages import (
-    EntryKey,
-    FindPredecessors,
-    ListWalkedInodes,
-    Predecessor,
+    InodeSelection,
+    LookupAncestors,
+    ReduceResult,
     ReduceTask,
-    decode_frame,
+    SelectInodes,
 )
-from fidsync.receiver.tasks import TaskResult, WindowId
+from fidsync.receiver.tasks import WindowId, decode_frame
 from fidsync.repository.format.position import Plan
-from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import WEIGHTS
+from fidsync.rpc.protocol import Request
 from fidsync.sender.backlog.segments import split_range
 from fidsync.sender.backlog.summaries import IndexRange
-from fidsync.sender.coordinator.dispatcher import TASKS_PER_SERVER, Dispatcher, ResultT
-from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE, union_scan_results
+from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor, collect_results
+from fidsync.sender.tasks.inodes import restrict_task
+from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
 from fidsync.sender.tasks.messages import (
-    ChunkTask,
+    InodeResult,
     InodeTask,
+    ListResult,
     ListTask,
     ScanResult,
     ScanTask,
-    Span,
     WeightsResult,
 )
-from fidsync.sender.tasks.spans import count_data_bytes, partition_spans
 
 # The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
 # that a failure loses.
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (4096, 25_000)
-_BYTES_PER_TASK = (8 << 20, 128 << 20)
-
 _MAX_BUFFERED_SCAN_RESULTS = 256
+_MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
 
-class SkippedInodes(NamedTuple):
-    """The FIDs for which inode tasks wrote no rows. See `InodeResult`."""
+class Metadata(NamedTuple):
+    """What a window has stored so far. It may write only one row per key."""
 
-    unlisted_directories: BitMap64
-    deferred_fids: BitMap64
+    inodes: InodeResult
+    entries: ReduceResult
+    listed_directories: BitMap64
+    walked_directories: BitMap64  # The subset whose children the walk has received.
+
+    def add_inodes(self, result: InodeResult) -> "Metadata":
+        return self._replace(inodes=self.inodes.merge_results([result]))
 
 
+class InodeHints(NamedTuple):
+    template: InodeTask  # Its sets cover the whole window.
+    has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
+
+
+@dataclasses.dataclass(frozen=True)
 class WindowSteps:
-    def __init__(self, plan_id: int, plan: Plan, dispatcher: Dispatcher) -> None:
-        self.plan = plan
-        self.runs: list[Run] = []
-        self.counters: Counter[str] = Counter()
-        self.spans: list[Span] = []
-        self.unknown_fids = BitMap64()
-        self._replacements: list[bytes] = []
-        self._output_lock = threading.Lock()
-        self._window = WindowId(plan_id, plan.point_id, plan.cut.snapshot_name)
-        self._dispatcher = dispatcher
+    plan_id: int
+    plan: Plan
+    executor: Executor
+
+    @property
+    def window(self) -> WindowId:
+        cut = self.plan.cut
+        return WindowId(
+            self.plan_id, self.plan.point_id, cut.snapshot_name, cut.unavailable_servers
+        )
 
     def scan_logs(self) -> ScanResult:
+        """Return a result with exactly one dirty set."""
         cut = self.plan.cut
         tasks = [
-            ScanTask(self._window, shard_index, segment, indexes, cut.recheck_indexes[shard_index])
+            ScanTask(self.window, shard_index, segment, indexes, cut.recheck_indexes[shard_index])
             for shard_index, indexes in enumerate(
                 map(IndexRange, self.plan.start_indexes, cut.indexes)
             )
             for segment in split_range(indexes)
         ]
-        # Read the shards in turn, and the oldest records first, before the cap folds them.
+        # Read the shards in turn, and the oldest records first, before the cap summarizes them.
         tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
-        scan = union_scan_results([])
-        for start in range(0, len(tasks), _MAX_BUFFERED_SCAN_RESULTS):
-            results = self._dispatcher.run_on_senders(tasks[start:][:_MAX_BUFFERED_SCAN_RESULTS])
-            scan = union_scan_results([scan, *self._collect_outputs(results)])
+        scan = ScanResult()
+        for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
+            batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
+            scan = scan.merge_results(collect_results(self.executor, batch))
+            scan = replace(scan, dirty_sets=[union_dirty_sets(scan.dirty_sets)])
         return scan
 
-    def update_entries(
-        self,
-        listed_directories: BitMap64,
-        scans: Sequence[ScanResult] = (),
-        ignored_directories: BitMap64 | None = None,
-        original_fids: dict[int, int] | None = None,
-    ) -> BitMap64:
-        """Replace the entries of `listed_directories`, and apply the weights of `scans` elsewhere.
+    def select_inodes(self, selection: InodeSelection) -> BitMap64:
+        page = self.executor.call(SelectInodes(self.plan_id, selection, 0))
+        fids = page.fids
+        while page.next_fid is not None:
+            page = self.executor.call(SelectInodes(self.plan_id, selection, page.next_fid))
+            fids |= page.fids
+        return fids
 
-        Return the present and former children of `listed_directories`.
-        """
-        list_tasks = [
-            ListTask(self._window, directories)
-            for directories in self._partition_fids(listed_directories, _DIRECTORIES_PER_TASK)
-        ]
-        listings = self._collect_outputs(self._dispatcher.run_on_senders(list_tasks))
-        if not listed_directories and not _list_runs(scans):
-            return BitMap64()
-
-        inputs: list[WeightsResult] = [*scans, *listings]
-        samples = sorted(key for result in inputs for key in result.sample_keys)
-        task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
-        step = -(-task_rows // ROWS_PER_SAMPLE)
-        bounds = [None, *dict.fromkeys(samples[step::step]), None]
-        ignored_directories = listed_directories | (ignored_directories or BitMap64())
-        tasks = [
-            ReduceTask(
-                window=self._window,
-                start=start,
-                end=end,
-                record_runs=[run for run in _list_runs(scans) if run.overlaps_range(start, end)],
-                ignored_directories=ignored_directories,
-                listing_runs=[r for r in _list_runs(listings) if r.overlaps_range(start, end)],
-                listed_directories=listed_directories,
-                original_fids=original_fids or {},
-            )
-            for start, end in itertools.pairwise(bounds)
-        ]
-        results = self._collect_outputs(self._dispatcher.run_on_receivers(tasks))
-        self._replacements += (result.replacements for result in results)
-        children = union_bitmaps(listing.child_fids for listing in listings)
-        return children | union_bitmaps(result.unlinked_fids for result in results)
+    def lookup_ancestors(self, fids: BitMap64) -> pl.DataFrame:
+        """Return the base's links to `fids` and to their ancestors."""
+        parts = self._partition_fids(fids, _INODES_PER_TASK)
+        replies = (self.executor.call(LookupAncestors(self.plan_id, part)) for part in parts)
+        return pl.concat([ENTRY_SCHEMA.to_frame(), *map(decode_frame, replies)]).unique()
 
     def copy_inodes(
-        self,
-        fids: BitMap64,
-        dirty: DirtySet,
-        compared_fids: BitMap64,
-        min_listed_point_id: int | None = None,
-        max_data_bytes: int | None = None,
-    ) -> SkippedInodes:
+        self, hints: InodeHints, fids: BitMap64, reduce_tasks: Sequence[ReduceTask] = ()
+    ) -> tuple[InodeResult, ReduceResult]:
+        """Senders copy `fids` while receivers execute `reduce_tasks`."""
+        template = replace(hints.template, fids=fids)
+        if hints.has_lost_inodes:
+            template = replace(template, damaged_fids=fids - template.created_fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
-        tasks = [
-            InodeTask(
-                window=self._window,
-                fids=partition,
-                created_fids=partition & dirty.created,
-                written_fids=(partition & dirty.written) - self.plan.excluded_fids,
-                compared_fids=partition & compared_fids,
-                excluded_fids=partition & self.plan.excluded_fids,
-                min_listed_point_id=min_listed_point_id,
-                max_data_bytes=max_data_bytes and max_data_bytes // len(partitions) + 1,
-            )
-            for partition in partitions
-        ]
-        results = self._collect_outputs(self._dispatcher.run_on_senders(tasks))
-        self.spans += (span for result in results for span in result.spans)
-        self.unknown_fids |= union_bitmaps(result.unknown_fids for result in results)
-        return SkippedInodes(
-            union_bitmaps(result.unlisted_directories for result in results),
-            union_bitmaps(result.deferred_fids for result in results),
+        share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
+        seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
+        template = replace(template, max_data_seconds=seconds)
+        inode_tasks = [restrict_task(template, partition) for partition in partitions]
+        results = collect_results(self.executor, _interleave_tasks(inode_tasks, reduce_tasks))
+        return (
+            InodeResult().merge_results(r for r in results if isinstance(r, InodeResult)),
+            ReduceResult().merge_results(r for r in results if isinstance(r, ReduceResult)),
         )
 
-    def list_walked_inodes(self) -> BitMap64:
-        return self._dispatcher.uplink.call(ListWalkedInodes(self._window.plan_id))
+    def compare_inodes(self, hints: InodeHints, metadata: Metadata, fids: BitMap64) -> Metadata:
+        fids = fids - metadata.inodes.fids
+        hints = hints._replace(template=replace(hints.template, compared_fids=fids))
+        return metadata.add_inodes(self.copy_inodes(hints, fids)[0]) if fids else metadata
 
-    def list_replaced_files(self) -> dict[int, Predecessor]:
-        """Return the files whose names the files in `spans` took over in this window."""
-        fids = BitMap64(span.fid for span in self.spans)
-        return {
-            new_fid: Predecessor(old_fid)
-            for frame in map(decode_frame, self._replacements if fids else [])
-            for new_fid, old_fid in frame.filter(is_in_bitmap(fids, "new_fid")).iter_rows()
-        }
+    def compare_directories(
+        self,
+        hints: InodeHints,
+        metadata: Metadata,
+        directories: BitMap64,
+        max_inode_count: int = MAX_FID,
+    ) -> tuple[Metadata, BitMap64]:
+        """Replace the entries of `directories`, and compare the inodes whose entries differ.
 
-    def find_predecessors(self, entries: dict[int, EntryKey]) -> dict[int, Predecessor]:
-        request = FindPredecessors(self._window.plan_id, entries)
-        return self._dispatcher.uplink.call(request) if entries else {}
+        Also return the present and former children of `directories`.
+        """
+        entries, children = self._replace_entries(directories, BitMap64())
+        changed_fids = (entries.linked_fids | entries.unlinked_fids) - metadata.inodes.fids
+        compared_fids = take_first_fids(changed_fids, max_inode_count)
+        metadata = self.compare_inodes(hints, metadata, compared_fids)
+        # A shard that lost its last transactions can leave names without an inode on the others.
+        if dangling_fids := children & metadata.inodes.absent_fids:
+            entries, children = self._replace_entries(directories, dangling_fids)
+        merged_entries = metadata.entries.merge_results([entries])
+        listed = metadata.listed_directories | directories
+        metadata = metadata._replace(entries=merged_entries, listed_directories=listed)
+        return metadata, children | entries.unlinked_fids
 
-    def copy_chunks(self, predecessors: dict[int, Predecessor]) -> None:
-        total_bytes = count_data_bytes(self.spans)
-        task_bytes = self._choose_task_size(total_bytes // TASKS_PER_SERVER, _BYTES_PER_TASK)
+    def create_reduce_tasks(
+        self,
+        weights: WeightsResult,
+        ignored_directories: BitMap64,
+        listed_directories: BitMap64,
+        original_fids: dict[int, int],
+    ) -> list[ReduceTask]:
+        if not weights.runs and not listed_directories:
+            return []
+        samples = sorted(weights.sample_keys)
+        task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
+        step = -(-task_rows // ROWS_PER_SAMPLE)
         tasks = []
-        for spans in partition_spans(self.spans, task_bytes):
-            fids = (span.fid for span in spans if span.fid in predecessors)
-            tasks.append(ChunkTask(self._window, spans, {fid: predecessors[fid] for fid in fids}))
-        self._collect_outputs(self._dispatcher.run_on_senders(tasks))
+        for start, end in itertools.pairwise([None, *dict.fromkeys(samples[step::step]), None]):
+            bounds = start[0] if start else 0, end[0] if end else MAX_FID
+            tasks.append(
+                ReduceTask(
+                    window=self.window,
+                    start=start,
+                    end=end,
+                    weight_runs=[run for run in weights.runs if run.overlaps_range(start, end)],
+                    ignored_directories=slice_fids(ignored_directories, *bounds),
+                    listed_directories=slice_fids(listed_directories, *bounds),
+                    original_fids=original_fids,
+                )
+            )
+        return tasks
 
-    def _collect_outputs(self, results: list[ResultT]) -> list[ResultT]:
-        with self._output_lock:
-            self.runs += (run for run in _list_runs(results) if run.table != WEIGHTS.name)
-            for result in results:
-                self.counters.update(asdict(result.stats))
-        return results
+    def _replace_entries(
+        self, directories: BitMap64, dangling_fids: BitMap64
+    ) -> tuple[ReduceResult, BitMap64]:
+        list_tasks = [
+            ListTask(self.window, partition, dangling_fids)
+            for partition in self._partition_fids(directories, _DIRECTORIES_PER_TASK)
+        ]
+        listing = ListResult().merge_results(collect_results(self.executor, list_tasks))
+        tasks = self.create_reduce_tasks(listing, BitMap64(), directories, {})
+        entries = ReduceResult(stats=listing.stats)
+        entries = entries.merge_results(collect_results(self.executor, tasks))
+        return entries, listing.child_fids
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
         values, size = to_series(fids), self._choose_task_size(len(fids), size_limits)
@@ -206,5 +212,7 @@ class WindowSteps:
         return min(max(total_size // self.plan.task_slot_count + 1, min_size), max_size)
 
 
-def _list_runs(results: Sequence[TaskResult]) -> list[Run]:
-    return [run for result in results for run in result.runs]
+def _interleave_tasks(*sequences: Sequence[Request[Any]]) -> list[Request[Any]]:
+    """Spread the tasks of each sequence evenly over the result."""
+    ranked = [(i / len(tasks), task) for tasks in sequences for i, task in enumerate(tasks)]
+    return [task for _, task in sorted(ranked, key=lambda pair: pair[0])]

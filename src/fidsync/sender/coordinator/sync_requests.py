@@ -4,6 +4,8 @@ import dataclasses
 import threading
 import time
 
+from fidsync.repository.format.pending import Backfill
+from fidsync.repository.format.position import ResumePosition
 from fidsync.sender.messages import CancelSync, Sync, SyncReply
 
 _POLL_SECONDS = 1.0
@@ -15,6 +17,7 @@ class _Entry:
     request: Sync
     expiry_time: float = 0.0
     snapshot_name: str | None = None  # Of the newest cut that began after the request.
+    min_point_id: int | None = None  # Of the first such cut after which no resync was running.
     reply: SyncReply | None = None
 
 
@@ -22,6 +25,10 @@ class SyncRequests:
     def __init__(self) -> None:
         self._entries: dict[str, _Entry] = {}
         self._condition = threading.Condition()
+        self._is_interrupted = False
+        # As of the last call of `send_replies`.
+        self._job: Backfill | None = None
+        self._cut_name = ""
 
     def poll_request(self, request: Sync) -> SyncReply | None:
         with self._condition:
@@ -34,24 +41,61 @@ class SyncRequests:
         with self._condition:
             self._entries.pop(request.request_id, None)
 
-    def wait_for_request(self, timeout_seconds: float) -> None:
-        """Each request advances one cut only; failing windows must not freeze the source anew."""
+    def wait_for_cut(self, timeout_seconds: float) -> bool:
+        """Return True when a cut is due or requested, or False after `interrupt_wait`.
+
+        A request advances only one cut, so that failing windows do not freeze the source again.
+        """
+
+        def is_requested() -> bool:
+            return any(not entry.snapshot_name for entry in self._list_entries())
+
         with self._condition:
             self._condition.wait_for(
-                lambda: any(not entry.snapshot_name for entry in self._list_entries()),
-                timeout_seconds,
+                lambda: is_requested() or self._is_interrupted, timeout_seconds
             )
+            is_interrupted, self._is_interrupted = self._is_interrupted, False
+            return is_requested() or timeout_seconds <= 0 or not is_interrupted
+
+    def interrupt_wait(self) -> None:
+        with self._condition:
+            self._is_interrupted = True
+            self._condition.notify_all()
+
+    def request_new_cut(self) -> None:
+        """Let each unanswered request advance another cut."""
+        for entry in self._list_unanswered():
+            entry.snapshot_name = None
 
     def assign_cut(self, snapshot_name: str) -> None:
         """Call before the cut begins."""
         for entry in self._list_unanswered():
             entry.snapshot_name = snapshot_name
 
-    def send_replies(self, reply: SyncReply) -> None:
+    def send_replies(
+        self, position: ResumePosition, complete_point_id: int, job: Backfill | None
+    ) -> None:
+        """Call after each commit of a window or the end of a job, while their snapshots exist."""
+        cut_name, is_resyncing = (
+            position.cut.snapshot_name,
+            position.walk and position.walk.is_requested,
+        )
         with self._condition:
             for entry in self._list_unanswered():
-                if entry.snapshot_name == reply.snapshot_name:
-                    entry.reply = reply
+                snapshot_names = {self._job.point_id: self._job.snapshot_name} if self._job else {}
+                if entry.snapshot_name == cut_name and cut_name != self._cut_name:
+                    snapshot_names[position.point_id] = cut_name
+                    if not is_resyncing:
+                        entry.min_point_id = entry.min_point_id or position.point_id
+                if not entry.min_point_id:
+                    continue
+                if entry.request.accepts_partial:
+                    entry.reply = SyncReply(entry.min_point_id, "")
+                elif complete_point_id >= entry.min_point_id:
+                    snapshot_name = snapshot_names.get(complete_point_id, "")
+                    if snapshot_name or not entry.request.keep_snapshot:
+                        entry.reply = SyncReply(complete_point_id, snapshot_name)
+            self._job, self._cut_name = job, cut_name
             self._condition.notify_all()
 
     def list_kept_snapshots(self) -> set[str]:

@@ -1,103 +1,165 @@
-"""Advances an initial sync, a full comparison or a requested resync by one window's share.
+"""Advances an initial sync, a comparison, or the inclusion of subtrees, by one window's share.
 
-A full walk writes a directory's inode row only once the directory is listed. The row's point ID
-therefore tells whether the walk has been there, and no set of visited FIDs is stored.
+A full walk writes the inode row of each directory that it finds. The row's point ID therefore tells
+whether the walk has been there, and no set of visited FIDs is stored.
 """
 
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.dirty import DirtySet
-from fidsync.changelog.fid import ROOT_FID
-from fidsync.config import ReplicationConfig
-from fidsync.repository.format.position import ResumePosition, Walk
-from fidsync.sender.coordinator.steps import WindowSteps
+from fidsync.changelog.fid import ROOT_FID, take_first_fids, union_bitmaps
+from fidsync.receiver.tasks import decode_frame
+from fidsync.repository.format.position import Plan, Walk
+from fidsync.sender.coordinator.budget import Budget
+from fidsync.sender.coordinator.steps import InodeHints, Metadata, WindowSteps
+from fidsync.sender.tasks.messages import InodeResult
 from fidsync.sender.tasks.spans import count_data_bytes
 
 _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
+# Per sender, between two checks of the time. A comparison has a fraction of a second in all.
+_INODES_PER_ROUND = 50_000
+_BACKGROUND_INODES_PER_ROUND = 10_000
 
 
-def get_walk(steps: WindowSteps, base: ResumePosition | None) -> Walk | None:
-    plan, walk = steps.plan, base.walk if base else None
-    if not plan.starts_full_walk and not plan.resync_requests:
-        return walk
-    pending_fids = BitMap64([ROOT_FID] if plan.starts_full_walk else plan.resync_requests.values())
-    if walk:
-        # An interrupted walk has pending inodes, and copied ones that have no entry yet. If the
-        # lost records deleted them, no listing leads to them.
-        pending_fids |= walk.pending_fids | steps.list_walked_inodes()
-    return Walk(
-        start_point_id=plan.point_id if plan.starts_full_walk else None,
-        pending_fids=pending_fids,
-        pending_directories=walk.pending_directories if walk else BitMap64(),
+def get_walk(plan: Plan, walk: Walk | None) -> Walk:
+    """Return the walk that the window of `plan` starts with. It may have nothing pending."""
+    walk = walk or Walk(
+        start_point_id=None,
+        pending_fids=BitMap64(),
+        pending_directories=BitMap64(),
         start_time_ns=plan.cut.time_ns,
-        reason=plan.walk_reason,
+        reason="files are no longer excluded",
+    )
+    if not walk.directory_stack:  # Format 1 wrote no row for a directory before it was listed.
+        fids = walk.pending_fids | walk.pending_directories
+        walk = replace(walk, pending_fids=fids, pending_directories=BitMap64())
+        if walk.start_point_id is not None or not walk.subtree_fids:
+            subtree_fids = walk.subtree_fids if walk.start_point_id else fids
+            walk = replace(walk, missing_fids=fids, subtree_fids=subtree_fids)
+    if plan.resync_requests:
+        walk = add_subtrees(walk, BitMap64(plan.resync_requests.values()), BitMap64())
+        reason = walk.reason if walk.start_point_id else "requested by `fidsync resync`"
+        walk = replace(walk, reason=reason, is_requested=True)
+    if plan.starts_full_walk:
+        fids = walk.pending_fids | BitMap64([ROOT_FID])
+        walk = replace(
+            walk,
+            start_point_id=plan.point_id,
+            pending_fids=fids,
+            missing_fids=fids | walk.pending_directories,
+            start_time_ns=plan.cut.time_ns,
+            reason=plan.walk_reason,
+        )
+    return walk
+
+
+def is_active(walk: Walk) -> bool:
+    return bool(walk.pending_fids or walk.pending_directories)
+
+
+def add_subtrees(walk: Walk, fids: BitMap64, missing_fids: BitMap64) -> Walk:
+    return replace(
+        walk,
+        pending_fids=walk.pending_fids | fids | missing_fids,
+        subtree_fids=walk.subtree_fids | fids | missing_fids,
+        missing_fids=walk.missing_fids | missing_fids,
+    )
+
+
+def visit_inodes(walk: Walk, metadata: Metadata) -> Walk:
+    """Remove what the window has compared or listed, and add the directories that this found."""
+    inodes, listed = metadata.inodes, metadata.walked_directories
+    visited_fids = walk.pending_fids & inodes.fids
+    # A subtree can lead to a directory that this window has listed without descending into it.
+    found = (visited_fids & walk.subtree_fids & inodes.directories) | (
+        inodes.found_directories - listed
+    )
+    found -= walk.pending_directories - listed
+    pending_fids = walk.pending_fids - visited_fids
+    directories = (walk.pending_directories - listed) | found
+    stack = [part - listed for part in walk.directory_stack] + [found]
+    remaining_fids = pending_fids | directories
+    return replace(
+        walk,
+        pending_fids=pending_fids,
+        pending_directories=directories,
+        directory_stack=list(filter(None, stack)),
+        missing_fids=(walk.missing_fids | inodes.found_directories) & remaining_fids,
+        subtree_fids=walk.subtree_fids & remaining_fids,
+        priority_directories=(walk.priority_directories | inodes.priority_fids) & directories,
+        visited_inode_count=walk.visited_inode_count + len(visited_fids),
     )
 
 
 def advance_walk(
-    steps: WindowSteps, walk: Walk, fids: BitMap64, dirty: DirtySet, settings: ReplicationConfig
-) -> tuple[Walk, BitMap64]:
-    """Copy a share of the pending set, and the window's dirty `fids`.
-
-    Also return the directories to which the window's records do not apply, because a listing by
-    the walk, now or later, determines their entries.
-    """
-    walk, copied_fids, listed_directories = _copy_pending_inodes(steps, walk, dirty, settings)
-    # A record can name any part of the tree, so the backup may lack each of these FIDs.
-    unlisted = steps.copy_inodes(
-        fids - copied_fids, dirty, fids, walk.start_point_id
-    ).unlisted_directories
-    walk = replace(walk, pending_directories=walk.pending_directories | unlisted)
-    return walk, listed_directories | unlisted | (steps.unknown_fids & dirty.directories)
-
-
-def _copy_pending_inodes(
-    steps: WindowSteps, walk: Walk, dirty: DirtySet, settings: ReplicationConfig
-) -> tuple[Walk, BitMap64, BitMap64]:
-    """List and compare, one tree level per round, until the window's budget is spent."""
-    pending_fids, pending_directories = walk.pending_fids.copy(), walk.pending_directories.copy()
-    copied_fids, listed_directories = BitMap64(), BitMap64()
-    inode_budget, byte_budget = settings.walk_inodes_per_window, settings.walk_bytes_per_window
-    child_count = _INITIAL_DIRECTORY_SIZE_ESTIMATE
-    while (pending_fids or pending_directories) and inode_budget > 0 and byte_budget > 0:
-        # List no more than this window can compare, which keeps the pending set small.
-        directories = BitMap64()
-        if (free_count := inode_budget - len(pending_fids)) > 0:
-            directory_count = free_count * (len(listed_directories) + 1) // child_count + 1
-            directories = _remove_first_fids(pending_directories, min(directory_count, free_count))
-        children = steps.update_entries(directories)
-        listed_directories |= directories
-        child_count += len(children)
-        pending_fids |= children
-        # A window may write only one row per FID.
-        pending_fids -= copied_fids | listed_directories | pending_directories
-
-        compared_fids = _remove_first_fids(pending_fids, inode_budget)
-        fids = compared_fids | directories
-        skipped = steps.copy_inodes(
-            fids, dirty, compared_fids, walk.start_point_id or steps.plan.point_id, byte_budget
-        )
-        pending_directories |= skipped.unlisted_directories
-        pending_fids |= skipped.deferred_fids
-        copied_fids |= fids - skipped.unlisted_directories - skipped.deferred_fids
-        inode_budget -= len(fids)
-        copied_bytes = steps.counters["data_bytes"] + count_data_bytes(steps.spans)
-        byte_budget = settings.walk_bytes_per_window - copied_bytes
-
-    walk = replace(
-        walk,
-        pending_fids=pending_fids,
-        pending_directories=pending_directories,
-        visited_inode_count=walk.visited_inode_count + len(copied_fids),
-        listed_directory_count=walk.listed_directory_count + len(listed_directories),
+    steps: WindowSteps, hints: InodeHints, walk: Walk, metadata: Metadata, budget: Budget
+) -> tuple[Walk, Metadata]:
+    """List and compare, in rounds, until the window's budget is spent."""
+    settings, start_time, initial = budget.settings, steps.executor.read_clock(), metadata.inodes
+    inode_budget, found_bytes, initial_bytes = (
+        settings.walk_inodes_per_window,
+        0,
+        walk.visited_bytes,
     )
-    return walk, copied_fids, listed_directories
+    while inode_budget > 0:
+        round_size = _INODES_PER_ROUND if walk.missing_fids else _BACKGROUND_INODES_PER_ROUND
+        round_size = min(round_size * steps.plan.task_slot_count, inode_budget)
+        directories = _choose_directories(walk, metadata, round_size - len(walk.pending_fids))
+        compared_fids = take_first_fids(walk.pending_fids, round_size)
+        if not directories and not compared_fids:
+            break
+        copied_count = len(metadata.inodes.fids)
+        metadata = steps.compare_inodes(hints, metadata, compared_fids)
+        metadata, children = steps.compare_directories(
+            hints, metadata, directories, round_size - len(compared_fids)
+        )
+        metadata = metadata._replace(walked_directories=metadata.walked_directories | directories)
+        walk = visit_inodes(_add_children(walk, directories, children, hints, metadata), metadata)
+        inode_budget -= max(len(metadata.inodes.fids) - copied_count, len(directories))
+
+        found_bytes += _count_new_bytes(initial, metadata.inodes)
+        initial, elapsed_seconds = metadata.inodes, steps.executor.read_clock() - start_time
+        # The link is idle until this window is published and a job starts.
+        is_delaying_job = found_bytes >= settings.walk_bytes_per_window and not budget.has_job
+        if is_delaying_job or elapsed_seconds > budget.get_walk_seconds(not walk.missing_fids):
+            break
+    return replace(walk, visited_bytes=initial_bytes + found_bytes), metadata
 
 
-def _remove_first_fids(fids: BitMap64, count: int) -> BitMap64:
-    first_fids = fids.copy()
-    if count < len(fids):
-        first_fids = fids[:count]
-    fids -= first_fids
-    return first_fids
+def _choose_directories(walk: Walk, metadata: Metadata, child_count: int) -> BitMap64:
+    """Return directories with about `child_count` children: priority first, then depth first."""
+    candidates = walk.pending_directories - metadata.listed_directories
+    # The children of one round inherit the same sets, so its directories must agree on those.
+    for preferred in (walk.priority_directories, walk.missing_fids, walk.subtree_fids):
+        candidates = (candidates & preferred) or candidates
+    if child_count <= 0:
+        return BitMap64()
+    known_count = walk.visited_inode_count + len(walk.pending_fids)
+    mean_size = (known_count + _INITIAL_DIRECTORY_SIZE_ESTIMATE) / (walk.listed_directory_count + 1)
+    count, parts = int(child_count / max(mean_size, 1)) or 1, []
+    for level in reversed(walk.directory_stack):
+        parts.append(take_first_fids(level & candidates, count))
+        count -= len(parts[-1])
+    return union_bitmaps(parts)
+
+
+def _add_children(
+    walk: Walk, directories: BitMap64, children: BitMap64, hints: InodeHints, metadata: Metadata
+) -> Walk:
+    missing_fids = children
+    if not directories & walk.missing_fids:
+        # The backup lacked these entries, and no record of the window explains that.
+        missing_fids = (children & metadata.entries.linked_fids) - hints.template.fids
+    subtree_fids = children if directories & walk.subtree_fids else BitMap64()
+    return replace(
+        walk,
+        pending_fids=walk.pending_fids | children,
+        missing_fids=walk.missing_fids | missing_fids,
+        subtree_fids=walk.subtree_fids | subtree_fids,
+        listed_directory_count=walk.listed_directory_count + len(directories),
+    )
+
+
+def _count_new_bytes(earlier: InodeResult, later: InodeResult) -> int:
+    span_bytes = sum(count_data_bytes(decode_frame(s)) for s in later.spans[len(earlier.spans) :])
+    return span_bytes + later.stats.data_bytes - earlier.stats.data_bytes

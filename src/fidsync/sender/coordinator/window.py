@@ -1,87 +1,162 @@
 """Replicates one window: everything that changed between the base's cut and the plan's cut."""
 
-import posixpath
-from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 from pyroaring import BitMap64
 
-from fidsync.config import ReplicationConfig
-from fidsync.receiver.messages import EntryKey
-from fidsync.repository.format.position import ResumePosition
-from fidsync.sender.coordinator.migration import find_migration_effects
-from fidsync.sender.coordinator.steps import WindowSteps
-from fidsync.sender.coordinator.walk import advance_walk, get_walk
-from fidsync.sender.tasks.log_scan import union_scan_results
-from fidsync.source.interface import Source
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.receiver.messages import (
+    Publish,
+    ReduceResult,
+    ReduceTask,
+    ReplicationState,
+)
+from fidsync.receiver.tasks import TaskOutput, TaskResult
+from fidsync.repository.format.position import Plan, ResumePosition, Walk
+from fidsync.repository.format.tables import PENDING, PendingReason
+from fidsync.sender.coordinator.budget import Budget
+from fidsync.sender.coordinator.changes import Changes, find_changes
+from fidsync.sender.coordinator.data import copy_data
+from fidsync.sender.coordinator.moves import find_moved_subtrees
+from fidsync.sender.coordinator.pending import create_inode_rows
+from fidsync.sender.coordinator.steps import Metadata, WindowSteps
+from fidsync.sender.coordinator.walk import add_subtrees, advance_walk, is_active, visit_inodes
+from fidsync.sender.tasks.messages import InodeResult
+from fidsync.source.interface import Snapshot, Source
 
-# A search by name takes milliseconds, so it is limited to the files with the most new data.
-_MIN_PREDECESSOR_SEARCH_BYTES = 2 << 20
-_MAX_PREDECESSOR_SEARCHES = 32
+
+class WindowResult(NamedTuple):
+    request: Publish
+    failed_file_count: int  # Their ranges are pending because they cannot be read.
 
 
 def replicate_window(
-    steps: WindowSteps, base: ResumePosition | None, source: Source, settings: ReplicationConfig
-) -> ResumePosition:
-    """Store the window's rows and data through `steps`, and return the position after them."""
-    plan = steps.plan
-    scan = steps.scan_logs()
-    recheck_fids = scan.recheck_fids | plan.cut.open_fids | plan.excluded_fids
-    if plan.starts_full_walk:
-        scan = union_scan_results([])  # Without the earlier records, these have no valid sum.
-    dirty = scan.dirty
-    migration = find_migration_effects(source.open_snapshot(plan.cut.snapshot_name), dirty, base)
-    flagged_directories = scan.flagged_directories | migration.directories
+    steps: WindowSteps, state: ReplicationState, source: Source, budget: Budget
+) -> WindowResult:
+    """Store the window's rows and data, and return the request that publishes them.
 
-    compared_fids = dirty.touched | migration.directories | plan.unlogged_fids | plan.excluded_fids
-    compared_fids |= plan.cut.open_fids | (base.recheck_fids if base else BitMap64())
-    temporary_fids = dirty.created & dirty.removed
-    fids = (dirty.fids | compared_fids) - temporary_fids
+    `state` is that of the manifest that opened the plan.
+    """
+    plan, base = steps.plan, state.position
+    snapshot = source.open_snapshot(plan.cut.snapshot_name, plan.cut.unavailable_servers)
+    changes = find_changes(steps, state, snapshot, budget)
+    walk, metadata = _copy_metadata(steps, state, snapshot, changes, budget)
+    has_unowned_ranges = state.pending_file_count > state.job_file_count
+    data = copy_data(steps, snapshot, metadata, budget, has_unowned_ranges)
 
-    def update_entries(ignored_directories: BitMap64) -> None:
-        listed_directories = flagged_directories - ignored_directories
-        steps.update_entries(
-            listed_directories, [scan], ignored_directories, migration.original_fids
-        )
+    inodes = metadata.inodes
+    reasons = {
+        PendingReason.UNREADABLE: inodes.unreadable_fids,
+        PendingReason.UNAVAILABLE: inodes.unread_fids,
+        PendingReason.UNLISTED: walk.missing_fids,
+    }
+    unread_fids = inodes.unread_fids | walk.missing_fids
+    marked_fids = (unread_fids ^ (base.unread_fids if base else BitMap64())) | inodes.obsolete_fids
+    marked_fids |= changes.rebuild.unverified_fids
+    output = TaskOutput(steps.window, steps.executor.put_object)
+    inode_rows = create_inode_rows(marked_fids, reasons, inodes.obsolete_fids, plan.point_id)
+    output.write_rows(PENDING, data.pending_versions, inode_rows)
+    results = (inodes, metadata.entries, data.chunks)
+    total = TaskResult(output.runs).merge_results(TaskResult(r.runs, r.stats) for r in results)
 
-    if walk := get_walk(steps, base):
-        walk, walked_directories = advance_walk(steps, walk, fids, dirty, settings)
-        update_entries(walked_directories)
-    else:
-        # Receivers reduce while senders copy.
-        with ThreadPoolExecutor(1) as executor:
-            entries_future = executor.submit(update_entries, BitMap64())
-            steps.copy_inodes(fids, dirty, compared_fids)
-            entries_future.result()
-
-    predecessors = steps.list_replaced_files()
-    growing_fids = (dirty.written | compared_fids) - BitMap64(predecessors)
-    predecessors |= steps.find_predecessors(_locate_growing_files(steps, growing_fids, source))
-    steps.copy_chunks(predecessors)
-
-    is_idle = base and not walk and not steps.runs and plan.cut.indexes == base.cut.indexes
-    return ResumePosition(
+    is_idle = base is not None and not (total.runs or state.damage) and _has_same_scope(plan, base)
+    position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
-        recheck_fids=recheck_fids - dirty.removed,
-        walk=walk if walk and (walk.pending_fids or walk.pending_directories) else None,
-        directory_aliases=migration.aliases,
-        unread_fids=walk.pending_fids | walk.pending_directories if walk else BitMap64(),
+        recheck_fids=changes.recheck_fids - inodes.absent_fids,
+        walk=walk if is_active(walk) else None,
+        directory_aliases=changes.migration.aliases,
+        unread_fids=unread_fids,
+        unreadable_fids=inodes.unreadable_fids,
+        unverified_fids=inodes.unread_fids & changes.rebuild.fids,
+        exclude_patterns=plan.exclude_patterns,
+        resync_request_ids=plan.resync_request_ids,
+        rebuild_cursors=changes.rebuild.cursors,
+    )
+    return WindowResult(
+        Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
+        len(data.chunks.unreadable_fids | data.chunks.unavailable_fids | data.skipped_fids),
     )
 
 
-def _locate_growing_files(
-    steps: WindowSteps, fids: BitMap64, source: Source
-) -> dict[int, EntryKey]:
-    """Return the live directory entries of those of `fids` that need a predecessor most."""
-    data_bytes: Counter[int] = Counter()
-    for span in steps.spans:
-        if span.has_data and span.fid in fids:
-            data_bytes[span.fid] += span.length
-    largest = data_bytes.most_common(_MAX_PREDECESSOR_SEARCHES)
-    searched_fids = BitMap64(fid for fid, size in largest if size >= _MIN_PREDECESSOR_SEARCH_BYTES)
-    return {
-        fid: (parent_fid, posixpath.basename(path))
-        for fid, path in (source.resolve_fids(searched_fids) if searched_fids else {}).items()
-        if (parent_fid := source.resolve_path(posixpath.dirname(path)))
-    }
+def _copy_metadata(
+    steps: WindowSteps,
+    state: ReplicationState,
+    snapshot: Snapshot,
+    changes: Changes,
+    budget: Budget,
+) -> tuple[Walk, Metadata]:
+    """Store inodes, small files and entries, and advance the walk."""
+    hints, dirty, walk = changes.hints, changes.dirty, changes.walk
+
+    def apply_records(ignored_directories: BitMap64) -> list[ReduceTask]:
+        original_fids = changes.migration.original_fids
+        return steps.create_reduce_tasks(
+            changes.scan, ignored_directories, BitMap64(), original_fids
+        )
+
+    # The records do not apply to a directory that is listed, now or later. Without a walk those
+    # are usually known at the start, and receivers can reduce while senders copy.
+    expected_directories = None if is_active(walk) else changes.listed_directories
+    early_tasks = [] if expected_directories is None else apply_records(expected_directories)
+    inodes, recorded = steps.copy_inodes(hints, hints.template.fids, early_tasks)
+    metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
+    metadata = _compare_changed_directories(steps, changes, metadata)
+
+    directories = metadata.inodes.directories - metadata.inodes.absent_fids
+    moved_fids = directories & (dirty.renamed | metadata.entries.linked_fids) - dirty.created
+    old_patterns = state.position.exclude_patterns if state.position else []
+    walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, old_patterns))
+    # No walk has descended into a directory whose inode it could not read.
+    walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & changes.unread_fids), metadata)
+    # A walk that ran far ahead of the link would only make the pending sets grow.
+    if not budget.has_job or state.pending_file_count < budget.settings.walk_inodes_per_window:
+        walk, metadata = advance_walk(steps, hints, walk, metadata, budget)
+
+    ignored_directories = changes.listed_directories | metadata.listed_directories
+    ignored_directories |= walk.pending_directories & walk.missing_fids
+    if hints.template.walk_point_id:
+        ignored_directories |= metadata.inodes.unknown_fids & dirty.directories
+    if ignored_directories != expected_directories:
+        _, recorded = steps.copy_inodes(hints, BitMap64(), apply_records(ignored_directories))
+    unread = InodeResult(unread_fids=changes.unread_fids - metadata.inodes.fids)
+    entries = metadata.entries.merge_results([recorded])
+    return walk, metadata.add_inodes(unread)._replace(entries=entries)
+
+
+def _compare_changed_directories(
+    steps: WindowSteps, changes: Changes, metadata: Metadata
+) -> Metadata:
+    """List the directories whose records are summarized, missing or not sufficient."""
+    inodes, walk = metadata.inodes, changes.walk
+    directories = changes.listed_directories - (
+        inodes.fids - inodes.directories - inodes.absent_fids - inodes.unread_fids
+    )
+    if steps.plan.lists_changed_inodes:
+        # A restarted shard can have lost the removal of a name, whose inode another has deleted.
+        deleted_fids = inodes.absent_fids - inodes.unknown_fids
+        links = steps.lookup_ancestors(deleted_fids).filter(is_in_bitmap(deleted_fids))
+        directories |= to_bitmap(links["parent_fid"])
+    if walk.start_point_id:
+        directories -= inodes.unknown_fids
+    while True:
+        inodes = metadata.inodes
+        # The entries of a directory that was deleted without records are still in the base.
+        unrecorded_fids = (
+            metadata.entries.unlinked_fids - changes.dirty.fids
+        ) | changes.rebuild.fids
+        directories |= inodes.directories & inodes.absent_fids & unrecorded_fids
+        directories -= metadata.listed_directories | inodes.found_directories
+        directories -= walk.pending_directories & walk.missing_fids
+        if not directories:
+            return metadata
+        metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
+
+
+def _has_same_scope(plan: Plan, base: ResumePosition) -> bool:
+    return (
+        plan.cut.indexes == base.cut.indexes
+        and plan.cut.unavailable_servers == base.cut.unavailable_servers
+        and plan.exclude_patterns == base.exclude_patterns
+        and plan.point_id == base.point_id + 1
+    )

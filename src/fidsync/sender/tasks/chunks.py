@@ -1,83 +1,197 @@
-"""The chunk task: sends the chunks of large files whose hash the backup does not have."""
+"""The chunk task: sends the data in some spans, except what the backup is proved to have."""
 
-from collections.abc import Iterator
+import functools
+from typing import NamedTuple
 
 import numpy as np
 import polars as pl
-from msgspec.structs import astuple
+from blake3 import blake3
+from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.encoding import Buffer
-from fidsync.errors import CorruptDataError
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.ranges import (
+    END,
+    align_ranges,
+    clip_ranges,
+    merge_ranges,
+    split_ranges,
+    subtract_ranges,
+)
+from fidsync.receiver import messages
+from fidsync.receiver.extents import HASHED_RANGE_SCHEMA
 from fidsync.receiver.messages import Predecessor
-from fidsync.receiver.tasks import TaskResult
-from fidsync.repository.format.packs import CHUNK_BYTES, hash_chunks
-from fidsync.repository.format.tables import CHUNKS, LOCATION_COLUMNS
-from fidsync.sender.tasks.context import TaskContext
-from fidsync.sender.tasks.messages import ChunkTask
+from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.repository.format.packs import hash_chunks
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
+from fidsync.repository.store.base import HASH_BYTES
+from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.digests import MIN_INDEXED_FILE_BYTES, read_fingerprints
+from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
+from fidsync.sender.tasks.spans import select_large_changes
 
-_SPAN_SCHEMA = pl.Schema({**RANGE_SCHEMA, "has_data": pl.Boolean(), "has_base": pl.Boolean()})
-_PREDECESSOR_SCHEMA = pl.Schema({"fid": pl.UInt64, "old_fid": pl.UInt64, "point_id": pl.Int64})
-_MATCH_COLUMNS = ["fid", "offset", "hash"]
+# Below these, sending the data costs less than asking whether the backup has it.
+_MIN_COMPARED_BYTES = 512
+_MIN_SHARED_BYTES = 64 << 10
 
 
-def copy_chunks(context: TaskContext, task: ChunkTask) -> TaskResult:
-    spans = pl.DataFrame(map(astuple, task.spans), _SPAN_SCHEMA, orient="row")
-    chunks = _split_spans(spans.filter("has_data"))
-    old_chunks = context.lookup_chunks(spans.filter("has_base"))
-    reusable = _lookup_reusable_chunks(context, spans.filter("has_data"), task.predecessors)
+class _StoredRange(NamedTuple):
+    """Data at the backup that may equal the start of a chunk."""
 
-    stale_chunks = old_chunks.join(chunks, on=CHUNKS.key_columns, how="anti")
-    frames = [stale_chunks.select(CHUNKS.key_columns).with_columns(deleted=True)]
-    for batch, data in read_chunk_batches(context, chunks):
-        changed = batch.with_columns(end=pl.col("length").cum_sum()).join(
-            old_chunks, on=_MATCH_COLUMNS, how="anti", maintain_order="left"
+    length: int
+    hash: bytes
+    predecessor: Predecessor | None  # None if it is the file's own.
+
+
+_StoredRanges = dict[tuple[int, int], list[_StoredRange]]  # By the FID and offset of the chunk.
+
+
+def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
+    spans = decode_frame(task.spans)
+    unavailable_fids = context.snapshot.select_unavailable(to_bitmap(spans["fid"]))
+    all_chunks = split_ranges(spans.filter("has_data"), BLOCK_BYTES)
+    chunks = all_chunks.filter(~is_in_bitmap(unavailable_fids))
+    predecessors = task.predecessors | _find_originals(context, chunks)
+    stored_ranges = _hash_stored_ranges(context, chunks, predecessors)
+
+    unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
+    for batch in context.split_batches(chunks, task.max_seconds):
+        read_chunks = functools.partial(_read_chunks, context, batch)
+        (batch, data), failed_fids = read_readable_files(
+            to_bitmap(batch["fid"]) - unreadable_fids, read_chunks
         )
-        frames.append(changed.join(reusable, on=_MATCH_COLUMNS))
-        missing = changed.join(reusable, on=_MATCH_COLUMNS, how="anti", maintain_order="left")
-        if len(missing) < len(batch):
-            bounds = missing.select("length", "end").iter_rows()
-            data = b"".join([memoryview(data)[end - length : end] for length, end in bounds])
-        if len(missing):
-            frames.append(context.write_pack(missing, data))
-    context.write_rows(CHUNKS, *frames)
-    return TaskResult(context.runs, context.stats)
+        unreadable_fids |= failed_fids
+        copied.append(batch)
+        added += _send_chunks(context, batch[RANGE_SCHEMA.names()], data, stored_ranges)
 
-
-def read_chunk_batches(
-    context: TaskContext, chunks: pl.DataFrame
-) -> Iterator[tuple[pl.DataFrame, Buffer]]:
-    """Yield about one pack of `chunks` at a time, with a `hash` column, and its data."""
-    lengths = chunks["length"].to_numpy()
-    starts = np.cumsum(lengths) - lengths
-    index = 0
-    while index < len(chunks):
-        end_index = int(starts.searchsorted(starts[index] + context.uplink.pack_bytes))
-        batch = chunks[index:end_index]
-        data = context.snapshot.read_data(batch.select(*RANGE_SCHEMA))
-        if len(data) != (expected_length := batch["length"].sum()):
-            raise CorruptDataError(f"source returned {len(data)} bytes, expected {expected_length}")
-        yield batch.with_columns(hash_chunks(data, batch["length"])), data
-        index = end_index
-
-
-def _split_spans(spans: pl.DataFrame) -> pl.DataFrame:
-    end = pl.col("offset") + pl.col("length")
-    return (
-        spans.select("fid", end=end, offset=pl.int_ranges("offset", end, CHUNK_BYTES))
-        .explode("offset")
-        .select("fid", "offset", length=(pl.col("end") - pl.col("offset")).clip(0, CHUNK_BYTES))
+    remaining, holes = spans.clear(), spans.filter(~pl.col("has_data"))
+    if sum(map(len, copied)) < len(all_chunks):
+        blocks = align_ranges(subtract_ranges(all_chunks, pl.concat(copied)), BLOCK_BYTES)
+        remaining, holes = clip_ranges(spans, blocks), subtract_ranges(holes, blocks)
+    _write_chunks(context, spans, holes, CHUNKS.concat_rows(list(map(CHUNKS.conform_rows, added))))
+    return ChunkResult(
+        context.runs,
+        context.stats,
+        [encode_frame(remaining[RANGE_SCHEMA.names()])] if len(remaining) else [],
+        unreadable_fids,
+        unavailable_fids,
     )
 
 
-def _lookup_reusable_chunks(
-    context: TaskContext, spans: pl.DataFrame, predecessors: dict[int, Predecessor]
-) -> pl.DataFrame:
-    """Return the chunks of each predecessor within `spans`, under the FID of its successor."""
-    rows = [(fid, old.fid, old.point_id) for fid, old in predecessors.items()]
+def _read_chunks(
+    context: TaskContext, chunks: pl.DataFrame, fids: BitMap64
+) -> tuple[pl.DataFrame, memoryview]:
+    chunks = chunks.filter(is_in_bitmap(fids))
+    return chunks, context.read_data(chunks) if fids else memoryview(b"")
+
+
+def _find_originals(context: TaskContext, chunks: pl.DataFrame) -> dict[int, Predecessor]:
+    chunks = chunks.filter(pl.col("file_size") >= MIN_INDEXED_FILE_BYTES)
+    if not (fids := select_large_changes(chunks, _MIN_SHARED_BYTES)):
+        return {}
+    files = chunks.filter(is_in_bitmap(fids)).select("fid", size="file_size").unique()
+    files = files.join(read_fingerprints(context, files["fid"].sort()), on="fid")
+    return context.backup.call(messages.FindOriginals(context.window.plan_id, encode_frame(files)))
+
+
+def _hash_stored_ranges(
+    context: TaskContext, chunks: pl.DataFrame, predecessors: dict[int, Predecessor]
+) -> _StoredRanges:
+    def hash_ranges(ranges: pl.DataFrame, point_id: int | None) -> pl.DataFrame:
+        if ranges.is_empty():
+            return HASHED_RANGE_SCHEMA.to_frame()
+        encoded = encode_frame(ranges.select(*RANGE_SCHEMA, "is_damaged").sort("fid", "offset"))
+        request = messages.HashRanges(context.window.plan_id, encoded, point_id)
+        return decode_frame(context.backup.call(request))
+
+    stored_ranges: _StoredRanges = {}
+    overlap = pl.min_horizontal(END, "stored_size") - pl.col("offset")
+    compared = chunks.filter((overlap >= _MIN_COMPARED_BYTES) | pl.col("is_damaged"))
+    for fid, offset, length, digest in hash_ranges(compared, None).iter_rows():
+        stored_ranges[fid, offset] = [_StoredRange(length, digest, None)]
+    for point_id, successors in _group_successors(predecessors):
+        ranges = _rename_files(chunks, {fid: old_fid for old_fid, fid in successors.items()})
+        for old_fid, offset, length, digest in hash_ranges(ranges, point_id).iter_rows():
+            stored = _StoredRange(length, digest, Predecessor(old_fid, point_id))
+            stored_ranges.setdefault((successors[old_fid], offset), []).append(stored)
+    return stored_ranges
+
+
+def _send_chunks(
+    context: TaskContext, chunks: pl.DataFrame, data: memoryview, stored_ranges: _StoredRanges
+) -> list[pl.DataFrame]:
+    """Return the new `chunks` rows. The bytes for which there is none are unchanged."""
+    lengths, hashes = chunks["length"].to_numpy(), hash_chunks(data, chunks["length"]).to_list()
+    ends = lengths.cumsum()
+    known_lengths = np.zeros_like(lengths)  # Of the start of each chunk that the backup has.
+    shared_indexes, predecessors = {}, {}
+    for index, (fid, offset, length) in enumerate(chunks.iter_rows() if stored_ranges else ()):
+        for stored in stored_ranges.get((fid, offset), ()):
+            if stored.length <= known_lengths[index]:
+                continue
+            prefix = data[ends[index] - length :][: stored.length]
+            digest = hashes[index] if stored.length == length else blake3(prefix).digest(HASH_BYTES)
+            if digest == stored.hash:
+                known_lengths[index] = stored.length
+                if stored.predecessor:
+                    shared_indexes[fid, offset], predecessors[fid] = index, stored.predecessor
+
     frames = []
-    for pairs in pl.DataFrame(rows, _PREDECESSOR_SCHEMA, orient="row").partition_by("point_id"):
-        ranges = spans.join(pairs, on="fid").with_columns(fid="old_fid")
-        chunks = context.lookup_chunks(ranges, pairs["point_id"][0]).rename({"fid": "old_fid"})
-        frames.append(chunks.join(pairs, on="old_fid"))
-    return CHUNKS.concat_rows(frames).select(*_MATCH_COLUMNS, *LOCATION_COLUMNS)
+    shared = chunks.with_columns(length=known_lengths)[list(shared_indexes.values())]
+    for point_id, successors in _group_successors(predecessors):
+        ranges = _rename_files(shared, {fid: old_fid for old_fid, fid in successors.items()})
+        request = messages.LookupIntactChunks(
+            context.window.plan_id, encode_frame(ranges), point_id
+        )
+        rows = decode_frame(context.backup.call(request))
+        frames.append(_rename_files(rows, successors))
+        for old_fid, offset, _ in ranges[rows["range_index"].unique()].iter_rows():
+            del shared_indexes[successors[old_fid], offset]
+    known_lengths[list(shared_indexes.values())] = 0  # Their packs are damaged.
+
+    indexes = np.flatnonzero(known_lengths < lengths).tolist()
+    if known_lengths.any():
+        parts = [data[ends[i] - lengths[i] + known_lengths[i] : ends[i]] for i in indexes]
+        for index, part in zip(indexes, parts, strict=True):
+            if known_lengths[index]:
+                hashes[index] = blake3(part).digest(HASH_BYTES)
+        data = memoryview(b"".join(parts))
+    if len(indexes):
+        missing = chunks.with_columns(
+            offset=chunks["offset"] + known_lengths,
+            length=lengths - known_lengths,
+            hash=pl.Series(hashes, dtype=pl.Binary),
+        )
+        frames.append(context.write_pack(missing[indexes], data))
+    return frames
+
+
+def _write_chunks(
+    context: TaskContext, spans: pl.DataFrame, holes: pl.DataFrame, chunks: pl.DataFrame
+) -> None:
+    """Store the new `chunks`. If they or the `holes` overlap stored data, a receiver does that."""
+    sized = chunks.join(spans["fid", "stored_size"].unique(), on="fid")
+    overwritten = sized.filter(pl.col("offset") < pl.col("stored_size"))
+    cleared = pl.concat([ranges[RANGE_SCHEMA.names()] for ranges in (holes, overwritten)])
+    if cleared.is_empty():
+        context.write_rows(CHUNKS, chunks)
+        return
+    encoded = encode_frame(merge_ranges(cleared)), encode_frame(chunks)
+    context.runs += context.backup.call(messages.ReplaceChunks(context.window, *encoded)).runs
+    context.counters["sent_bytes"] += sum(map(len, encoded))
+
+
+def _group_successors(
+    predecessors: dict[int, Predecessor],
+) -> list[tuple[int | None, dict[int, int]]]:
+    """Return point IDs, each with a one-to-one map from FIDs at that point to their successors."""
+    groups: dict[tuple[int | None, int], dict[int, int]] = {}
+    counts: dict[Predecessor, int] = {}
+    for fid, old in predecessors.items():
+        counts[old] = counts.get(old, 0) + 1
+        groups.setdefault((old.point_id, counts[old]), {})[old.fid] = fid
+    return [(point_id, successors) for (point_id, _), successors in groups.items()]
+
+
+def _rename_files(rows: pl.DataFrame, new_fids: dict[int, int]) -> pl.DataFrame:
+    rows = rows.filter(is_in_bitmap(BitMap64(new_fids)))
+    return rows.with_columns(pl.col("fid").replace(new_fids)).sort("fid", "offset")

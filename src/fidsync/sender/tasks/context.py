@@ -1,44 +1,103 @@
 """One execution of a task on a sender: its view of both sites, and its outputs."""
 
+from collections.abc import Callable, Iterator
+from typing import Protocol, TypeVar
+
+import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.encoding import Buffer
-from fidsync.receiver.messages import LookupChunks, LookupInodes, decode_frame, encode_frame
+from fidsync.errors import CorruptDataError
 from fidsync.receiver.tasks import TaskOutput, WindowId
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack
-from fidsync.repository.format.tables import CHUNKS
-from fidsync.sender.uplink import Uplink
+from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Source
+
+T = TypeVar("T")
+
+
+class Backup(Protocol):
+    """A sender's access to the backup site, and the clock that limits its use of the link."""
+
+    @property
+    def pack_bytes(self) -> int: ...
+
+    def call(self, request: Request[ReplyT]) -> ReplyT: ...
+
+    def put_object(self, key: str, data: bytes) -> None: ...
+
+    def read_clock(self) -> float: ...
 
 
 class TaskContext(TaskOutput):
-    def __init__(self, window: WindowId, source: Source, consumer: str, uplink: Uplink) -> None:
+    def __init__(self, window: WindowId, source: Source, consumer: str, backup: Backup) -> None:
         super().__init__(window, self._upload_object)
         self.source = source
         self.consumer = consumer
-        self.snapshot = source.open_snapshot(window.snapshot_name)
-        self.uplink = uplink
+        self.snapshot = source.open_snapshot(window.snapshot_name, window.unavailable_servers)
+        self.backup = backup
 
-    def lookup_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        return decode_frame(self.uplink.call(LookupInodes(self.window.plan_id, fids)))
+    def read_data(self, ranges: pl.DataFrame) -> memoryview:
+        data = self.snapshot.read_data(ranges[RANGE_SCHEMA.names()])
+        if len(data) != (expected_length := ranges["length"].sum()):
+            raise CorruptDataError(f"source returned {len(data)} bytes, expected {expected_length}")
+        return memoryview(data)
 
-    def lookup_chunks(self, ranges: pl.DataFrame, point_id: int | None = None) -> pl.DataFrame:
-        if ranges.is_empty():
-            return CHUNKS.schema.to_frame()
-        encoded = encode_frame(ranges.select(*RANGE_SCHEMA))
-        return decode_frame(self.uplink.call(LookupChunks(self.window.plan_id, encoded, point_id)))
+    def split_batches(self, chunks: pl.DataFrame, max_seconds: float) -> Iterator[pl.DataFrame]:
+        """Yield about one pack of `chunks` at a time, and no second one after `max_seconds`.
+
+        The chunks of one block are in one batch, so a block is copied or deferred as a whole.
+        """
+        deadline = self.backup.read_clock() + max_seconds
+        lengths, fids = chunks["length"].to_numpy(), chunks["fid"].to_numpy()
+        blocks = chunks["offset"].to_numpy() // BLOCK_BYTES
+        starts = np.cumsum(lengths) - lengths
+        starts[1:][(fids[1:] == fids[:-1]) & (blocks[1:] == blocks[:-1])] = 0
+        starts = np.maximum.accumulate(starts)
+        index = 0
+        while index < len(chunks) and (index == 0 or self.backup.read_clock() < deadline):
+            end_index = int(starts.searchsorted(starts[index] + self.backup.pack_bytes))
+            yield chunks[index:end_index]
+            index = end_index
 
     def write_pack(self, chunks: pl.DataFrame, data: Buffer) -> pl.DataFrame:
         """Store the concatenated `data` of `chunks`, and return them with their locations."""
         key = generate_key(self.window.plan_id, "pack")
-        locations, pack = encode_pack(key, data, chunks["length"])
+        locations, pack = encode_pack(key, data, chunks)
         self._upload_object(key, pack)
         self.counters["data_bytes"] += len(data)
         return chunks.hstack(locations)
 
     def _upload_object(self, key: str, data: bytes) -> None:
-        self.uplink.put_object(key, data)
+        self.backup.put_object(key, data)
         self.counters["sent_bytes"] += len(data)
+
+
+def read_readable_files(fids: BitMap64, read_files: Callable[[BitMap64], T]) -> tuple[T, BitMap64]:
+    """Return the result of `read_files` for the readable `fids`, and the unreadable ones."""
+    unreadable_fids = BitMap64()
+    while True:
+        try:
+            return read_files(fids - unreadable_fids), unreadable_fids
+        except UnreadableFileError:
+            if unreadable_fids == fids:
+                raise
+            unreadable_fids |= _find_unreadable_files(fids - unreadable_fids, read_files)
+
+
+def _find_unreadable_files(fids: BitMap64, read_files: Callable[[BitMap64], object]) -> BitMap64:
+    """Bisect `fids`, for which `read_files` has failed."""
+    if len(fids) == 1:
+        return fids
+    unreadable_fids, first_half = BitMap64(), fids[: len(fids) // 2]
+    for half in (first_half, fids - first_half):
+        try:
+            read_files(half)
+        except UnreadableFileError:
+            unreadable_fids |= _find_unreadable_files(half, read_files)
+    return unreadable_fids

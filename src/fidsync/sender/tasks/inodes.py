@@ -1,101 +1,151 @@
 """The inode task: reads each dirty FID once from the snapshot, and writes what differs."""
 
-import stat
+import contextlib
 
 import polars as pl
+from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import (
-    INODE_SCHEMA,
-    has_file_type,
-    is_in_bitmap,
-    to_bitmap,
-    to_series,
+from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
+from fidsync.changelog.matching import LinkedPaths
+from fidsync.receiver.messages import LookupInodes
+from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.repository.format.packs import hash_chunks
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES
+from fidsync.sender.tasks.actions import (
+    IS_DIRECTORY,
+    IS_FILE,
+    Action,
+    choose_actions,
+    has_action,
+    select_lookup_fids,
 )
-from fidsync.repository.format.tables import CHUNKS, INODES
-from fidsync.sender.tasks.chunks import read_chunk_batches
-from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.spans import list_spans
-
-# Up to this size, sending a written file costs less than looking up its previous version.
-SMALL_FILE_BYTES = 64 << 10
-
-_IS_FILE = has_file_type(stat.S_IFREG)
-_IS_LARGE = pl.col("size") > SMALL_FILE_BYTES
-_IS_EXCLUDED = pl.col("data_version").is_null()
+from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
 
 def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
-    inodes = context.snapshot.read_inodes(task.fids).with_columns(
-        data_version=pl.when(~(_IS_FILE & is_in_bitmap(task.excluded_fids))).then("data_version")
-    )
+    result = _copy_batch(context, task)
+    return replace(result, runs=context.runs, stats=context.stats)
+
+
+def restrict_task(task: InodeTask, fids: BitMap64) -> InodeTask:
+    sets = {name: fids & old for name, old in asdict(task).items() if isinstance(old, BitMap64)}
+    return replace(task, **sets)
+
+
+def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
+    unread_fids = context.snapshot.select_unavailable(task.fids)
+    try:
+        inodes, unreadable_fids = read_readable_files(
+            task.fids - unread_fids, context.snapshot.read_inodes
+        )
+    except BatchTooLargeError:
+        first_half = task.fids[: len(task.fids) // 2]
+        halves = (restrict_task(task, fids) for fids in (first_half, task.fids - first_half))
+        return InodeResult().merge_results([_copy_batch(context, half) for half in halves])
+    unread_fids |= unreadable_fids
+    result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), inodes)
+    return replace(result, fids=task.fids, unread_fids=unread_fids, unreadable_fids=unreadable_fids)
+
+
+def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -> InodeResult:
     absent_fids = task.fids - to_bitmap(inodes["fid"])
-    large_fids = _select_fids(inodes, _IS_LARGE)
-    lookup_fids = (task.compared_fids - task.written_fids) | (task.written_fids & large_fids)
-    lookup_fids -= task.created_fids
-    base = context.lookup_inodes(lookup_fids)
+    directories = select_fids(inodes, IS_DIRECTORY)
+    inodes, priority_fids = _apply_path_rules(context, task, inodes, directories)
+
+    lookup_fids = select_lookup_fids(task, inodes)
+    optional_fids = task.fids - task.created_fids - lookup_fids
+    reply = context.backup.call(LookupInodes(task.window.plan_id, lookup_fids, optional_fids))
+    base = decode_frame(reply.rows)
     new_fids = task.created_fids | (lookup_fids - to_bitmap(base["fid"]))
+    directories |= select_fids(base, IS_DIRECTORY)
+    found_directories = BitMap64()
+    if task.walk_point_id is not None:
+        found_directories = directories & lookup_fids
+        found_directories -= select_fids(base, pl.col("point_id") >= task.walk_point_id)
 
-    unlisted_directories = BitMap64()
-    if task.min_listed_point_id is not None:
-        # A deleted directory must be listed too, which removes its entries from the backup.
-        is_directory = has_file_type(stat.S_IFDIR)
-        unlisted_directories = _select_fids(inodes, is_directory) | _select_fids(base, is_directory)
-        unlisted_directories &= lookup_fids
-        unlisted_directories -= _select_fids(base, pl.col("point_id") >= task.min_listed_point_id)
+    changed = choose_actions(task, inodes, base, new_fids, reply.pending_fids, found_directories)
+    # The loss of an inode's row can have left its chunks behind.
+    deleted_fids = absent_fids - (new_fids - task.damaged_fids)
+    emptied_fids = deleted_fids | select_fids(changed, has_action(Action.DROP_DATA))
+    emptied_fids -= new_fids - task.damaged_fids
+    small_files = changed.filter(has_action(Action.REPLACE_DATA))
+    replaced_count = _replace_files(context, small_files, emptied_fids, task.max_data_seconds)
 
-    changed = _select_changed_inodes(inodes, base).filter(~is_in_bitmap(unlisted_directories))
-    files = changed.filter(
-        _IS_FILE,
-        is_in_bitmap(task.written_fids | lookup_fids),
-        pl.col("data_version").ne_missing(pl.col("data_version_base")),
+    files = pl.concat(
+        [changed.filter(has_action(Action.COPY_RANGES)), small_files[replaced_count:]]
     )
-    deferred_fids = BitMap64()
-    if task.max_data_bytes is not None:
-        size = pl.col("size").clip(upper_bound=task.max_data_bytes)
-        deferred_fids = _select_fids(files, size.cum_sum() - size >= task.max_data_bytes)
-        changed, files = (rows.filter(~is_in_bitmap(deferred_fids)) for rows in (changed, files))
-
-    deleted_fids = absent_fids - new_fids - unlisted_directories
-    has_data = ~_IS_EXCLUDED & (pl.col("size") > 0)
-    emptied_fids = deleted_fids | (_select_fids(files, ~has_data) - new_fids)
-    _replace_small_files(context, files.filter(has_data, ~_IS_LARGE), emptied_fids)
-    context.write_rows(INODES, changed, _create_tombstones(deleted_fids))
-    context.counters["inode_count"] += len(changed) + len(deleted_fids)
+    keeps_data = has_action(Action.KEEP_DATA)
+    changed = changed.with_columns(
+        tail_hash=pl.when(keeps_data).then("tail_hash_base"), fingerprint="fingerprint_base"
+    )
+    encoded_spans = []
+    if len(files):
+        files, unchanged_tails = hash_tails(context, files)
+        # A small file that was deferred has not been looked up, so its old size is unknown.
+        unsized_fids = to_bitmap(small_files[replaced_count:]["fid"]) - new_fids
+        task = replace(task, damaged_fids=task.damaged_fids | unsized_fids)
+        spans = list_spans(context.snapshot, task, files, unchanged_tails, reply.pending_fids)
+        files = update_fingerprints(context, files, spans)
+        _index_contents(context, files)
+        changed = changed.join(files, on="fid", how="anti")
+        encoded_spans.append(encode_frame(spans))
+    context.write_rows(INODES, changed, files, _create_tombstones(deleted_fids))
+    context.counters["inode_count"] += len(changed) + len(files) + len(deleted_fids)
+    # A file that is verified from its start has new spans for all its bytes.
+    rewritten_fids = BitMap64() if task.unverified_range[0] else task.unverified_fids
     return InodeResult(
-        runs=context.runs,
-        stats=context.stats,
-        spans=list_spans(context.snapshot, files.filter(has_data, _IS_LARGE)),
-        unlisted_directories=unlisted_directories,
-        deferred_fids=deferred_fids,
+        spans=encoded_spans,
+        directories=directories,
+        found_directories=found_directories,
+        absent_fids=absent_fids,
         unknown_fids=absent_fids & new_fids & lookup_fids,
+        pending_fids=reply.pending_fids,
+        job_fids=reply.job_fids,
+        obsolete_fids=(emptied_fids & reply.pending_fids) | rewritten_fids,
+        priority_fids=priority_fids,
     )
 
 
-def _select_changed_inodes(inodes: pl.DataFrame, base: pl.DataFrame) -> pl.DataFrame:
-    """Drop the inodes that equal their `base` row, and add that row's size and data version."""
-    values = {name: pl.col(name) for name in INODE_SCHEMA} | {"xattrs": pl.col("xattrs").hash()}
-    is_equal = pl.all_horizontal(
-        value.eq_missing(pl.col(f"{name}_base")) for name, value in values.items()
-    )
-    joined = inodes.join(
-        base, on="fid", how="left", suffix="_base", coalesce=False, maintain_order="left"
-    )
-    return joined.filter(~is_equal).select(*INODE_SCHEMA, "size_base", "data_version_base")
+def _apply_path_rules(
+    context: TaskContext, task: InodeTask, inodes: pl.DataFrame, directories: BitMap64
+) -> tuple[pl.DataFrame, BitMap64]:
+    """Return `inodes` without the `data_version` of excluded files, and the priority FIDs."""
+    excluded_fids, priority_fids = task.excluded_fids, BitMap64()
+    if task.exclude_patterns or task.priority_patterns:
+        paths = LinkedPaths(context.snapshot.list_links, to_bitmap(inodes["fid"]))
+        excluded_fids = excluded_fids | paths.select_excluded(task.exclude_patterns, inodes)
+        priority_fids = paths.select_matched(task.priority_patterns, directories)
+    if excluded_fids:
+        is_included = ~(IS_FILE & is_in_bitmap(excluded_fids))
+        inodes = inodes.with_columns(data_version=pl.when(is_included).then("data_version"))
+    return inodes, priority_fids
 
 
-def _replace_small_files(context: TaskContext, files: pl.DataFrame, emptied_fids: BitMap64) -> None:
-    """Write one row per file that hides all its older chunks, so that no lookup is needed."""
+def _replace_files(
+    context: TaskContext, files: pl.DataFrame, emptied_fids: BitMap64, max_seconds: float
+) -> int:
+    """Write one row per file that hides all its older chunks. Return how many `files` have one."""
     reset = {"offset": pl.lit(0, pl.Int64), "resets_file": pl.lit(True)}
-    chunks = files.select("fid", length="size").with_columns(**reset)
-    stored = [context.write_pack(*batch) for batch in read_chunk_batches(context, chunks)]
+    chunks, stored = files.select("fid", length="size").with_columns(**reset), []
+    with contextlib.suppress(UnreadableFileError):  # A chunk task will find the file.
+        for batch in context.split_batches(chunks, max_seconds) if max_seconds else ():
+            data = context.read_data(batch)
+            batch = batch.with_columns(hash_chunks(data, batch["length"]))
+            stored.append(context.write_pack(batch, data))
     context.write_rows(CHUNKS, *stored, _create_tombstones(emptied_fids).with_columns(**reset))
+    return sum(map(len, stored))
+
+
+def _index_contents(context: TaskContext, files: pl.DataFrame) -> None:
+    files = files.filter(pl.col("fingerprint").ne_missing(pl.col("fingerprint_base")))
+    outdated = files.select("fid", fingerprint="fingerprint_base", deleted=True)
+    context.write_rows(CONTENTS, files["fid", "fingerprint"].drop_nulls(), outdated.drop_nulls())
 
 
 def _create_tombstones(fids: BitMap64) -> pl.DataFrame:
     return to_series(fids).to_frame().with_columns(deleted=True)
-
-
-def _select_fids(inodes: pl.DataFrame, predicate: pl.Expr) -> BitMap64:
-    return to_bitmap(inodes.select(pl.col("fid").filter(predicate)).to_series())

@@ -4,12 +4,10 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, union_dirty_sets
-from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.receiver.messages import EntryKey
-from fidsync.repository.format.manifest import WindowStats
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.backlog.segments import read_segment
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
@@ -42,19 +40,7 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
     recheck_fids |= dirty.truncated
     sample_keys = _write_weights(context, compute_weights(records))
     return ScanResult(
-        context.runs, context.stats, sample_keys, dirty, flagged_directories, recheck_fids
-    )
-
-
-def union_scan_results(results: list[ScanResult]) -> ScanResult:
-    """Combine everything but the `stats` of `results`."""
-    return ScanResult(
-        runs=[run for result in results for run in result.runs],
-        stats=WindowStats(),
-        sample_keys=[key for result in results for key in result.sample_keys],
-        dirty=union_dirty_sets([result.dirty for result in results]),
-        flagged_directories=union_bitmaps(result.flagged_directories for result in results),
-        recheck_fids=union_bitmaps(result.recheck_fids for result in results),
+        context.runs, context.stats, sample_keys, [dirty], flagged_directories, recheck_fids
     )
 
 
@@ -63,6 +49,8 @@ def list_directories(context: TaskContext, task: ListTask) -> ListResult:
     child_fids = BitMap64()
     pages = []
     for page in context.snapshot.list_directories(task.directories):
+        if task.dangling_fids:
+            page = page.filter(~is_in_bitmap(task.dangling_fids))
         child_fids |= to_bitmap(page["fid"])
         pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
         if sum(map(len, pages)) >= _MAX_BUFFERED_ROWS:

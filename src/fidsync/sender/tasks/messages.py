@@ -1,10 +1,10 @@
 """The tasks that the coordinator sends to senders, and their results."""
 
-import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet
-from fidsync.receiver.messages import Predecessor
+from fidsync.changelog.fid import default_to_empty
+from fidsync.receiver.messages import EntryKey, Predecessor
 from fidsync.receiver.tasks import TaskResult, WindowId
 from fidsync.rpc.protocol import Request
 from fidsync.sender.backlog.summaries import IndexRange
@@ -13,17 +13,17 @@ from fidsync.sender.backlog.summaries import IndexRange
 class WeightsResult(TaskResult, frozen=True):
     """Its runs are partial sums for the reduce step, and are not published."""
 
-    sample_keys: list[tuple[int, bytes]]
+    sample_keys: list[EntryKey] = []
 
 
 class ScanResult(WeightsResult, frozen=True):
-    dirty: DirtySet
-    flagged_directories: BitMap64  # Some of their records were folded, so they must be listed.
-    recheck_fids: BitMap64
+    dirty_sets: list[DirtySet] = []
+    flagged_directories: BitMap64 = default_to_empty()  # Some of their records were summarized.
+    recheck_fids: BitMap64 = default_to_empty()
 
 
 class ScanTask(Request[ScanResult]):
-    """Read one segment of a log, or the flags that replaced it."""
+    """Read one segment of a log, or the summaries that replaced it."""
 
     window: WindowId
     shard_index: int
@@ -33,7 +33,7 @@ class ScanTask(Request[ScanResult]):
 
 
 class ListResult(WeightsResult, frozen=True):
-    child_fids: BitMap64
+    child_fids: BitMap64 = default_to_empty()
 
 
 class ListTask(Request[ListResult]):
@@ -41,43 +41,54 @@ class ListTask(Request[ListResult]):
 
     window: WindowId
     directories: BitMap64
-
-
-class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A range of a large file that may differ from the backup. It starts at a chunk boundary."""
-
-    fid: int
-    offset: int
-    length: int
-    has_data: bool  # Otherwise it is a hole, or past the end of the file.
-    has_base: bool  # The backup may have chunks of this file.
+    dangling_fids: BitMap64  # They have no inode, so their entries are omitted.
 
 
 class InodeResult(TaskResult, frozen=True):
-    spans: list[Span]
-    # No rows are written for these.
-    unlisted_directories: BitMap64
-    deferred_fids: BitMap64
-    unknown_fids: BitMap64  # Looked up, and in neither the snapshot nor the backup.
+    spans: list[bytes] = []  # Frames of `SPAN_SCHEMA`: the data that is still to be copied.
+    fids: BitMap64 = default_to_empty()  # Those of the task. The other sets are subsets.
+    directories: BitMap64 = default_to_empty()  # In the snapshot or, if compared, in the base.
+    found_directories: BitMap64 = default_to_empty()  # A full walk had not found these yet.
+    absent_fids: BitMap64 = default_to_empty()
+    unknown_fids: BitMap64 = default_to_empty()  # Compared, and absent from the base too.
+    unread_fids: BitMap64 = default_to_empty()  # No rows were written for these,
+    unreadable_fids: BitMap64 = default_to_empty()  # and for these the cause is an I/O error.
+    pending_fids: BitMap64 = default_to_empty()  # See `BaseInodes`.
+    job_fids: BitMap64 = default_to_empty()
+    obsolete_fids: BitMap64 = default_to_empty()  # Their pending ranges no longer apply.
+    priority_fids: BitMap64 = default_to_empty()
 
 
-class InodeTask(Request[InodeResult]):
-    """Copy inodes and small files, and report the spans of large files. All bitmaps are subsets."""
+class InodeTask(Request[InodeResult], kw_only=True):
+    """Copy inodes and small files, and report the spans of other files. All sets are subsets."""
 
     window: WindowId
     fids: BitMap64
     created_fids: BitMap64  # Not in the backup.
-    written_fids: BitMap64  # Their data is presumed to differ from the backup.
+    truncated_fids: BitMap64  # Presumably, all their data is new.
+    written_fids: BitMap64  # Presumably, some of their data is new.
     compared_fids: BitMap64  # Their attributes and data may or may not differ.
+    open_fids: BitMap64  # They will probably be appended to again.
     excluded_fids: BitMap64
-    # During a walk: a compared directory counts as listed if its row is at least this new.
-    min_listed_point_id: int | None
-    max_data_bytes: int | None  # Files that start beyond this are deferred.
+    damaged_fids: BitMap64  # Their `inodes` row in the base may be outdated.
+    unverified_fids: BitMap64  # So may their data, within `unverified_range`.
+    unverified_range: tuple[int, int]  # Offset and length.
+    exclude_patterns: list[str]
+    priority_patterns: list[str]
+    walk_point_id: int | None  # The `start_point_id` of a full walk.
+    max_data_seconds: float  # Further small files are reported as spans.
 
 
-class ChunkTask(Request[TaskResult]):
-    """Make the backup's chunks in `spans` equal to the snapshot."""
+class ChunkResult(TaskResult, frozen=True):
+    remaining: list[bytes] = []  # Frames of the ranges that were not copied.
+    unreadable_fids: BitMap64 = default_to_empty()
+    unavailable_fids: BitMap64 = default_to_empty()
+
+
+class ChunkTask(Request[ChunkResult]):
+    """Make the backup's data in `spans` equal to the snapshot. No other task has their blocks."""
 
     window: WindowId
-    spans: list[Span]
+    spans: bytes  # A frame of `SPAN_SCHEMA`.
     predecessors: dict[int, Predecessor]
+    max_seconds: float  # After this time, the task starts no further pack.

@@ -1,117 +1,92 @@
-"""Determines which ranges of large files must be compared, and divides them among tasks."""
-
-import math
-from collections.abc import Iterable, Iterator
+"""Spans: the ranges of files that may differ from the backup, with what is needed to copy them."""
 
 import polars as pl
-from msgspec.structs import replace
+from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
-from fidsync.repository.format.packs import CHUNK_BYTES
-from fidsync.sender.tasks.messages import Span
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_bitmap
+from fidsync.changelog.ranges import END, MAX_FILE_BYTES, overlay_ranges
+from fidsync.repository.format.tables import PENDING
+from fidsync.sender.tasks.messages import InodeTask
 from fidsync.source.interface import Snapshot
 
-_MAX_SPANS_PER_TASK = 10_000
-_HOLE_BYTES_PER_TASK = 128 << 30  # A new hole needs a tombstone for each chunk that it replaces.
-_MAX_TASKS_PER_HOLE = 1024
+# A span is a `pending` row that has not been stored.
+SPAN_SCHEMA = pl.Schema(
+    {
+        name: PENDING.schema[name]
+        for name in (
+            *RANGE_SCHEMA,
+            *("has_data", "is_damaged", "file_size", "stored_size", "changed_point_id"),
+        )
+    }
+)
+
+DATA_BYTES = pl.col("length") * pl.col("has_data")
 
 
-def list_spans(snapshot: Snapshot, files: pl.DataFrame) -> list[Span]:
+def list_spans(
+    snapshot: Snapshot,
+    task: InodeTask,
+    files: pl.DataFrame,
+    unchanged: pl.DataFrame,
+    pending_fids: BitMap64,
+) -> pl.DataFrame:
     """Return the possibly changed ranges of `files`, split where data and holes meet.
 
-    `files` has the columns `fid`, `size`, `size_base` and `data_version_base`.
+    `files` has the columns `fid`, `size`, `size_base` and `data_version_base`. The `unchanged`
+    ranges are known to be as they were at the base.
     """
-    if files.is_empty():
-        return []
     size, base_size = pl.col("size"), pl.col("size_base").fill_null(0)
     is_tracked = pl.col("data_version_base").is_not_null()
     versions = files.filter(is_tracked).select("fid", data_version="data_version_base")
     changed_ranges = snapshot.list_changed_ranges(versions) if len(versions) else None
     untracked_files = files if changed_ranges is None else files.filter(~is_tracked)
-    candidates = [
+    # The pending ranges of a file cover any data past its size in the base. Nothing does if the
+    # base's row is outdated.
+    old_end = pl.when(is_in_bitmap(task.damaged_fids)).then(MAX_FILE_BYTES).otherwise(base_size)
+    stored_size = pl.when(is_in_bitmap(pending_fids)).then(MAX_FILE_BYTES).otherwise(old_end)
+    changes = [
         untracked_files.select("fid", offset=size * 0, length=size),
-        files.filter(base_size > size).select("fid", offset=size, length=base_size - size),
+        files.select("fid", offset=size, length=old_end - size),
         *([] if changed_ranges is None else [changed_ranges]),
     ]
-    extents = snapshot.list_extents(to_bitmap(files["fid"]))
-
-    offset = pl.col("chunk_index") * CHUNK_BYTES
-    has_data = pl.col("is_extent") & (offset < size)
-    # A hole matters only where the backup may have chunks.
-    limit = pl.when(has_data).then(size).otherwise(base_size)
-    spans = (
-        _overlay_ranges(pl.concat(candidates), _clip_extents(extents, files))
-        .join(files, on="fid", maintain_order="left")
-        .select(
-            "fid",
-            offset=offset,
-            length=pl.min_horizontal(pl.col("end_chunk_index") * CHUNK_BYTES, limit) - offset,
-            has_data=has_data,
-            has_base=base_size > offset,
-        )
+    offset, length = task.unverified_range
+    unverified_files = files.filter(is_in_bitmap(task.unverified_fids))
+    overlay = overlay_ranges(
+        is_changed=pl.concat(changes),
+        is_unchanged=unchanged.filter(~is_in_bitmap(task.damaged_fids)),
+        is_damaged=unverified_files.select("fid").with_columns(offset=offset, length=length),
+        has_data=clip_to_sizes(snapshot.list_extents(to_bitmap(files["fid"])), files, "size"),
     )
-    return [Span(*row) for row in spans.filter(pl.col("length") > 0).iter_rows()]
-
-
-def count_data_bytes(spans: Iterable[Span]) -> int:
-    return sum(span.length for span in spans if span.has_data)
-
-
-def partition_spans(spans: Iterable[Span], task_bytes: int) -> Iterator[list[Span]]:
-    """Yield groups with about `task_bytes` of data, splitting spans at chunk boundaries."""
-    group: list[Span] = []
-    free_share = 1.0
-    for span in spans:
-        capacity = task_bytes
-        if not span.has_data:
-            capacity = max(_HOLE_BYTES_PER_TASK, span.length // _MAX_TASKS_PER_HOLE)
-        while span.length:
-            length = min(span.length, math.ceil(free_share * capacity / CHUNK_BYTES) * CHUNK_BYTES)
-            group.append(replace(span, length=length))
-            span = replace(span, offset=span.offset + length, length=span.length - length)
-            free_share -= length / capacity
-            if free_share * capacity < 1 or len(group) == _MAX_SPANS_PER_TASK:
-                yield group
-                group, free_share = [], 1.0
-    if group:
-        yield group
-
-
-def _clip_extents(extents: pl.DataFrame, files: pl.DataFrame) -> pl.DataFrame:
-    length = pl.min_horizontal("length", pl.col("size") - pl.col("offset"))
-    return extents.join(files, on="fid").select("fid", "offset", length=length)
-
-
-def _overlay_ranges(candidates: pl.DataFrame, extents: pl.DataFrame) -> pl.DataFrame:
-    """Return the disjoint runs of chunks that `candidates` touch, with a column `is_extent`."""
-    # A sweep over range boundaries. The depths of one file sum to 0, so one cumulative sum serves
-    # all files. Offsets can round up to 2^63, which needs the wider type.
-    offset = pl.col("offset").cast(pl.Int128)
-    bounds = {
-        +1: offset // CHUNK_BYTES,
-        -1: (offset + pl.col("length") + CHUNK_BYTES - 1) // CHUNK_BYTES,
-    }
-    events = pl.concat(
-        ranges.lazy()
-        .filter(pl.col("length") > 0)
-        .select(
-            "fid",
-            chunk_index=bound,
-            is_candidate=step * (ranges is candidates),
-            is_extent=step * (ranges is extents),
-        )
-        for ranges in (candidates, extents)
-        for step, bound in bounds.items()
-    )
+    # A hole matters only where the backup has data, or will get it from a backfill job.
+    hole_end = pl.min_horizontal(END, "old_end")
     return (
-        events.group_by("fid", "chunk_index")
-        .sum()
-        .filter(pl.any_horizontal(pl.col("is_candidate", "is_extent") != 0))
-        .sort("fid", "chunk_index")
-        .with_columns(
-            pl.col("is_candidate", "is_extent").cum_sum() > 0,
-            end_chunk_index=pl.col("chunk_index").shift(-1),
+        overlay.lazy()
+        .filter((pl.col("is_changed") & ~pl.col("is_unchanged")) | pl.col("is_damaged"))
+        .join(
+            files.lazy().select("fid", file_size=size, old_end=old_end, stored_size=stored_size),
+            on="fid",
+            maintain_order="left",
         )
-        .filter("is_candidate")
+        .with_columns(
+            length=pl.when("has_data").then("length").otherwise(hole_end - pl.col("offset")),
+            changed_point_id=pl.lit(task.window.point_id, pl.Int64),
+        )
+        .filter(pl.col("length") > 0)
+        .select(SPAN_SCHEMA.names())
         .collect()
     )
+
+
+def clip_to_sizes(ranges: pl.DataFrame, files: pl.DataFrame, size_column: str) -> pl.DataFrame:
+    length = pl.min_horizontal("length", pl.col(size_column) - pl.col("offset"))
+    joined = ranges[RANGE_SCHEMA.names()].join(files["fid", size_column], on="fid")
+    return joined.select("fid", "offset", length=length)
+
+
+def count_data_bytes(spans: pl.DataFrame) -> int:
+    return int(spans["length"].filter(spans["has_data"]).sum())
+
+
+def select_large_changes(spans: pl.DataFrame, min_bytes: int) -> BitMap64:
+    """Return the files that have at least `min_bytes` of data in `spans`."""
+    return select_fids(spans, DATA_BYTES.sum().over("fid") >= min_bytes)

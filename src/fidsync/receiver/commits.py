@@ -1,0 +1,140 @@
+"""The requests that store objects and commit them."""
+
+import functools
+import itertools
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec.structs import replace
+
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.fid import format_fid, union_bitmaps
+from fidsync.encoding import decode_msgpack
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+from fidsync.receiver import messages
+from fidsync.receiver.messages import ReplicationState
+from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, get_plan_prefix
+from fidsync.repository.format.runs import Run, read_run
+from fidsync.repository.format.tables import PENDING, WEIGHTS
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import ObjectMissingError, verify_checksum
+from fidsync.repository.store.redundancy import get_copy_key
+
+_CONCURRENT_READ_COUNT = 16
+_MAX_HOLD_COUNT = 1000
+
+
+def summarize_manifest(manifest: Manifest) -> ReplicationState:
+    position, point, pending = manifest.position, manifest.newest_point, manifest.pending.files
+    return ReplicationState(
+        repository_id=manifest.repository_id,
+        sequence=manifest.sequence,
+        clock_ns=manifest.clock_ns,
+        epoch=manifest.epoch,
+        source_identity=manifest.source_identity,
+        consumer=manifest.consumer,
+        promoted=manifest.promoted,
+        position=position,
+        plan=manifest.plan,
+        plan_id=manifest.plan_id,
+        backfill=manifest.backfill,
+        last_point_id=manifest.last_point_id,
+        complete_point_id=point.point_id if point else 0,
+        complete_point_time_ns=point.cut_time_ns if point else 0,
+        damage=[
+            damage
+            for damage in manifest.damage
+            if damage.affects_point(manifest.epoch, manifest.last_point_id + 1)
+        ],
+        pending_file_count=len(pending.fids),
+        job_file_count=len(manifest.pending.job.fids),
+        job_bytes=manifest.pending.job.byte_count,
+        clearable_indexes=pending.start_indexes or (position.cut.indexes if position else []),
+    )
+
+
+def read_state(repository: Repository, request: messages.GetManifest) -> ReplicationState:
+    if request.plan_id is None:
+        return summarize_manifest(repository.read_manifest())
+    return summarize_manifest(repository.open_plan_view(request.plan_id).manifest)
+
+
+def put_object(repository: Repository, request: messages.PutObject) -> None:
+    if not request.key.startswith(DATA_PREFIX):
+        raise FidsyncError(f"object key {request.key!r} is outside {DATA_PREFIX}")
+    verify_checksum(request.key, request.data, request.checksum)
+    is_published_run = request.key.endswith(".parquet") and WEIGHTS.name not in request.key
+    for key in [request.key, *([get_copy_key(request.key)] if is_published_run else [])]:
+        # The primary site must not be able to overwrite history. A retry finds its own object.
+        if not repository.store.create(key, request.data):
+            verify_checksum(key, repository.store.get(key), request.checksum)
+
+
+def open_plan(repository: Repository, request: messages.OpenPlan) -> ReplicationState:
+    state = summarize_manifest(repository.open_plan(request.plan))
+    if state.plan_id != state.sequence:  # The request was repeated.
+        state = read_state(repository, messages.GetManifest(state.plan_id))
+    return replace(state, plan=None, position=None)
+
+
+def publish_window(repository: Repository, request: messages.Publish) -> ReplicationState:
+    runs = list(request.runs)
+    if repository.read_manifest().plan_id == request.plan_id:
+        for key, checksum in request.run_lists.items():
+            verify_checksum(key, data := repository.store.get(key), checksum)
+            runs += decode_msgpack(data, list[Run], f"object {key}")
+        _check_outputs(repository, request.plan_id, runs)
+    return summarize_manifest(
+        repository.publish_window(
+            request.plan_id, request.position, runs, request.stats, request.pending_changes
+        )
+    )
+
+
+def open_backfill(repository: Repository, request: messages.OpenBackfill) -> ReplicationState:
+    return summarize_manifest(repository.open_backfill(request.point_id, request.snapshot_name))
+
+
+def commit_backfill(repository: Repository, request: messages.CommitBackfill) -> ReplicationState:
+    batch = request.batch
+    if repository.read_manifest().backfill == batch.job:
+        # A listing would include the outputs of all earlier batches.
+        keys = _list_output_keys(repository, batch.job.job_id, batch.runs)
+        with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
+            list(executor.map(lambda key: repository.store.get_range(key, 0, 1), keys))
+            frames = executor.map(functools.partial(read_run, repository.store), batch.runs)
+            fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in frames)
+        # The primary site must not be able to alter what a published point has as exact.
+        pending = repository.open_plan_view(batch.job.job_id).read_rows(PENDING, fids)
+        if exact_fids := fids - to_bitmap(pending["fid"]):
+            raise CorruptDataError(
+                f"FID {format_fid(exact_fids.min())} is not pending in point {batch.job.point_id}"
+            )
+    return summarize_manifest(repository.commit_backfill(batch))
+
+
+def add_hold(repository: Repository, request: messages.AddHold) -> int:
+    holds = repository.read_manifest().holds
+    if len(holds) >= _MAX_HOLD_COUNT and request.label not in holds:
+        raise ConfigurationError(
+            f"the repository has {len(holds)} holds; remove some with `fidsync release`"
+        )
+    return repository.add_hold(request.label, request.point_id)
+
+
+def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) -> None:
+    """Detect a repository that lost objects, or was rolled back, while the plan was open."""
+    if keys := _list_output_keys(repository, plan_id, runs):
+        keys.difference_update(repository.store.list_keys(get_plan_prefix(plan_id)))
+    if keys:
+        raise ObjectMissingError(f"object {min(keys)} was stored, but has disappeared")
+
+
+def _list_output_keys(repository: Repository, plan_id: int, runs: Sequence[Run]) -> set[str]:
+    def list_new_packs(run: Run) -> list[str]:
+        pack_keys = repository.scanner.open_run(run).read_pack_usage()["pack_key"]
+        return pack_keys.filter(pack_keys.str.starts_with(get_plan_prefix(plan_id))).to_list()
+
+    with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
+        pack_keys = executor.map(list_new_packs, [run for run in runs if run.pack_key_range])
+        return {*(run.object_key for run in runs), *itertools.chain.from_iterable(pack_keys)}

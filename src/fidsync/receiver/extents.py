@@ -1,0 +1,115 @@
+"""Compares, shares and replaces the extents of files, without sending their rows."""
+
+import itertools
+from collections.abc import Iterator
+
+import polars as pl
+from blake3 import blake3
+
+from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.changelog.ranges import END, align_ranges, clip_ranges, subtract_ranges
+from fidsync.receiver.messages import HashRanges, LookupIntactChunks, ReplaceChunks
+from fidsync.receiver.tasks import TaskOutput, TaskResult, decode_frame, encode_frame
+from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import HASH_BYTES
+from fidsync.repository.store.redundancy import put_redundant
+
+HASHED_RANGE_SCHEMA = pl.Schema({**RANGE_SCHEMA, "hash": pl.Binary()})
+
+_MAX_READ_AMPLIFICATION = 16  # A small overwrite in a large chunk has probably changed its bytes.
+_READ_BATCH_BYTES = 32 << 20
+
+_CHUNK_LENGTH = pl.coalesce("chunk_length", "length")
+
+
+def hash_ranges(repository: Repository, request: HashRanges) -> bytes:
+    ranges = decode_frame(request.ranges)
+    chunks = _clip_chunks(_open_view(repository, request).read_chunks(ranges), ranges)
+    owners = ranges[chunks["range_index"]]
+    chunks = chunks.with_columns(start=owners["offset"], is_damaged=owners["is_damaged"])
+    is_whole = pl.col("chunk_length").is_null() & (pl.col("offset") == pl.col("start"))
+    is_known = is_whole & pl.col("range_index").is_unique() & ~pl.col("is_damaged")
+    is_cheap = _CHUNK_LENGTH.sum() <= _MAX_READ_AMPLIFICATION * pl.col("length").sum()
+    unknown = chunks.filter(~is_known & (pl.col("is_damaged") | is_cheap.over("range_index")))
+
+    rows = []
+    parts = zip(
+        unknown.select("fid", "start", "offset").iter_rows(),
+        _read_chunks(repository, unknown),
+        strict=True,
+    )
+    for (fid, start), range_parts in itertools.groupby(parts, lambda part: part[0][:2]):
+        hasher, end = blake3(), start
+        for (_, _, offset), data in range_parts:
+            if data is None:
+                break
+            hasher.update(bytes(offset - end)).update(data)
+            end = offset + len(data)
+        else:
+            rows.append((fid, start, end - start, hasher.digest(HASH_BYTES)))
+    known = chunks.filter(is_known).select(HASHED_RANGE_SCHEMA.names())
+    return encode_frame(pl.concat([known, pl.DataFrame(rows, HASHED_RANGE_SCHEMA, orient="row")]))
+
+
+def lookup_intact_chunks(repository: Repository, request: LookupIntactChunks) -> bytes:
+    ranges = decode_frame(request.ranges)
+    chunks = _clip_chunks(_open_view(repository, request).read_chunks(ranges), ranges)
+    is_lost = pl.Series(
+        [data is None for data in _read_chunks(repository, chunks)], dtype=pl.Boolean
+    )
+    return encode_frame(chunks.join(chunks.filter(is_lost), on="range_index", how="anti"))
+
+
+def replace_chunks(repository: Repository, request: ReplaceChunks) -> TaskResult:
+    cleared, added = decode_frame(request.cleared), decode_frame(request.chunks)
+    view = repository.open_plan_view(request.window.plan_id)
+    old = view.read_chunks(align_ranges(cleared, BLOCK_BYTES))
+    # Every row of a changed block is written again. The result is then the same if a concurrent
+    # compaction coalesces the block's older rows.
+    old = _clip_chunks(old, align_ranges(clip_ranges(old, cleared), BLOCK_BYTES))
+    kept = _clip_chunks(old, subtract_ranges(old, cleared))
+    live_keys = pl.concat([rows.select(CHUNKS.key_columns) for rows in (kept, added)])
+    deleted_keys = old.select(CHUNKS.key_columns).join(live_keys, CHUNKS.key_columns, "anti")
+    output = TaskOutput(
+        request.window, lambda key, data: put_redundant(repository.store, key, data)
+    )
+    output.write_rows(CHUNKS, kept, added, deleted_keys.with_columns(deleted=True))
+    return TaskResult(output.runs)
+
+
+def _open_view(repository: Repository, request: HashRanges | LookupIntactChunks) -> View:
+    view = repository.open_plan_view(request.plan_id)
+    if request.point_id is None:
+        return view
+    # The plan pins the pack of every row in its base, even if the point is not retained.
+    base = view.manifest
+    return View(repository.catalog, repository.scanner, base, base.epoch, request.point_id)
+
+
+def _clip_chunks(chunks: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
+    """Return rows for the parts of `chunks` in `ranges`, with the column `range_index`."""
+    parts = clip_ranges(chunks.with_columns(chunk_length=_CHUNK_LENGTH), ranges)
+    is_slice = pl.col("length") < pl.col("chunk_length")
+    offset_in_chunk = pl.col("offset_in_chunk").fill_null(0) + pl.col("skipped_bytes")
+    return parts.with_columns(
+        chunk_length=pl.when(is_slice).then("chunk_length"),
+        offset_in_chunk=pl.when(is_slice).then(offset_in_chunk),
+        resets_file=False,
+    ).drop("skipped_bytes")
+
+
+def _read_chunks(repository: Repository, chunks: pl.DataFrame) -> Iterator[bytes | None]:
+    """Yield the data of each row, or None if it is damaged."""
+    # The loss of a run can expose older rows that overlap the newer ones.
+    is_same_file = pl.col("fid") == pl.col("fid").shift()
+    chunks = chunks.with_columns(
+        overlaps=is_same_file & (pl.col("offset") < END.shift()),
+        batch_index=_CHUNK_LENGTH.cum_sum() // _READ_BATCH_BYTES,
+    )
+    for batch in chunks.partition_by("batch_index"):
+        results = read_intact_chunks(repository.store, batch)
+        for data, overlaps in zip(results, batch["overlaps"], strict=True):
+            yield None if overlaps else data

@@ -1,0 +1,42 @@
+"""The function that executes each request on a repository."""
+
+from collections.abc import Callable
+from typing import Any
+
+from fidsync.receiver import commits, extents, lookups, messages, predecessors
+from fidsync.receiver.reduce import reduce_weights
+from fidsync.receiver.selection import select_inodes
+from fidsync.repository.query.pending import find_exact_point
+from fidsync.repository.repository import Repository
+
+
+def _find_exact_point(repository: Repository, request: messages.FindExactPoint) -> int | None:
+    _, point = repository.chain.apply_to_newest(
+        lambda manifest: find_exact_point(repository, manifest, request.paths, request.min_point_id)
+    )
+    return point.point_id if point else None
+
+
+HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
+    messages.GetManifest: commits.read_state,
+    messages.OpenPlan: commits.open_plan,
+    messages.Publish: commits.publish_window,
+    messages.OpenBackfill: commits.open_backfill,
+    messages.CommitBackfill: commits.commit_backfill,
+    messages.AddHold: commits.add_hold,
+    messages.FindExactPoint: _find_exact_point,
+    messages.PutObject: commits.put_object,
+    messages.GetObject: lambda repository, request: repository.store.get(request.key),
+    messages.ListKeys: lambda repository, request: repository.store.list_keys(request.prefix),
+    messages.LookupInodes: lookups.lookup_inodes,
+    messages.LookupAncestors: lookups.lookup_ancestors,
+    messages.ListWindowRanges: lookups.list_window_ranges,
+    messages.ListJobRanges: lookups.list_job_ranges,
+    messages.SelectInodes: select_inodes,
+    messages.HashRanges: extents.hash_ranges,
+    messages.LookupIntactChunks: extents.lookup_intact_chunks,
+    messages.ReplaceChunks: extents.replace_chunks,
+    messages.FindPredecessors: predecessors.find_predecessors,
+    messages.FindOriginals: predecessors.find_originals,
+    messages.ReduceTask: reduce_weights,
+}

@@ -1,0 +1,71 @@
+"""Lookups of inodes, links and pending ranges in the base of a plan or a backfill job."""
+
+import polars as pl
+from blake3 import blake3
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import read_ancestor_links
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
+from fidsync.receiver import messages
+from fidsync.receiver.messages import PendingPage
+from fidsync.receiver.tasks import encode_frame
+from fidsync.repository.format.tables import PENDING
+from fidsync.repository.query.links import read_links
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import HASH_BYTES
+
+_PENDING_PAGE_FILE_COUNT = 20_000
+
+
+def hash_xattrs(inodes: pl.DataFrame) -> pl.Series:
+    """Return a bounded substitute for the column `xattrs`, for comparisons between hosts."""
+    return inodes["xattrs"].map_elements(lambda data: blake3(data).digest(HASH_BYTES), pl.Binary)
+
+
+def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> messages.BaseInodes:
+    view = repository.open_plan_view(request.plan_id)
+    pending, all_fids = view.manifest.pending, request.fids | request.optional_fids
+    job_fids = all_fids & pending.job.fids
+    pending_fids = job_fids | (all_fids & pending.later.fids)
+    inodes = view.read_inodes(request.fids | pending_fids)
+    rows = encode_frame(inodes.with_columns(hash_xattrs(inodes)))
+    return messages.BaseInodes(rows, pending_fids, job_fids)
+
+
+def lookup_ancestors(repository: Repository, request: messages.LookupAncestors) -> bytes:
+    view = repository.open_plan_view(request.plan_id)
+    return encode_frame(read_ancestor_links(lambda fids: read_links(view, fids), request.fids))
+
+
+def list_window_ranges(repository: Repository, request: messages.ListWindowRanges) -> PendingPage:
+    view = repository.open_plan_view(request.plan_id)
+    pending, fids = view.manifest.pending, BitMap64()
+    unowned = pending.later.fids - pending.job.fids
+    readable = unowned - pending.unreadable_fids
+    for preferred in (pending.priority_fids, request.changed_fids, readable, unowned):
+        fids |= take_first_fids((preferred & unowned) - fids, _PENDING_PAGE_FILE_COUNT - len(fids))
+    return _read_pending_page(view, fids, None)
+
+
+def list_job_ranges(repository: Repository, request: messages.ListJobRanges) -> PendingPage:
+    view = repository.open_plan_view(request.plan_id)
+    priority_fids = view.manifest.pending.priority_fids
+    if request.is_priority:
+        fids = slice_fids(priority_fids, request.start_fid, MAX_FID)
+    else:
+        # Unlike the manifest's sets, the table has the files that later windows deleted.
+        fids = BitMap64()
+        for page in view.scan_table(PENDING, (request.start_fid,)):
+            fids |= to_bitmap(page["fid"].filter(page["length"] > 0)) - priority_fids
+            if len(fids) > _PENDING_PAGE_FILE_COUNT:
+                break
+    next_fid = fids[_PENDING_PAGE_FILE_COUNT] if len(fids) > _PENDING_PAGE_FILE_COUNT else None
+    return _read_pending_page(view, take_first_fids(fids, _PENDING_PAGE_FILE_COUNT), next_fid)
+
+
+def _read_pending_page(view: View, fids: BitMap64, next_fid: int | None) -> PendingPage:
+    rows = view.read_rows(PENDING, fids).filter(pl.col("length") > 0)
+    priority_fids = fids & view.manifest.pending.priority_fids
+    return PendingPage(fids, encode_frame(rows), priority_fids, next_fid)

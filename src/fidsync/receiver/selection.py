@@ -1,0 +1,117 @@
+"""Searches of the backup for the inodes that a window must read although no record names them."""
+
+import functools
+import re
+from collections.abc import Callable
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import select_fids, to_bitmap
+from fidsync.changelog.fid import ROOT_FID, slice_fids, take_first_fids, union_bitmaps
+from fidsync.changelog.matching import LinkedPaths
+from fidsync.patterns import compile_patterns
+from fidsync.receiver import messages
+from fidsync.receiver.messages import FidPage
+from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.tables import (
+    CHUNKS,
+    ENTRIES,
+    INODES,
+    PARENTS,
+    PENDING,
+    TABLES,
+    Table,
+)
+from fidsync.repository.query.links import read_links
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+_PAGE_FID_COUNT = 500_000
+
+_LITERAL_PATH = re.compile(r"(/[^/*?[\\ ]+)+/?")
+
+
+def select_inodes(repository: Repository, request: messages.SelectInodes) -> FidPage:
+    view, start_fid = repository.open_plan_view(request.plan_id), request.start_fid
+    match request.selection:
+        case messages.RecentInodes(seconds):
+            return FidPage(_select_recent(repository, view, seconds), None)
+        case messages.OrphanInodes():
+            page = _scan_fids(view, INODES, start_fid)
+            linked_fids = to_bitmap(read_links(view, page.fids)["fid"]) | BitMap64([ROOT_FID])
+            return FidPage(page.fids - linked_fids, page.next_fid)
+        case messages.IncludedInodes(patterns):
+            return _select_included(view, patterns, start_fid)
+        case messages.DamagedInodes(object_key):
+            damage = {damage.object_key: damage for damage in view.manifest.damage}[object_key]
+            return _select_damaged(view, damage, max(start_fid, damage.first_fid))
+
+
+def _select_recent(repository: Repository, view: View, seconds: float) -> BitMap64:
+    points = repository.catalog.scan_points(view.manifest)
+    start_clock_ns = next(points).clock_ns - seconds * 1e9
+    start_id = next((point.point_id for point in points if point.clock_ns < start_clock_ns), 0)
+    pages = view.scan_changes(INODES, start_id)
+    # A walk also writes the rows of old files. Clients' clocks can differ from the coordinator's.
+    min_time_ns = view.point.cut_time_ns - int(3 * seconds * 1e9)
+    return union_bitmaps(select_fids(page, pl.col("ctime_ns") > min_time_ns) for page in pages)
+
+
+def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage:
+    matcher, old_patterns = compile_patterns(patterns), view.point.exclude_patterns
+    # The removal of a literal path needs no search, however much the path holds.
+    paths = [p for p in old_patterns if p not in patterns and _LITERAL_PATH.fullmatch(p)]
+    if matcher.includes_matches(compile_patterns(p for p in old_patterns if p not in paths)):
+        return FidPage(BitMap64(filter(None, (_resolve_path(view, p) for p in paths))), None)
+    page = _scan_fids(
+        view, INODES, start_fid, lambda rows: rows.filter(rows["data_version"].is_null())
+    )
+    linked_paths = LinkedPaths(functools.partial(read_links, view), page.fids)
+    return FidPage(page.fids - linked_paths.select_excluded(patterns), page.next_fid)
+
+
+def _resolve_path(view: View, path: str) -> int | None:
+    fid: int | None = ROOT_FID
+    for name in path.encode(errors="surrogateescape").strip(b"/").split(b"/"):
+        fid = fid and view.lookup_entry(fid, name)
+    return fid
+
+
+def _select_damaged(view: View, damage: Damage, start_fid: int) -> FidPage:
+    fids, last_fid = damage.fids, damage.last_fid
+    if fids is None:
+        # The lost rows may have added these FIDs to one table, or removed them from it.
+        tables = {TABLES[damage.table], PARENTS if damage.table == INODES.name else INODES}
+        fids = BitMap64([ROOT_FID])
+        if damage.table == PENDING.name and (position := view.manifest.position):
+            tables, fids = {PENDING}, view.manifest.pending.files.fids | position.unread_fids
+        for page in (_scan_fids(view, table, start_fid) for table in tables):
+            fids |= page.fids
+            last_fid = last_fid if page.next_fid is None else min(last_fid, page.next_fid - 1)
+        if PARENTS in tables and not view.manifest.has_parent_index:
+            fids |= union_bitmaps(to_bitmap(rows["fid"]) for rows in view.scan_table(ENTRIES))
+    fids = slice_fids(fids, start_fid, last_fid)
+    if len(fids) > _PAGE_FID_COUNT:
+        fids = take_first_fids(fids, _PAGE_FID_COUNT)
+        last_fid = fids.max()
+    if damage.fids is None and damage.table == CHUNKS.name:
+        # A file whose data changed after a complete point has a later inode row.
+        is_unchanged = pl.col("point_id") <= damage.complete_point_id
+        fids -= select_fids(view.read_inodes(fids), is_unchanged)
+    return FidPage(fids, last_fid + 1 if last_fid < damage.last_fid else None)
+
+
+def _scan_fids(
+    view: View,
+    table: Table,
+    start_fid: int,
+    filter_rows: Callable[[pl.DataFrame], pl.DataFrame] = lambda rows: rows,
+) -> FidPage:
+    """Return the first key column of a bounded number of rows."""
+    fids, row_count = BitMap64(), 0
+    for rows in view.scan_table(table, (start_fid,)):
+        fids |= to_bitmap(filter_rows(rows).to_series())
+        if (row_count := row_count + len(rows)) >= _PAGE_FID_COUNT:
+            return FidPage(fids, rows.item(-1, 0) + 1)
+    return FidPage(fids, None)

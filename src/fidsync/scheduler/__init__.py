@@ -1,0 +1,1 @@
+"""Runs idempotent tasks concurrently."""

@@ -1,0 +1,159 @@
+"""A backfill job: copies what is pending in one partial point from its snapshot, in batches.
+
+Its rows carry the ID of that point. It copies only data, and reads no inode and no directory.
+"""
+
+import itertools
+import logging
+import math
+import sys
+from collections.abc import Iterator
+from typing import cast
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.ranges import subtract_ranges
+from fidsync.receiver.messages import CommitBackfill, ListJobRanges, PendingPage, ReplicationState
+from fidsync.receiver.tasks import TaskOutput, WindowId, decode_frame
+from fidsync.repository.backfill import BackfillBatch
+from fidsync.repository.format.pending import PendingChanges
+from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
+from fidsync.repository.publication import StalePlanError
+from fidsync.sender.coordinator.data import MAX_TASK_BYTES, create_chunk_task, find_predecessors
+from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
+from fidsync.sender.coordinator.pending import (
+    SpanQueue,
+    list_remaining_ranges,
+    merge_spans,
+    replace_rows,
+    select_spans,
+)
+from fidsync.sender.tasks.context import Backup
+from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
+from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
+from fidsync.source.interface import Source
+
+logger = logging.getLogger(__name__)
+
+_COMMIT_INTERVAL_SECONDS = 1.0
+_TASK_SECONDS = 2.0  # A failure loses the running tasks, so their size follows the link's speed.
+
+
+class BackfillJob:
+    def __init__(
+        self, executor: Executor, source: Source, state: ReplicationState, sender_count: int
+    ) -> None:
+        """`state` is the reply to `OpenBackfill`."""
+        assert state.backfill is not None
+        self.remaining_bytes = state.job_bytes
+        self.sent_bytes = 0
+        self._job = job = state.backfill
+        self._executor = executor
+        self._slot_count = sender_count * TASKS_PER_SERVER
+        self._window = WindowId(
+            job.job_id, job.point_id, job.snapshot_name, job.unavailable_servers
+        )
+        self._snapshot = source.open_snapshot(job.snapshot_name, job.unavailable_servers)
+        self._rows = PENDING.schema.to_frame()  # Read, and still live.
+        self._task_bytes = 2 * BLOCK_BYTES
+        self._start_times: dict[int, tuple[float, int]] = {}  # With the size, by `id` of the task.
+
+    def run_batches(self) -> Iterator[ReplicationState]:
+        """Yield the state after each commit. The last one ends the job."""
+        completed: list[tuple[ChunkTask, ChunkResult]] = []
+        commit_time = self._executor.read_clock()
+        for task, result in self._executor.run_tasks(self._create_tasks()):
+            completed.append((cast(ChunkTask, task), result))
+            now, (start_time, size) = self._executor.read_clock(), self._start_times.pop(id(task))
+            size = int(size * min(_TASK_SECONDS / max(now - start_time, 1e-9), 4))
+            self._task_bytes = min(max(size, BLOCK_BYTES), MAX_TASK_BYTES)
+            if now - commit_time >= _COMMIT_INTERVAL_SECONDS and self._start_times:
+                yield self._commit_batch(completed, is_last=False)
+                completed, commit_time = [], now
+        yield self._commit_batch(completed, is_last=True)
+
+    def _create_tasks(self) -> Iterator[ChunkTask]:
+        for page in itertools.chain(self._read_pages(True), self._read_pages(False)):
+            rows = decode_frame(page.rows)
+            self._rows = pl.concat([self._rows, rows])
+            spans = merge_spans(rows, SPAN_SCHEMA.to_frame())
+            self.remaining_bytes -= count_data_bytes(rows) - count_data_bytes(spans)
+            predecessors = find_predecessors(
+                self._executor, self._window, self._snapshot, spans, {}
+            )
+            queue = SpanQueue(spans, BitMap64())
+            queued_bytes = queue.estimate_bytes()
+            while len(queue.spans):
+                # The last tasks shrink, so that all senders finish together.
+                size = min(self._task_bytes, max(queued_bytes // self._slot_count, BLOCK_BYTES))
+                queued_bytes -= size
+                task = create_chunk_task(
+                    self._window, queue.take_spans(size), predecessors, math.inf
+                )
+                self._start_times[id(task)] = self._executor.read_clock(), size
+                yield task
+
+    def _read_pages(self, is_priority: bool) -> Iterator[PendingPage]:
+        start_fid: int | None = 0
+        while start_fid is not None:
+            page = self._executor.call(ListJobRanges(self._job.job_id, start_fid, is_priority))
+            if page.fids:
+                yield page
+            start_fid = page.next_fid
+
+    def _commit_batch(
+        self, completed: list[tuple[ChunkTask, ChunkResult]], is_last: bool
+    ) -> ReplicationState:
+        job, result = self._job, ChunkResult().merge_results(result for _, result in completed)
+        assigned = pl.concat(
+            [SPAN_SCHEMA.to_frame(), *(decode_frame(t.spans) for t, _ in completed)]
+        )
+        copied = subtract_ranges(assigned, list_remaining_ranges(result))
+        fids = to_bitmap(assigned["fid"])
+        rows = self._rows.filter(is_in_bitmap(fids))
+        spans = merge_spans(rows, SPAN_SCHEMA.to_frame())
+        remaining = select_spans(spans, subtract_ranges(spans, copied))
+        rows, versions = replace_rows(rows, remaining, result, job.batch_id, job.point_id)
+        self._rows = pl.concat([self._rows.filter(~is_in_bitmap(fids)), rows], rechunk=True)
+        self.remaining_bytes -= count_data_bytes(spans) - count_data_bytes(remaining)
+        self.sent_bytes += result.stats.sent_bytes
+
+        output = TaskOutput(self._window, self._executor.put_object)
+        output.write_rows(PENDING, versions)
+        batch = BackfillBatch(
+            job=job,
+            runs=result.runs + output.runs,
+            changes=PendingChanges(
+                resolved_fids=fids - to_bitmap(rows["fid"]), unreadable_fids=result.unreadable_fids
+            ),
+            remaining_file_count=self._rows["fid"].n_unique(),
+            remaining_bytes=count_data_bytes(self._rows)
+            if is_last
+            else max(self.remaining_bytes, 0),
+            is_last=is_last,
+        )
+        state = self._executor.call(CommitBackfill(batch))
+        fields = {"point_id": job.point_id, "sent_bytes": result.stats.sent_bytes}
+        logger.info("backfill ended" if is_last else "backfill committed", extra=fields)
+        if not is_last:
+            if not state.backfill or state.backfill.job_id != job.job_id:
+                raise StalePlanError(f"backfill job {job.job_id} was superseded")
+            self._job = state.backfill
+        return state
+
+
+def abandon_job(backup: Backup, state: ReplicationState) -> ReplicationState:
+    """End the open job and leave its point partial. What it has committed stays."""
+    while job := state.backfill:  # A batch that was in flight can precede this one.
+        batch = BackfillBatch(
+            job=job,
+            runs=[],
+            changes=PendingChanges(),
+            remaining_file_count=sys.maxsize,  # Unknown, so the points keep their counts.
+            remaining_bytes=state.job_bytes,
+            is_last=True,
+        )
+        state = backup.call(CommitBackfill(batch))
+    return state

@@ -1,0 +1,119 @@
+"""The first step of a window: finds the FIDs that may differ from the base, and why."""
+
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.dirty import DirtySet, union_dirty_sets
+from fidsync.changelog.merge import MissingRecordsError
+from fidsync.patterns import compile_patterns
+from fidsync.receiver.messages import IncludedInodes, RecentInodes, ReplicationState
+from fidsync.repository.format.position import ResumePosition, Walk
+from fidsync.sender.coordinator.budget import Budget
+from fidsync.sender.coordinator.migration import MigrationEffects, find_migration_effects
+from fidsync.sender.coordinator.rebuild import Rebuild, select_rebuild
+from fidsync.sender.coordinator.steps import InodeHints, WindowSteps
+from fidsync.sender.coordinator.walk import add_subtrees, get_walk, is_active
+from fidsync.sender.tasks.messages import InodeTask, ScanResult
+from fidsync.source.interface import Snapshot
+
+# Clients can write back cached data this long after the change that a record or a cut has shown.
+_WRITE_BACK_SECONDS = 600.0
+
+
+class UnknownChangesError(MissingRecordsError):
+    """Records are missing and the source cannot list its changes, so only a full walk helps."""
+
+
+class Changes(NamedTuple):
+    scan: ScanResult  # Without runs if the records are incomplete.
+    dirty: DirtySet
+    migration: MigrationEffects
+    rebuild: Rebuild
+    walk: Walk
+    hints: InodeHints
+    listed_directories: BitMap64  # Compared by listing. It can include other inodes.
+    unread_fids: BitMap64  # Earlier windows could not read these inodes.
+    recheck_fids: BitMap64  # For the next window.
+
+
+def find_changes(
+    steps: WindowSteps, state: ReplicationState, snapshot: Snapshot, budget: Budget
+) -> Changes:
+    plan, base = steps.plan, state.position
+    scan = steps.scan_logs()
+    recheck_fids = scan.recheck_fids | plan.cut.open_fids | plan.excluded_fids
+    unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
+    if plan.starts_full_walk or plan.lists_changed_inodes:
+        # The weights of an entry have a valid sum only over all records of the window.
+        scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
+    if plan.lists_changed_inodes and base:
+        if (changed_fids := snapshot.list_changed_inodes(base.cut.unlogged_cursor)) is None:
+            raise UnknownChangesError(
+                f"{plan.walk_reason or 'a metadata server has restarted'}, "
+                "and the source cannot list its changes"
+            )
+        unrecorded_fids = changed_fids | removed_fids  # The source lists no deleted inode.
+    [dirty] = scan.dirty_sets
+    migration = find_migration_effects(snapshot, dirty, base)
+    rebuild, walk = select_rebuild(steps, state), get_walk(plan, base.walk if base else None)
+    unrecorded_fids |= migration.directories
+
+    compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
+    compared_fids |= plan.cut.open_fids | plan.excluded_fids
+    unread_fids = BitMap64()
+    if base:
+        unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
+        compared_fids |= base.recheck_fids | _select_retried(steps, base, snapshot, unread_fids)
+        if not compile_patterns(plan.exclude_patterns).includes_matches(
+            compile_patterns(base.exclude_patterns)
+        ):
+            included_fids = steps.select_inodes(IncludedInodes(plan.exclude_patterns))
+            walk = add_subtrees(walk, BitMap64(), included_fids)
+    fids = (dirty.fids | compared_fids) - (dirty.created & dirty.removed)
+    # In these cases the backup can lack the data of a file that a record merely names.
+    if not base or is_active(walk) or base.exclude_patterns or unread_fids or state.damage:
+        compared_fids = fids
+
+    template = InodeTask(
+        window=steps.window,
+        fids=fids,
+        created_fids=dirty.created,
+        truncated_fids=dirty.truncated,
+        written_fids=dirty.written - plan.excluded_fids,
+        compared_fids=compared_fids,
+        open_fids=plan.cut.open_fids,
+        excluded_fids=plan.excluded_fids,
+        damaged_fids=rebuild.unverified_fids,
+        unverified_fids=rebuild.unverified_fids,
+        unverified_range=rebuild.unverified_range,
+        exclude_patterns=plan.exclude_patterns,
+        priority_patterns=plan.priority_patterns,
+        walk_point_id=walk.start_point_id,
+        max_data_seconds=0 if budget.is_priority_only else budget.settings.window_budget_seconds,
+    )
+    return Changes(
+        scan=scan,
+        dirty=dirty,
+        migration=migration,
+        rebuild=rebuild,
+        walk=walk,
+        hints=InodeHints(template, rebuild.has_lost_inodes),
+        listed_directories=scan.flagged_directories | unrecorded_fids | rebuild.directories,
+        unread_fids=unread_fids,
+        recheck_fids=recheck_fids - dirty.removed,
+    )
+
+
+def _select_retried(
+    steps: WindowSteps, base: ResumePosition, snapshot: Snapshot, unread_fids: BitMap64
+) -> BitMap64:
+    """Return the FIDs whose state depends on which storage servers are available."""
+    servers, old_servers = steps.plan.cut.unavailable_servers, base.cut.unavailable_servers
+    if servers and servers == old_servers:
+        return (unread_fids - snapshot.select_unavailable(unread_fids)) | base.unreadable_fids
+    if set(servers) <= set(old_servers):
+        return unread_fids
+    # A server may have received writes after its last cut, which only it could report.
+    recent_fids = steps.select_inodes(RecentInodes(_WRITE_BACK_SECONDS))
+    return unread_fids | snapshot.select_unavailable(recent_fids)

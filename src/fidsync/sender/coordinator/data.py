@@ -1,0 +1,146 @@
+"""The data step of a window: copies spans until its budget is spent, and defers the rest."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.receiver.messages import FindPredecessors, ListWindowRanges, Predecessor
+from fidsync.receiver.tasks import WindowId, decode_frame, encode_frame
+from fidsync.repository.format.pending import PendingChanges
+from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
+from fidsync.sender.coordinator.budget import Budget
+from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
+from fidsync.sender.coordinator.pending import (
+    SpanQueue,
+    list_remaining_ranges,
+    merge_spans,
+    replace_rows,
+    select_spans,
+)
+from fidsync.sender.coordinator.steps import Metadata, WindowSteps
+from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
+from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, count_data_bytes
+from fidsync.source.interface import Snapshot
+
+MAX_TASK_BYTES = 128 * BLOCK_BYTES
+_MIN_TASK_BYTES = 8 * BLOCK_BYTES
+# A search by name takes milliseconds, so it is limited to the files with the most new data.
+_MIN_PREDECESSOR_SEARCH_BYTES = 2 * BLOCK_BYTES
+_MAX_PREDECESSOR_SEARCHES = 32
+
+
+class DataResult(NamedTuple):
+    chunks: ChunkResult
+    pending_versions: pl.DataFrame
+    pending_changes: PendingChanges
+    skipped_fids: BitMap64  # They have pending ranges, and their inode could not be read.
+
+
+def copy_data(
+    steps: WindowSteps,
+    snapshot: Snapshot,
+    metadata: Metadata,
+    budget: Budget,
+    has_unowned_ranges: bool,
+) -> DataResult:
+    """Copy the window's spans, and the pending ranges that the backfill job does not own."""
+    inodes, executor = metadata.inodes, steps.executor
+    rows, loaded_fids, priority_fids = PENDING.schema.to_frame(), BitMap64(), inodes.priority_fids
+    if not inodes.spans and not has_unowned_ranges:
+        changes = PendingChanges(resolved_fids=inodes.obsolete_fids)
+        return DataResult(ChunkResult(), rows, changes, BitMap64())
+    spans = pl.concat([SPAN_SCHEMA.to_frame(), *map(decode_frame, inodes.spans)], rechunk=True)
+    loaded_bytes, skipped_fids = 0, BitMap64()
+    if has_unowned_ranges:
+        page = executor.call(ListWindowRanges(steps.plan_id, inodes.pending_fids))
+        skipped_fids = page.fids & inodes.unread_fids
+        loaded_fids, priority_fids = page.fids - skipped_fids, priority_fids | page.priority_fids
+        if budget.is_priority_only:
+            loaded_fids &= priority_fids
+        rows = decode_frame(page.rows).filter(is_in_bitmap(loaded_fids))
+        loaded_bytes, rows = (
+            count_data_bytes(rows),
+            rows.filter(~is_in_bitmap(inodes.obsolete_fids)),
+        )
+        spans = merge_spans(rows, spans)
+
+    # Data of a file is written only together with all its pending ranges. The job would otherwise
+    # add older rows where this window found the base to be up to date.
+    is_deferred = is_in_bitmap(
+        (inodes.pending_fids - inodes.obsolete_fids - loaded_fids) | inodes.job_fids
+    )
+    if budget.is_priority_only:
+        is_deferred |= ~is_in_bitmap(priority_fids)
+    queue = SpanQueue(spans.filter(~is_deferred), priority_fids)
+    predecessors = _list_replaced_files(metadata, to_bitmap(queue.spans["fid"]))
+    predecessors |= find_predecessors(executor, steps.window, snapshot, queue.spans, predecessors)
+    result = ChunkResult().merge_results(
+        result
+        for _, result in executor.run_tasks(_create_tasks(steps, queue, predecessors, budget))
+    )
+
+    unstarted = (frame[RANGE_SCHEMA.names()] for frame in (queue.spans, spans.filter(is_deferred)))
+    remaining = select_spans(spans, pl.concat([list_remaining_ranges(result), *unstarted]))
+    versions = rows
+    if len(rows) or len(remaining):
+        _, versions = replace_rows(rows, remaining, result, steps.plan_id, steps.plan.point_id)
+    remaining_fids = to_bitmap(remaining["fid"])
+    changes = PendingChanges(
+        added_fids=remaining_fids,
+        resolved_fids=(loaded_fids | inodes.obsolete_fids) - remaining_fids,
+        priority_fids=priority_fids & remaining_fids,
+        unreadable_fids=result.unreadable_fids,
+        added_bytes=count_data_bytes(remaining) - loaded_bytes,
+    )
+    return DataResult(result, versions, changes, skipped_fids)
+
+
+def find_predecessors(
+    executor: Executor,
+    window: WindowId,
+    snapshot: Snapshot,
+    spans: pl.DataFrame,
+    known: dict[int, Predecessor],
+) -> dict[int, Predecessor]:
+    """Search by name for the files with the most data in `spans`, except the `known` ones."""
+    files = spans.group_by("fid").agg(byte_count=DATA_BYTES.sum())
+    files = files.filter(
+        pl.col("byte_count") >= _MIN_PREDECESSOR_SEARCH_BYTES, ~is_in_bitmap(BitMap64(known))
+    )
+    if files.is_empty():
+        return {}
+    largest = files.top_k(_MAX_PREDECESSOR_SEARCHES, by=["byte_count", "fid"])
+    links = snapshot.list_links(to_bitmap(largest["fid"]))
+    entries = {fid: (parent_fid, name) for parent_fid, name, fid in links.iter_rows()}
+    return executor.call(FindPredecessors(window.plan_id, entries))
+
+
+def create_chunk_task(
+    window: WindowId, spans: pl.DataFrame, predecessors: dict[int, Predecessor], max_seconds: float
+) -> ChunkTask:
+    fids = sorted(predecessors.keys() & spans["fid"].to_list())
+    return ChunkTask(window, encode_frame(spans), {f: predecessors[f] for f in fids}, max_seconds)
+
+
+def _create_tasks(
+    steps: WindowSteps, queue: SpanQueue, predecessors: dict[int, Predecessor], budget: Budget
+) -> Iterator[ChunkTask]:
+    slot_count = steps.plan.task_slot_count * TASKS_PER_SERVER
+    task_bytes = min(max(queue.estimate_bytes() // slot_count + 1, _MIN_TASK_BYTES), MAX_TASK_BYTES)
+    seconds = budget.data_seconds
+    deadline = steps.executor.read_clock() + seconds
+    while len(queue.spans) and seconds > 0:
+        yield create_chunk_task(steps.window, queue.take_spans(task_bytes), predecessors, seconds)
+        seconds = deadline - steps.executor.read_clock()
+
+
+def _list_replaced_files(metadata: Metadata, fids: BitMap64) -> dict[int, Predecessor]:
+    """Return the files whose names `fids` took over in this window."""
+    return {
+        new_fid: Predecessor(old_fid)
+        for frame in map(decode_frame, metadata.entries.replacements)
+        for new_fid, old_fid in frame.filter(is_in_bitmap(fids, "new_fid")).iter_rows()
+    }

@@ -1,0 +1,25 @@
+"""All that a window or a backfill job can do to other nodes."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Protocol, TypeVar
+
+from fidsync.receiver.tasks import TaskResult
+from fidsync.rpc.protocol import Request
+from fidsync.sender.tasks.context import Backup
+
+ResultT = TypeVar("ResultT", bound=TaskResult)
+
+TASKS_PER_SERVER = 3  # One reads, one computes and one uploads.
+
+
+class Executor(Backup, Protocol):
+    def run_tasks(
+        self, tasks: Iterable[Request[ResultT]]
+    ) -> Iterator[tuple[Request[ResultT], ResultT]]:
+        """Yield each task with its result, in any order. Tasks are taken only as they can start."""
+
+
+def collect_results(executor: Executor, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
+    """Return the results in the order of `tasks`."""
+    results = {id(task): result for task, result in executor.run_tasks(tasks)}
+    return [results[id(task)] for task in tasks]

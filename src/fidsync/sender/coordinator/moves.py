@@ -1,0 +1,48 @@
+"""Finds the renamed directories that must be walked, although no record names their content."""
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import derive_values, read_ancestor_links
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.matching import match_directories
+from fidsync.repository.format.position import Walk
+from fidsync.sender.coordinator.steps import WindowSteps
+from fidsync.source.interface import Snapshot
+
+
+def find_moved_subtrees(
+    steps: WindowSteps,
+    snapshot: Snapshot,
+    directories: BitMap64,
+    walk: Walk,
+    old_patterns: list[str],
+) -> tuple[BitMap64, BitMap64]:
+    """Return those of the renamed `directories` to compare, and those that lack data.
+
+    They have left a subtree that `walk` has not reached, or a path that excluded some of their
+    files.
+    """
+    if not directories or not (old_patterns or walk.subtree_fids):
+        return BitMap64(), BitMap64()
+    old_links = steps.lookup_ancestors(directories)
+    # The entries of a directory that a walk will list are outdated, so a directory can have no
+    # path in the base, or several. It is then treated as if it lacked data.
+    old_links = old_links.filter(old_links["fid"].is_unique())
+
+    def select_descendants(roots: BitMap64) -> BitMap64:
+        is_below = derive_values(
+            old_links, ROOT_FID in roots, lambda is_below, _, fid: is_below or fid in roots
+        )
+        return BitMap64(fid for fid in directories if is_below.get(fid, True))
+
+    missing_fids = select_descendants(walk.subtree_fids & walk.missing_fids)
+    if old_patterns:
+        old = match_directories(old_links, old_patterns)
+        new_links = read_ancestor_links(snapshot.list_links, directories)
+        new = match_directories(new_links, steps.plan.exclude_patterns)
+        missing_fids |= BitMap64(
+            fid
+            for fid in directories - missing_fids
+            if fid in new and not new[fid].includes_matches(old[fid])
+        )
+    return select_descendants(walk.subtree_fids), missing_fids

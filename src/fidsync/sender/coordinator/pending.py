@@ -1,0 +1,144 @@
+"""Turns `pending` rows into spans and back, and divides spans among tasks. No I/O."""
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_series
+from fidsync.changelog.ranges import (
+    MAX_FILE_BYTES,
+    Integers,
+    clip_ranges,
+    merge_ranges,
+    overlay_ranges,
+)
+from fidsync.receiver.tasks import decode_frame
+from fidsync.repository.format.tables import BLOCK_BYTES, PENDING, PendingReason
+from fidsync.sender.tasks.messages import ChunkResult
+from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes
+
+# The work of a task, as bytes of data: that of a span itself, and of the tombstones for a hole.
+_SPAN_COST_BYTES = 8 << 10
+_HOLE_BYTES_PER_COST_BYTE = 16 << 10
+_MAX_TASKS_PER_HOLE = 64
+
+
+def merge_spans(rows: pl.DataFrame, new_spans: pl.DataFrame) -> pl.DataFrame:
+    """Return disjoint spans that cover the `pending` rows and the newer spans."""
+    spans = pl.concat([rows.sort("point_id")[SPAN_SCHEMA.names()], new_spans])
+    files = spans.group_by("fid").agg(
+        pl.last("file_size"), pl.max("stored_size"), pl.min("changed_point_id")
+    )
+    overlay = overlay_ranges(
+        is_pending=spans,
+        has_data=clip_to_sizes(spans.filter("has_data"), files, "file_size"),
+        is_damaged=spans.filter("is_damaged"),
+    )
+    return overlay.join(files, on="fid", maintain_order="left")[SPAN_SCHEMA.names()]
+
+
+def select_spans(spans: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
+    return clip_ranges(spans, merge_ranges(ranges))[SPAN_SCHEMA.names()]
+
+
+def list_remaining_ranges(result: ChunkResult) -> pl.DataFrame:
+    return pl.concat([RANGE_SCHEMA.to_frame(), *map(decode_frame, result.remaining)])
+
+
+def replace_rows(
+    rows: pl.DataFrame, spans: pl.DataFrame, result: ChunkResult, batch_id: int, point_id: int
+) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Return the `pending` rows for `spans`, and the versions that turn `rows` into them."""
+    reason = (
+        pl.when(is_in_bitmap(result.unreadable_fids))
+        .then(pl.lit(PendingReason.UNREADABLE.value))
+        .when(is_in_bitmap(result.unavailable_fids))
+        .then(pl.lit(PendingReason.UNAVAILABLE.value))
+        .otherwise(pl.lit(PendingReason.DEFERRED.value))
+    )
+    columns = [*SPAN_SCHEMA, "reason"]
+    new_rows = PENDING.conform_rows(
+        spans.with_columns(reason=reason, batch_id=batch_id, point_id=point_id)
+    )
+    added = new_rows.join(rows, on=columns, how="anti")
+    removed = rows.join(new_rows, on=columns, how="anti")[PENDING.key_columns]
+    tombstones = PENDING.conform_rows(removed.with_columns(deleted=True))
+    kept = rows.join(new_rows, on=columns, how="semi")
+    return pl.concat([kept, added]), pl.concat([added, tombstones])
+
+
+def create_inode_rows(
+    fids: BitMap64, reasons: dict[PendingReason, BitMap64], obsolete_fids: BitMap64, point_id: int
+) -> pl.DataFrame:
+    """Return the rows of length 0 for `fids`. One that has none of the `reasons` is deleted."""
+    if not fids:
+        return PENDING.schema.to_frame()
+    reason = pl.coalesce(
+        pl.when(is_in_bitmap(members)).then(pl.lit(name.value)) for name, members in reasons.items()
+    )
+    return (
+        to_series(fids)
+        .to_frame()
+        .with_columns(
+            offset=0,
+            batch_id=0,
+            length=0,
+            changed_point_id=point_id,
+            reason=reason,
+            deleted=reason.is_null(),
+            resets_file=is_in_bitmap(obsolete_fids),
+        )
+    )
+
+
+class SpanQueue:
+    """Yields the spans of priority files first, and then those of the smallest changes."""
+
+    def __init__(self, spans: pl.DataFrame, priority_fids: BitMap64) -> None:
+        order = ~is_in_bitmap(priority_fids), DATA_BYTES.sum().over("fid"), "fid", "offset"
+        self.spans = spans.sort(*order) if len(spans) > 1 else spans
+        # Few of the blocks in a very large hole can have had data.
+        longest_hole = int(self._measure_holes(spans).max(initial=0))
+        self._hole_divisor = max(
+            _HOLE_BYTES_PER_COST_BYTE, longest_hole // (_MAX_TASKS_PER_HOLE * (128 << 20))
+        )
+
+    def estimate_bytes(self) -> int:
+        return int(self._estimate_costs(self.spans).sum())
+
+    def take_spans(self, task_bytes: int) -> pl.DataFrame:
+        """Remove about `task_bytes` of work. No block is divided."""
+        head = self.spans.head(task_bytes // _SPAN_COST_BYTES + 1)
+        costs = self._estimate_costs(head)
+        index = min(int(costs.cumsum().searchsorted(task_bytes)), len(head) - 1)
+        fid, offset, length, has_data = head.row(index)[:4]
+        free_bytes = max(task_bytes - int(costs[:index].sum()), 1)
+        end = offset + min(length, free_bytes * (1 if has_data else self._hole_divisor))
+        end += -end % BLOCK_BYTES
+        while index + 1 < len(self.spans):
+            next_fid, next_offset, next_length = self.spans.row(index + 1)[:3]
+            if next_fid != fid or next_offset >= end:
+                break
+            index, offset, length = index + 1, next_offset, next_length
+        taken, self.spans = self.spans[: index + 1], self.spans[index + 1 :]
+        if offset + length > end:
+            last = taken.tail(1)
+            rest = {"offset": end, "length": offset + length - end}
+            self.spans = pl.concat([last.with_columns(**rest).cast(SPAN_SCHEMA), self.spans])
+            taken = pl.concat(
+                [taken[:index], last.with_columns(length=end - offset).cast(SPAN_SCHEMA)]
+            )
+        return taken
+
+    def _estimate_costs(self, spans: pl.DataFrame) -> NDArray[np.float64]:
+        data_bytes = spans["length"].to_numpy() * spans["has_data"].to_numpy()
+        costs = self._measure_holes(spans) / self._hole_divisor + data_bytes + _SPAN_COST_BYTES
+        return np.asarray(costs, np.float64)
+
+    @staticmethod
+    def _measure_holes(spans: pl.DataFrame) -> Integers:
+        """A hole up to the largest offset only confirms that nothing follows the file's end."""
+        lengths = spans["length"].to_numpy()
+        is_bounded = spans["offset"].to_numpy() + lengths < MAX_FILE_BYTES
+        return np.where(is_bounded & ~spans["has_data"].to_numpy(), lengths, 0)

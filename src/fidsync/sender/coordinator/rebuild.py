@@ -1,0 +1,68 @@
+"""One window's share of rebuilding, from the source, what damage to the repository affected."""
+
+from typing import NamedTuple, cast
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.ranges import MAX_FILE_BYTES
+from fidsync.receiver.messages import DamagedInodes, OrphanInodes, ReplicationState, SelectInodes
+from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PENDING
+from fidsync.sender.coordinator.steps import WindowSteps
+
+_ORPHAN_CURSOR_KEY = "orphans"
+
+
+class Rebuild(NamedTuple):
+    fids: BitMap64  # To be compared. The other sets are subsets.
+    directories: BitMap64  # To be listed, if they are directories.
+    unverified_fids: BitMap64  # Their data is compared by hash,
+    unverified_range: tuple[int, int]  # at this offset and length.
+    has_lost_inodes: bool
+    cursors: dict[str, int | None]
+
+
+def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
+    base, plan = state.position, steps.plan
+    old_cursors = base.rebuild_cursors if base else {}
+    retried_fids = base.unverified_fids if base else BitMap64()
+    fids = {table.name: BitMap64() for table in (ENTRIES, INODES, CHUNKS, PENDING)}
+    cursors: dict[str, int | None] = {}
+    for damage in state.damage:
+        selection, start_fid = DamagedInodes(damage.object_key), old_cursors.get(damage.object_key)
+        page = steps.executor.call(SelectInodes(steps.plan_id, selection, start_fid or 0))
+        fids[damage.table] |= page.fids
+        cursors[damage.object_key] = page.next_fid
+
+    # A walk copies a changed inode before it lists its directory. If records that were lost then
+    # deleted that inode, no listing leads to it.
+    start_fid = old_cursors.get(_ORPHAN_CURSOR_KEY)
+    if base and base.walk and (plan.starts_full_walk or plan.lists_changed_inodes):
+        start_fid = 0 if base.walk.missing_fids else start_fid
+    if start_fid is not None:
+        page = steps.executor.call(SelectInodes(steps.plan_id, OrphanInodes(), start_fid))
+        fids[INODES.name] |= page.fids
+        cursors[_ORPHAN_CURSOR_KEY] = page.next_fid
+
+    unverified_fids = retried_fids | fids[CHUNKS.name] | fids[PENDING.name]
+    return Rebuild(
+        fids=unverified_fids | fids[ENTRIES.name] | fids[INODES.name],
+        directories=fids[ENTRIES.name],
+        unverified_fids=unverified_fids,
+        unverified_range=_get_damaged_range([] if retried_fids else state.damage),
+        has_lost_inodes=any(damage.table == INODES.name for damage in state.damage),
+        cursors=cursors,
+    )
+
+
+def _get_damaged_range(all_damage: list[Damage]) -> tuple[int, int]:
+    """One lost pack in the middle of a very large file must not cause all of it to be read."""
+    match all_damage:
+        case [Damage(table=CHUNKS.name) as damage] if damage.first_fid == damage.last_fid:
+            first_index, last_index = (
+                cast(int, key[1]) // BLOCK_BYTES
+                for key in (damage.first_row_key, damage.last_row_key)
+            )
+            if first_index:  # A row at offset 0 can have reset the whole file.
+                return first_index * BLOCK_BYTES, (last_index + 1 - first_index) * BLOCK_BYTES
+    return 0, MAX_FILE_BYTES

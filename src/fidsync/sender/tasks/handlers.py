@@ -1,0 +1,18 @@
+"""The function that executes each task on a sender."""
+
+from collections.abc import Callable
+from typing import Any
+
+from fidsync.receiver.tasks import TaskResult
+from fidsync.sender.tasks import messages
+from fidsync.sender.tasks.chunks import copy_chunks
+from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.inodes import copy_inodes
+from fidsync.sender.tasks.log_scan import list_directories, scan_segment
+
+HANDLERS: dict[type, Callable[[TaskContext, Any], TaskResult]] = {
+    messages.ScanTask: scan_segment,
+    messages.ListTask: list_directories,
+    messages.InodeTask: copy_inodes,
+    messages.ChunkTask: copy_chunks,
+}

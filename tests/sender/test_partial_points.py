@@ -1,0 +1,92 @@
+"""Neither a large file nor a failed one delays the protection of other subtrees."""
+
+import random
+
+import pytest
+
+from fidsync.sender.coordinator.budget import needs_whole_link
+from fidsync.sim.client import SimulatorClient
+from fidsync.sim.stats import read_stats
+from tests.support.backup import (
+    assert_backup_equals_source,
+    count_sent_bytes,
+    read_manifest,
+    sync_cluster,
+)
+from tests.support.waiting import wait_until
+
+SETTINGS = {"min_interval_seconds": 0.2, "max_frozen_fraction": 1, "window_budget_seconds": 0.05}
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    cluster = create_module_cluster({"replication": SETTINGS}, shards=1)
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/home")
+        client.mkdir("/output")
+    sync_cluster(cluster)
+    return cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with SimulatorClient(cluster.config) as client:
+        yield client
+
+
+def test_small_file_overtakes_a_burst(cluster, client, tmp_path):
+    burst_bytes, initial_bytes = 48 << 20, count_sent_bytes(cluster)
+    original_rate = cluster.get_link_settings().bytes_per_second
+    cluster.set_link(bytes_per_second=2 << 20)
+    end_index = read_stats(cluster.config).shards[0].current_index
+    client.write_file("/output/burst", random.Random(1).randbytes(burst_bytes))
+    wait_until(lambda: read_manifest(cluster).backfill)
+
+    client.write_file("/home/note", b"7 bytes")
+    point_id = cluster.run_json("sync", "--path", "/home")["point_id"]
+    assert read_manifest(cluster).newest_point.point_id < point_id
+    assert read_stats(cluster.config).shards[0].cleared_index <= end_index + 1
+    cluster.run("restore", "--path", "/home", tmp_path / "home")
+    assert (tmp_path / "home/note").read_bytes() == b"7 bytes"
+
+    cluster.set_link(bytes_per_second=original_rate)
+    assert_backup_equals_source(cluster)
+    assert burst_bytes < count_sent_bytes(cluster) - initial_bytes < 1.01 * burst_bytes
+    client.unlink("/output/burst")
+    wait_until(lambda: read_stats(cluster.config).snapshot_count == 0)
+
+
+def test_unreadable_file_stays_pending_until_it_is_repaired(cluster, client):
+    fid = client.mknod("/output/unreadable")
+    client.set_unreadable("/output/unreadable")
+    client.write_file("/output/unreadable", b"data")
+    client.write_file("/home/readable", b"data")
+    sync_cluster(cluster, b"/home")
+    manifest = read_manifest(cluster)
+    assert (list(manifest.pending.unreadable_fids), manifest.last_point.pending_file_count) == (
+        [fid],
+        1,
+    )
+    client.set_unreadable("/output/unreadable", False)
+    assert_backup_equals_source(cluster)
+
+
+def test_stopped_storage_server_leaves_only_its_files_pending(cluster, client):
+    paths = {}
+    while len(paths) < 2:  # By the index of the storage server.
+        path = f"/output/{len(client.listdir('/output'))}"
+        paths[client.write_file(path, b"before") % 2] = path
+    sync_cluster(cluster)
+    cluster.kill_node("oss1")
+    client.write_file(paths[0], b"during", offset=0)
+    sync_cluster(cluster, paths[0].encode())
+    manifest = read_manifest(cluster)
+    assert manifest.last_point.unavailable_servers == ["oss1"]
+    assert client.resolve_path(paths[1]) in manifest.position.unread_fids
+    cluster.start_nodes()
+    assert_backup_equals_source(cluster)
+
+
+@pytest.mark.parametrize(("remaining_bytes", "expected"), [(50, False), (200, True), (300, False)])
+def test_job_gets_the_whole_link_only_if_that_meets_the_objective(remaining_bytes, expected):
+    assert needs_whole_link(remaining_bytes, 10, 10, 10.0, objective_seconds=300.0) == expected
