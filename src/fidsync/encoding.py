@@ -1,7 +1,9 @@
 """Serialization of typed structures: MessagePack between processes, JSON in the repository."""
 
 import base64
+import contextlib
 import functools
+from collections.abc import Iterator
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -29,17 +31,23 @@ def decode_json(data: Buffer, value_type: type[T], description: str) -> T:
     return _decode(msgspec.json.Decoder, data, value_type, description)
 
 
-def _decode(decoder_class: type, data: Buffer, value_type: type[T], description: str) -> T:
+@contextlib.contextmanager
+def translate_decoding_errors(description: str) -> Iterator[None]:
     try:
-        return cast(T, _create_decoder(decoder_class, cast(type, value_type)).decode(data))
+        yield
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, IndexError) as error:
         raise CorruptDataError(f"{description} is malformed: {error}") from error
 
 
+def _decode(decoder_class: type, data: Buffer, value_type: type[T], description: str) -> T:
+    with translate_decoding_errors(description):
+        return cast(T, _create_decoder(decoder_class, cast(type, value_type)).decode(data))
+
+
 @functools.cache
 def _create_decoder(decoder_class: type, value_type: type) -> Any:
-    return decoder_class(value_type, dec_hook=_decode_bitmap)
+    return decoder_class(value_type, dec_hook=decode_bitmap)
 
 
-def _decode_bitmap(_value_type: type, value: Any) -> BitMap64:
+def decode_bitmap(_value_type: type, value: Any) -> BitMap64:
     return BitMap64.deserialize(base64.b64decode(value) if isinstance(value, str) else value)

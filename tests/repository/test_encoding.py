@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.format.envelope import decode_manifest, encode_manifest
+from fidsync.repository.format.fid_sets import FidSetReader
 from fidsync.repository.format.manifest import (
     UnsupportedFormatError,
-    decode_manifest,
-    encode_manifest,
+    get_manifest_key,
 )
 from fidsync.repository.format.packs import CHUNK_BYTES, encode_pack, hash_chunks, read_chunk_data
 from fidsync.repository.format.runs import encode_run, read_run
@@ -99,16 +100,18 @@ def test_decompression_bomb_is_refused(repository):
 def test_any_damage_to_a_manifest_is_detected(repository):
     History(repository).publish_windows(2)
     manifest = repository.read_manifest()
-    data = encode_manifest(manifest)
-    assert decode_manifest("key", data) == manifest
+    reader, key = FidSetReader(repository.store), get_manifest_key(manifest.sequence)
+    data = repository.store.get(key)
+    assert decode_manifest(reader, key, data) == manifest
     for damaged in generate_damaged_copies(data, 500):
         with pytest.raises(CorruptDataError):
-            decode_manifest("key", damaged)
+            decode_manifest(reader, key, damaged)
 
 
 def test_tampered_manifest_with_a_valid_checksum_gives_a_clear_error(repository, small_limits):
     History(repository).publish_windows(4)
-    original = encode_manifest(repository.read_manifest())
+    key = get_manifest_key(repository.read_manifest().sequence)
+    original = repository.store.get(key)
     values = [None, -1, 0, 2**63, 2**70, "", "../x", "AAAA", "/" * 40, [], [-1], [2**70, 0], {}]
 
     @settings(max_examples=150, suppress_health_check=list(HealthCheck))
@@ -123,7 +126,7 @@ def test_tampered_manifest_with_a_valid_checksum_gives_a_clear_error(repository,
         body = json.dumps(document).encode()
         data = b'{"checksum":"%b","manifest":%b}' % (compute_checksum(body).encode(), body)
         try:
-            manifest = decode_manifest("key", data)
+            manifest = decode_manifest(FidSetReader(repository.store), key, data)
             repository.catalog.list_points(manifest)
             view = repository.open_view(manifest, None)
             view.read_inodes(BitMap64(FIDS))
@@ -134,7 +137,19 @@ def test_tampered_manifest_with_a_valid_checksum_gives_a_clear_error(repository,
     check_tampered_field()
 
 
-def test_newer_format_is_refused(repository):
-    data = encode_manifest(replace(repository.read_manifest(), format_version=3))
-    with pytest.raises(UnsupportedFormatError, match="format version 3"):
-        decode_manifest("key", data)
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [({"format_version": 3}, "format version 3"), ({"required_features": ["new"]}, "lacks.*new")],
+)
+def test_newer_format_is_refused(repository, fields, message):
+    _, data = encode_manifest(repository.store, replace(repository.read_manifest(), **fields))
+    with pytest.raises(UnsupportedFormatError, match=message):
+        decode_manifest(FidSetReader(repository.store), get_manifest_key(0), data)
+
+
+def test_unknown_manifest_field_is_refused(repository):
+    key = get_manifest_key(0)
+    body = json.dumps(json.loads(repository.store.get(key))["manifest"] | {"new": 1}).encode()
+    data = b'{"checksum":"%b","manifest":%b}' % (compute_checksum(body).encode(), body)
+    with pytest.raises(CorruptDataError, match="unknown field `new`"):
+        decode_manifest(FidSetReader(repository.store), key, data)

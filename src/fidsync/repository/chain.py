@@ -1,30 +1,43 @@
-"""The chain of manifests. Creating the next one with create-if-absent is the only way to commit."""
+"""The chain of manifests. Creating the next one with create-if-absent is the only way to commit.
+
+A writer creates the first copy, and then the second. If the first is lost, a slower writer can
+create it again with other content, but then fails on the second. So the second copy is
+authoritative, and a process that finds only the first creates the second before it relies on it.
+"""
 
 import contextlib
 import operator
 import secrets
+import threading
 import time
 from collections.abc import Callable
 from typing import TypeVar
 
+import cachetools
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.format.envelope import decode_manifest, encode_manifest, verify_envelope
+from fidsync.repository.format.fid_sets import FidSetReader
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
+    FORMAT_VERSION,
     MANIFEST_PREFIX,
     Manifest,
-    decode_manifest,
-    encode_manifest,
+    close_writers,
     get_manifest_key,
     parse_sequence,
 )
 from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
+from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 
 # A manifest is deleted only when the chain is at least this far past it.
 KEPT_MANIFEST_COUNT = 8
 # A running receiver reads each new manifest within this time.
 MAX_CLOCK_LEAD_NS = 2 * 10**9
+
+_CACHED_MANIFEST_COUNT = 8
 
 T = TypeVar("T")
 
@@ -37,23 +50,32 @@ class ManifestChain:
     def __init__(self, store: Store) -> None:
         self.last_read_sequence = -1
         self._store = store
-        self._last_decoded: tuple[bytes, Manifest] | None = None
+        self._fid_sets = FidSetReader(store)
+        self._decoded = cachetools.LRUCache[int, tuple[bytes, Manifest]](_CACHED_MANIFEST_COUNT)
+        self._lock = threading.Lock()
         self._last_synced: Manifest | None = None
         self._clock_offset_ns = -time.monotonic_ns()
 
     def initialize(self) -> None:
-        """Create the first manifest, unless the repository exists."""
+        """Create the first manifest, or upgrade the repository if it exists."""
         self._store.initialize()
         has_data = any(self._store.scan_keys(DATA_PREFIX))
-        if self._find_newest_sequence() is not None:
+        if self.find_newest_sequence() is not None:
+            # The next commit upgrades a full or damaged repository, which must still open.
+            with contextlib.suppress(CorruptDataError, StoreError):
+                self.upgrade_format()
             return
         if has_data:  # A new chain would let the collector delete it.
             raise RepositoryMissingError(
                 f"repository {self._store.url} has objects under {DATA_PREFIX} but no manifest; "
                 f"restore {MANIFEST_PREFIX} or choose an empty location"
             )
-        manifest = Manifest(repository_id=secrets.token_hex(16))
-        self._store.create(get_manifest_key(manifest.sequence), encode_manifest(manifest))
+        self._append_manifest(Manifest(repository_id=secrets.token_hex(16)))
+
+    def upgrade_format(self) -> None:
+        """Commit a manifest of the current format, which older releases refuse. Idempotent."""
+        while (newest := self.read_newest()).format_version < FORMAT_VERSION:
+            self._append_manifest(replace(_upgrade_manifest(newest), sequence=newest.sequence + 1))
 
     def read_clock(self) -> int:
         """Return the repository clock, in nanoseconds.
@@ -63,14 +85,11 @@ class ManifestChain:
         """
         return time.monotonic_ns() + self._clock_offset_ns
 
-    def read_manifest(self, sequence: int) -> Manifest:
-        key = get_manifest_key(sequence)
-        data = self._store.get(key)
-        cached = self._last_decoded
-        manifest = cached[1] if cached and cached[0] == data else decode_manifest(key, data)
-        if manifest.sequence != sequence:
-            raise CorruptDataError(f"object {key} has sequence number {manifest.sequence}")
-        self._last_decoded = data, manifest
+    def read_manifest(self, sequence: int, *, allow_loss: bool = False) -> Manifest:
+        """With `allow_loss`, a lost FID set is no error, and is listed in `lost_keys`."""
+        manifest, _ = self._read_copies(sequence)
+        if not allow_loss:
+            _require_fid_sets(manifest)
         return manifest
 
     def read_newest(self) -> Manifest:
@@ -82,12 +101,15 @@ class ManifestChain:
         No pin is needed: if an object was collected, the call is repeated on a newer manifest.
         """
         failed_sequence = None
-        while (sequence := self._find_newest_sequence()) is not None:
+        while (sequence := self.find_newest_sequence()) is not None:
             try:
-                manifest = self.read_manifest(sequence)
+                manifest, has_copy = self._read_copies(sequence)
+                if sequence != failed_sequence:
+                    _require_fid_sets(manifest)
                 self._adjust_clock(manifest)
                 with contextlib.suppress(StoreError):  # Failing storage must stay readable.
-                    self.sync_manifest(manifest)
+                    if not self._sync_copies(manifest, has_copy):
+                        continue
                 return manifest, function(manifest)
             except ObjectMissingError:
                 if sequence == failed_sequence:
@@ -96,25 +118,37 @@ class ManifestChain:
         raise RepositoryMissingError(f"{self._store.url} is not a repository: it has no manifest")
 
     def sync_manifest(self, manifest: Manifest) -> None:
-        """Make `manifest` durable. It is visible slightly earlier, and its writer can crash."""
-        if manifest is not self._last_synced:
-            self._store.fsync_object(get_manifest_key(manifest.sequence))
-            self._last_synced = manifest
+        """Make both copies durable. `manifest` is visible earlier, and its writer can crash."""
+        _require_fid_sets(manifest)
+        if not self._sync_copies(manifest, has_copy=False):
+            raise StoreError(f"manifest {manifest.sequence} was replaced by a concurrent commit")
 
-    def commit(self, update: Callable[[Manifest], Manifest]) -> Manifest:
+    def commit(
+        self, update: Callable[[Manifest], Manifest], *, allow_loss: bool = False
+    ) -> Manifest:
         """Apply `update` to the newest manifest atomically, and return the durable result.
 
         `update` is called again after a conflict, possibly on a manifest that already includes
-        its effect. If it changes nothing, nothing is written.
+        its effect. If it changes nothing, nothing is written. With `allow_loss`, it can receive
+        a manifest with `lost_keys`, and must then replace what they held and clear the field.
         """
+
+        def apply_update(base: Manifest) -> Manifest | None:
+            if not allow_loss:
+                _require_fid_sets(base)
+            base = _upgrade_manifest(base)
+            manifest = update(base)
+            return None if manifest == base else manifest
+
         while True:
-            base, manifest = self.apply_to_newest(update)
-            if manifest == base:
-                self.sync_manifest(base)
+            base, manifest = self.apply_to_newest(apply_update)
+            if not self._sync_copies(base, has_copy=False):
+                continue
+            if manifest is None:
                 return base
             manifest = replace(manifest, sequence=base.sequence + 1, clock_ns=self.read_clock())
-            if self._append_manifest(manifest):
-                return manifest
+            if committed := self._append_manifest(manifest):
+                return committed
 
     def _adjust_clock(self, newest: Manifest) -> None:
         """Follow the writer of a new manifest, also backward: its clock stopped if it restarted."""
@@ -127,30 +161,150 @@ class ManifestChain:
     def duplicate_newest(self) -> None:
         """Append a copy of the newest manifest, unless its predecessor has the same objects."""
         newest, previous = self.apply_to_newest(self.read_previous)
-        fields = operator.attrgetter("inline_runs", "run_pages", "point_pages")
+        fields = operator.attrgetter("inline_runs", "run_pages", "point_pages", "fid_sets")
         if fields(newest) != fields(previous):
-            self._append_manifest(replace(newest, sequence=newest.sequence + 1))
+            self._append_manifest(replace(_upgrade_manifest(newest), sequence=newest.sequence + 1))
 
     def read_previous(self, manifest: Manifest) -> Manifest:
         """Return the predecessor of `manifest`, or `manifest` if none is intact."""
-        with contextlib.suppress(ObjectMissingError, CorruptDataError):
-            key = get_manifest_key(manifest.sequence - 1)
-            return decode_manifest(key, self._store.get(key))
+        with contextlib.suppress(*LOSS_ERRORS):
+            return self.read_manifest(manifest.sequence - 1)
         return manifest
 
-    def _append_manifest(self, manifest: Manifest) -> bool:
-        data = encode_manifest(manifest)
-        if not self._store.create(get_manifest_key(manifest.sequence), data):
+    def supersede_lost_manifest(self, sequence: int) -> None:
+        """Continue from the predecessor of the newest manifest, of which both copies are corrupt.
+
+        The collector keeps the objects of that predecessor. Senders see a rollback of one commit.
+        """
+        previous = _upgrade_manifest(self.read_manifest(sequence - 1))
+        if previous.plan:  # The lost commit may have published its point.
+            point_id = previous.plan.point_id
+            abandoned_ids = BitMap64(range(previous.last_point_id + 1, point_id + 1))
+            abandoned_ids |= previous.abandoned_point_ids
+            previous = replace(previous, last_point_id=point_id, abandoned_point_ids=abandoned_ids)
+        self._append_manifest(
+            replace(close_writers(previous), sequence=sequence + 1, compactions=[])
+        )
+
+    def find_newest_sequence(self) -> int | None:
+        # In a versioned bucket, a listing from the start would pass every delete marker.
+        sequences = self._list_sequences(self.last_read_sequence) or self._list_sequences(0)
+        return max(sequences, default=None)
+
+    def _list_sequences(self, first_sequence: int) -> list[int]:
+        sequences = []
+        for prefix in ("", COPY_PREFIX):
+            for stored_key in self._store.scan_keys(prefix + MANIFEST_PREFIX):
+                key = stored_key.removeprefix(prefix)
+                sequence = parse_sequence(key)
+                if sequence is not None and key == get_manifest_key(sequence):
+                    sequences.append(sequence)
+        return [sequence for sequence in sequences if sequence >= first_sequence]
+
+    def _read_copies(self, sequence: int) -> tuple[Manifest, bool]:
+        """Return the manifest, and whether its second copy is intact."""
+        data, has_copy = self._fetch_manifest(sequence)
+        manifest = self._get_cached(sequence, data)
+        if manifest is None:
+            manifest = decode_manifest(self._fid_sets, get_manifest_key(sequence), data)
+            if not manifest.lost_keys:
+                with self._lock:
+                    self._decoded[sequence] = data, manifest
+        return manifest, has_copy
+
+    def _fetch_manifest(self, sequence: int) -> tuple[bytes, bool]:
+        """Return the verified bytes, and whether they are those of the second copy."""
+
+        def fetch_copy(key: str) -> bytes:
+            data = self._store.get(key)
+            if self._get_cached(sequence, data) is None:
+                verify_envelope(key, data)
+            return data
+
+        key = get_manifest_key(sequence)
+        try:
+            return fetch_copy(get_copy_key(key)), True
+        except ObjectMissingError:
+            return fetch_copy(key), False
+        except (CorruptDataError, StoreError) as error:
+            try:
+                return fetch_copy(key), False
+            except LOSS_ERRORS:
+                raise error from None
+
+    def _get_cached(self, sequence: int, data: bytes) -> Manifest | None:
+        # The bytes are compared because a rollback of the storage reuses sequence numbers.
+        with self._lock:
+            cached = self._decoded.get(sequence)
+        return cached[1] if cached and cached[0] == data else None
+
+    def _sync_copies(self, manifest: Manifest, has_copy: bool) -> bool:
+        """Return False if another manifest was committed with the same sequence number."""
+        if manifest is self._last_synced:
+            return True
+        key = get_manifest_key(manifest.sequence)
+        if manifest.format_version < FORMAT_VERSION:
+            self._store.fsync_object(key)
+        elif has_copy:
+            self._store.fsync_object(get_copy_key(key))
+        elif not self._complete_commit(manifest):
             return False
-        self._last_decoded = data, manifest
+        self._last_synced = manifest
+        return True
+
+    def _complete_commit(self, manifest: Manifest) -> bool:
+        sequence, key = manifest.sequence, get_manifest_key(manifest.sequence)
+        try:
+            data, has_copy = self._fetch_manifest(sequence)
+        except ObjectMissingError:
+            if (self.find_newest_sequence() or 0) > sequence:
+                return True  # It was collected, so it has durable successors.
+            raise
+        stored = self._get_cached(sequence, data) or decode_manifest(self._fid_sets, key, data)
+        if stored != manifest:
+            return False
+        self._store.fsync_object(get_copy_key(key) if has_copy else key)
+        return has_copy or self._create_copy(key, data)
+
+    def _create_copy(self, key: str, data: bytes) -> bool:
+        """Return False, and correct the first copy, if the second holds another manifest."""
+        copy_key = get_copy_key(key)
+        if self._store.create(copy_key, data):
+            return True
+        try:
+            existing = self._store.get(copy_key)
+            verify_envelope(copy_key, existing)
+        except LOSS_ERRORS:
+            self._store.put(copy_key, data)
+            return True
+        if existing != data:
+            self._store.put(key, existing)
+        return existing == data
+
+    def _append_manifest(self, manifest: Manifest) -> Manifest | None:
+        """Return `manifest` as stored, or None after a conflict."""
+        _require_fid_sets(manifest)
+        key = get_manifest_key(manifest.sequence)
+        manifest, data = encode_manifest(self._store, manifest)
+        if not (self._store.create(key, data) and self._create_copy(key, data)):
+            return None
+        with self._lock:
+            self._decoded[manifest.sequence] = data, manifest
         self._last_synced = manifest
         # A process that was paused can recreate a deleted manifest, which commits nothing.
-        newest = self._find_newest_sequence()
-        return newest is not None and newest < manifest.sequence + KEPT_MANIFEST_COUNT
+        is_obsolete = self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
+        return None if is_obsolete else manifest
 
-    def _find_newest_sequence(self) -> int | None:
-        for key in reversed(self._store.list_keys(MANIFEST_PREFIX)):
-            sequence = parse_sequence(key)
-            if sequence is not None and key == get_manifest_key(sequence):
-                return sequence
-        return None
+
+def _upgrade_manifest(manifest: Manifest) -> Manifest:
+    if manifest.format_version == FORMAT_VERSION:
+        return manifest
+    return replace(close_writers(manifest), format_version=FORMAT_VERSION, compactions=[])
+
+
+def _require_fid_sets(manifest: Manifest) -> None:
+    if manifest.lost_keys:
+        raise ObjectMissingError(
+            f"both copies of object {min(manifest.lost_keys)}, which manifest "
+            f"{manifest.sequence} refers to, are lost; run `fidsync verify --repair`"
+        )

@@ -12,19 +12,20 @@ import cachetools
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import FidsyncError
+from fidsync.repository.format.fid_sets import Decoded, FidSetReader, FidSetWriter
 from fidsync.repository.format.manifest import (
     Manifest,
-    Page,
     Point,
     PointPage,
+    Reference,
     RunPage,
     generate_key,
 )
 from fidsync.repository.format.runs import Run
 from fidsync.repository.query.scanner import CACHE_SECONDS
-from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
+from fidsync.repository.store.base import Store, compute_checksum
+from fidsync.repository.store.redundancy import get_redundant, put_redundant
 
 POINTS_PER_PAGE = 32
 RUNS_PER_PAGE = 256
@@ -45,6 +46,18 @@ class Catalog:
             _CACHED_PAGE_COUNT, CACHE_SECONDS
         )
         self._lock = threading.Lock()
+        self._fid_sets = FidSetReader(store)
+
+    def list_objects(self, manifest: Manifest) -> dict[str, str]:
+        """Return the checksum, by key, of every page, FID set and run that `manifest` refers to."""
+        references = [*manifest.fid_sets, *manifest.point_pages, *manifest.run_pages]
+        for page in manifest.point_pages:
+            references += self._decode_page(page, list[Point]).fid_sets
+        checksums = {reference.key: reference.checksum for reference in references}
+        return checksums | {run.object_key: run.checksum for run in self.list_runs(manifest)}
+
+    def list_object_keys(self, manifest: Manifest) -> set[str]:
+        return set(self.list_objects(manifest))
 
     def scan_points(self, manifest: Manifest) -> Iterator[Point]:
         """Yield the retained points, complete and partial, newest first."""
@@ -80,7 +93,7 @@ class Catalog:
         if manifest.last_point:
             points = [*points, manifest.last_point]
         if len(points) >= POINTS_PER_PAGE:
-            points, pages = [], [*pages, self._write_point_page(points, plan_id)]
+            points, pages = [], [*pages, self._write_point_page(manifest, points, plan_id)]
         return set_last_point(replace(manifest, inline_points=points, point_pages=pages), point)
 
     def update_points(
@@ -101,7 +114,7 @@ class Catalog:
                 return page
             points = self._read_page(page, list[Point])
             updated = [update_point(point) for point in points if point.point_id in page.point_ids]
-            return self._write_point_page(updated, job_id)
+            return self._write_point_page(manifest, updated, job_id)
 
         manifest = replace(
             manifest,
@@ -128,8 +141,12 @@ class Catalog:
     def add_runs(self, manifest: Manifest, added_runs: Sequence[Run], plan_id: int) -> Manifest:
         runs, pages = [*manifest.inline_runs, *added_runs], list(manifest.run_pages)
         while len(runs) >= RUNS_PER_PAGE:
-            key, checksum = self._write_page(runs[:RUNS_PER_PAGE], plan_id, "runs")
-            pages.append(RunPage(key=key, checksum=checksum, live_flags="1" * RUNS_PER_PAGE))
+            key, checksum = self._write_page(manifest, runs[:RUNS_PER_PAGE], plan_id, "runs")
+            min_point_id = min(run.min_point_id for run in runs[:RUNS_PER_PAGE])
+            flags = "1" * RUNS_PER_PAGE
+            pages.append(
+                RunPage(key=key, checksum=checksum, live_flags=flags, min_point_id=min_point_id)
+            )
             del runs[:RUNS_PER_PAGE]
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
@@ -153,26 +170,32 @@ class Catalog:
         items = zip(self._read_page(page, list[Run]), page.live_flags, strict=False)
         return [run if flag == "1" else None for run, flag in items]
 
-    def _read_page(self, page: Page, page_type: type[T]) -> T:
-        with self._lock:
-            items: T | None = self._pages.get(page.checksum)
-        if items is None:
-            data = self._store.get(page.key)
-            verify_checksum(page.key, data, page.checksum)
-            items = decode_json(data, page_type, f"object {page.key}")
-            with self._lock:
-                self._pages[page.checksum] = items
-        return items
+    def _read_page(self, page: Reference, page_type: type[T]) -> T:
+        """A lost FID set of a point is empty. No restore depends on one."""
+        return self._decode_page(page, page_type).value
 
-    def _write_point_page(self, points: list[Point], plan_id: int) -> PointPage:
-        key, checksum = self._write_page(points, plan_id, "points")
+    def _decode_page(self, page: Reference, page_type: type[T]) -> Decoded[T]:
+        with self._lock:
+            decoded: Decoded[T] | None = self._pages.get(page.checksum)
+        if decoded is None:
+            data = get_redundant(self._store, page.key, page.checksum)
+            decoded = self._fid_sets.decode_json(data, page_type, f"object {page.key}")
+            with self._lock:
+                self._pages[page.checksum] = decoded
+        return decoded
+
+    def _write_point_page(self, base: Manifest, points: list[Point], plan_id: int) -> PointPage:
+        key, checksum = self._write_page(base, points, plan_id, "points")
         point_ids = BitMap64(point.point_id for point in points)
         return PointPage(key=key, checksum=checksum, point_ids=point_ids)
 
-    def _write_page(self, items: Sequence[object], plan_id: int, kind: str) -> tuple[str, str]:
+    def _write_page(
+        self, base: Manifest, items: Sequence[object], plan_id: int, kind: str
+    ) -> tuple[str, str]:
         """Return the key and the checksum of the new page."""
-        key, data = generate_key(plan_id, f"{kind}.json"), encode_json(items)
-        self._store.put(key, data)
+        key = generate_key(plan_id, f"{kind}.json")
+        data = FidSetWriter(self._store, plan_id, base.fid_sets).encode_json(items)
+        put_redundant(self._store, key, data)
         return key, compute_checksum(data)
 
 

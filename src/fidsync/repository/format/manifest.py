@@ -7,19 +7,21 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.encoding import decode_json, encode_json
+from fidsync.config import RetentionConfig
+from fidsync.encoding import encode_json
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.garbage import GarbageState
+from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.pending import Backfill, PendingState
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run, UInt63
-from fidsync.repository.store.base import compute_checksum, verify_checksum
 
 FORMAT_VERSION = 2
 DATA_PREFIX = "data/"
 MANIFEST_PREFIX = "manifests/"
 
+_DATA_KEY_PATTERN = re.compile(DATA_PREFIX + r"[0-9]{12}/[\w.-]*\w")
 _SEQUENCE_PATTERN = re.compile(r"[a-z]+/([0-9]{12})[./]")
 
 
@@ -27,7 +29,7 @@ class UnsupportedFormatError(FidsyncError):
     """The repository was written in a format that this release cannot read."""
 
 
-class WindowStats(msgspec.Struct, frozen=True, kw_only=True):
+class WindowStats(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     record_count: int = 0
     inserted_entry_count: int = 0
     deleted_entry_count: int = 0  # Includes replaced entries, which have no tombstone.
@@ -36,7 +38,7 @@ class WindowStats(msgspec.Struct, frozen=True, kw_only=True):
     sent_bytes: int = 0
 
 
-class Point(msgspec.Struct, frozen=True, kw_only=True):
+class Point(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The state after a window. Only a complete one is a recovery point."""
 
     point_id: UInt63
@@ -66,22 +68,23 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
         return not (self.pending_file_count or self.unavailable_servers)
 
 
-class Page(msgspec.Struct, frozen=True, kw_only=True):
-    """A reference to an immutable JSON array of points or of runs."""
+class Reference(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Identifies an immutable object: a FID set, or a page (a JSON array of points or runs)."""
 
     key: str
     checksum: str
 
 
-class PointPage(Page, frozen=True, kw_only=True):
+class PointPage(Reference, frozen=True, kw_only=True):
     point_ids: BitMap64  # Those that are still retained.
 
 
-class RunPage(Page, frozen=True, kw_only=True):
+class RunPage(Reference, frozen=True, kw_only=True):
     live_flags: str  # "1" or "0" for each run. Unlike a bitmap, SQL can read it.
+    min_point_id: int = 0  # Older points do not need the page.
 
 
-class Compaction(msgspec.Struct, frozen=True, kw_only=True):
+class Compaction(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A claim on input runs. Like an open plan, it protects its outputs from collection."""
 
     compaction_id: int  # The sequence number of the manifest that added the claim.
@@ -90,7 +93,7 @@ class Compaction(msgspec.Struct, frozen=True, kw_only=True):
     renewal_count: int = 0
 
 
-class MassDeletion(msgspec.Struct, frozen=True, kw_only=True):
+class MassDeletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The last unusually large loss of entries. It is acknowledged by releasing its hold."""
 
     hold_label: str
@@ -101,7 +104,7 @@ class MassDeletion(msgspec.Struct, frozen=True, kw_only=True):
     clock_ns: int
 
 
-class WriteCounters(msgspec.Struct, frozen=True, kw_only=True):
+class WriteCounters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Counters since the repository was created."""
 
     published_run_bytes: int = 0
@@ -113,8 +116,9 @@ class WriteCounters(msgspec.Struct, frozen=True, kw_only=True):
         return 1 + self.compacted_run_bytes / max(self.published_run_bytes, 1)
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = FORMAT_VERSION
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = FORMAT_VERSION  # As stored. The next commit upgrades it.
+    required_features: list[str] = []  # A release that lacks one must refuse the repository.
     repository_id: str
     sequence: int = 0
     clock_ns: int = 0  # See `ManifestChain.read_clock`.
@@ -138,6 +142,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     inline_points: list[Point] = []  # Between the points of `point_pages` and `last_point`.
     point_pages: list[PointPage] = []
     holds: dict[str, int] = {}  # Label to point ID.
+    hold_locks: dict[str, int] = {}  # Label to the Unix time, in seconds, until which it is locked.
+    mass_changes: list[MassChange] = []
+    retention: RetentionConfig | None = None  # Of the receiver that started last.
     mass_deletion: MassDeletion | None = None
     prune_clock_ns: int = 0  # When points were last pruned,
     prune_point_id: int = 0  # and `last_point_id` at that time.
@@ -148,6 +155,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     unmatched_delete_count: int = 0  # Found by compaction since the last full comparison.
     has_parent_index: bool = True  # Otherwise `parents` may lack rows, until it is rebuilt.
     damage: list[Damage] = []
+    # The points whose page was lost, until `fidsync verify --repair` acknowledges them.
+    lost_point_ids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    fid_sets: frozenset[Reference] = frozenset()  # Those that the other fields refer to.
+    # Never stored: the lost objects that a reader has omitted. Such a manifest is read-only.
+    lost_keys: frozenset[str] = frozenset()
     garbage: GarbageState = GarbageState()
     totals: WriteCounters = WriteCounters()
 
@@ -166,39 +178,8 @@ def close_writers(manifest: Manifest) -> Manifest:
     return replace(manifest, plan=None, plan_id=None, backfill=None, pending=pending)
 
 
-class _Envelope(msgspec.Struct):
-    checksum: str
-    manifest: msgspec.Raw
-
-
-class _Header(msgspec.Struct):
-    format_version: int
-
-
 def encode_manifest(manifest: Manifest) -> bytes:
-    body = encode_json(manifest)
-    return encode_json(_Envelope(compute_checksum(body), msgspec.Raw(body)))
-
-
-def decode_manifest(key: str, data: bytes) -> Manifest:
-    description = f"object {key}"
-    envelope = decode_json(data, _Envelope, description)
-    body = bytes(envelope.manifest)
-    verify_checksum(key, body, envelope.checksum)
-    if (version := decode_json(body, _Header, description).format_version) > FORMAT_VERSION:
-        raise UnsupportedFormatError(
-            f"{description} has format version {version}, but this release reads only up to "
-            f"version {FORMAT_VERSION}; upgrade fidsync"
-        )
-    manifest = decode_json(body, Manifest, description)
-    if version == 1:
-        return replace(
-            manifest,
-            format_version=FORMAT_VERSION,
-            last_point=manifest.newest_point,
-            has_parent_index=False,
-        )
-    return manifest
+    return encode_json(manifest)
 
 
 def get_manifest_key(sequence: int) -> str:
@@ -212,6 +193,10 @@ def get_plan_prefix(plan_id: int) -> str:
 
 def generate_key(plan_id: int, suffix: str) -> str:
     return f"{get_plan_prefix(plan_id)}{secrets.token_hex(8)}.{suffix}"
+
+
+def find_data_keys(text: str) -> set[str]:
+    return set(_DATA_KEY_PATTERN.findall(text))
 
 
 def parse_sequence(key: str) -> int | None:

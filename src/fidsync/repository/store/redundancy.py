@@ -1,13 +1,20 @@
-"""The second copy of each manifest, page and run."""
+"""The second copy of each manifest, page, FID set and run."""
 
+import collections
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
-from fidsync.repository.store.base import Store, StoreError
+from fidsync.repository.store.base import ObjectMissingError, Store, StoreError, verify_checksum
 
 COPY_PREFIX = "copies/"
+# These prove that a copy is lost. Any other `StoreError` can be transient.
+LOSS_ERRORS = (CorruptDataError, ObjectMissingError)
+
+# The keys of this process's latest failed reads. The scrub examines them first.
+failed_keys: collections.deque[str] = collections.deque(maxlen=256)
 
 T = TypeVar("T")
 
@@ -17,17 +24,33 @@ def get_copy_key(key: str) -> str:
 
 
 def put_redundant(store: Store, key: str, data: Buffer) -> None:
-    """Store both copies of an object under a new `key`."""
-    store.put(key, data)
-    store.put(get_copy_key(key), data)
+    """Store both copies of an object under a new `key`, concurrently."""
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(store.put, get_copy_key(key), data)
+        store.put(key, data)
+        future.result()
 
 
 def read_redundant(key: str, read_verified: Callable[[str], T]) -> T:
-    """Return the result of `read_verified` for the key of the first copy that is intact."""
+    """Return the result of `read_verified` for the key of the first copy that is intact.
+
+    Raises one of `LOSS_ERRORS` only if both copies are lost.
+    """
     try:
         return read_verified(key)
     except (CorruptDataError, StoreError) as error:
+        failed_keys.append(key)
         try:
             return read_verified(get_copy_key(key))
-        except (CorruptDataError, StoreError):
+        except LOSS_ERRORS:
             raise error from None
+
+
+def read_verified_object(store: Store, key: str, checksum: str) -> bytes:
+    data = store.get(key)
+    verify_checksum(key, data, checksum)
+    return data
+
+
+def get_redundant(store: Store, key: str, checksum: str) -> bytes:
+    return read_redundant(key, lambda copy_key: read_verified_object(store, copy_key, checksum))
