@@ -15,6 +15,7 @@ from fidsync.changelog.records import RecordType, encode_record
 from fidsync.cluster.certificates import create_certificates, get_tls_config
 from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
+from fidsync.rpc.protocol import MessageTooLargeError
 from fidsync.rpc.server import Server
 from fidsync.source.lustre import messages, snapshot
 from fidsync.source.lustre.adapter import LustreSource
@@ -71,6 +72,7 @@ def captured_node(tmp_path, monkeypatch):
         parameters |= {
             f"osd-zfs/{device_name}": "",
             f"mdd/{device_name}/changelog_users": read_capture("changelog-users.txt"),
+            f"mdt/{device_name}/instance": "7",
             f"mdd/{device_name}/changelog_gc": "0",
             f"mdd/{device_name}/enable_shard_pfid": "0",
             f"mdt/{device_name}/enable_dir_auto_split": "0",
@@ -208,7 +210,7 @@ def test_unusable_record_is_replaced_with_a_placeholder(start_agents, reads, pos
     }
     records["x"] = encode_record(RecordType.UNLINK, 2, 0, 0, ROOT_FID, b"name")
     replies = (b"".join(map(records.get, keys)) for keys in reads)
-    state = messages.ChangelogState(4, messages.ChangelogUser(1, position, None), 1)
+    state = messages.ChangelogState(4, messages.ChangelogUser(1, position, None), 1, "boot")
     handlers = {
         messages.GetRoles: lambda _request: messages.NodeRoles(["MDT0000"], True),
         messages.GetChangelogState: lambda _request: state,
@@ -241,18 +243,20 @@ def test_snapshot_is_released_while_an_ost_and_every_client_are_down(start_agent
 def test_large_read_is_split_into_bounded_requests(start_agents):
     fid_counts = []
 
-    def list_parents(request):
+    def list_links(request):
         fid_counts.append(len(request.fids))
-        return request.fids
+        if len(fid_counts) == 3:
+            raise MessageTooLargeError("reply is too large")
+        return [(ROOT_FID, b"name", fid) for fid in request.fids]
 
     handlers = {
         messages.GetRoles: lambda _request: messages.NodeRoles([], True),
-        messages.ListParents: list_parents,
+        messages.ListLinks: list_links,
     }
     fids = BitMap64(range(60_000))
     with open_source(start_agents(handlers)) as source:
-        assert source.open_snapshot("name").list_parents(fids) == fids
-    assert fid_counts == [25_000, 25_000, 10_000]
+        assert source.open_snapshot("name").list_links(fids)["fid"].to_list() == list(fids)
+    assert fid_counts == [25_000, 25_000, 10_000, 5_000, 5_000]
 
 
 def test_later_page_of_a_listing_remounts_a_restarted_target(start_agents, monkeypatch):

@@ -65,7 +65,10 @@ def test_inode_number_converts_to_the_fid():
 
 def test_extended_attributes():
     expected = [parse_fid("0x2c0000405:0x1:0x0"), parse_fid("0x200000404:0x69:0x0")]
-    assert llapi.parse_parent_fids(read_capture("link.bin")) == expected
+    assert llapi.parse_links(read_capture("link.bin")) == [
+        (expected[0], b"f"),
+        (expected[1], b"long-name"),
+    ]
     assert llapi.is_migrating(read_capture("lmv-migrating.bin"))
     assert not llapi.is_migrating(read_capture("lmv-striped.bin"))
     assert not llapi.is_migrating(b"")

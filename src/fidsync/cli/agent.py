@@ -2,7 +2,6 @@
 
 import os
 import signal
-import sys
 
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import LustreConfig, find_node, load_config
@@ -22,9 +21,5 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
         raise ConfigurationError("an agent must run as root, to create and mount snapshots")
     configure_logging(name)
     handlers = create_handlers(config.source.file_system, RUNTIME_DIRECTORY)
-    switch_interval_seconds = sys.getswitchinterval()
     Server(node.listen_address or node.address, config.primary_tls, handlers)
-    # `Server` shortens the interval to receive large requests. An agent's requests are small, so
-    # it would only spend more CPU time on context switches; see journal/lustre-agent.md.
-    sys.setswitchinterval(switch_interval_seconds)
     signal.pause()

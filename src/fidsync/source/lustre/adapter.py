@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 
 from pyroaring import BitMap64
@@ -71,7 +72,7 @@ class LustreShard:
         if user := state.user:
             registration_id, position = origin_index + user.user_id, origin_index + user.position
             consumer_state = Consumer(registration_id, position, origin_index)
-        return LogState(origin_index + state.current_index, consumer_state)
+        return LogState(origin_index + state.current_index, consumer_state, state.boot_id)
 
     def read_records(self, start_index: int, end_index: int) -> Buffer:
         from fidsync.source.lustre.records import RecordBlock
@@ -132,6 +133,17 @@ class LustreSource:
     def count_inodes(self) -> int:
         return self._router.call_client(messages.CountInodes())
 
+    def count_bytes(self) -> int:
+        targets = [target for target in self._router.list_targets() if target.startswith("OST")]
+        usages = self._router.call_reachable_targets(targets, messages.GetSpaceUsage)
+        return sum(usage.live_bytes for usage in usages)
+
+    def get_free_fraction(self) -> float:
+        router = self._router
+        usages = [router.call_target(ROOT_TARGET, messages.GetSpaceUsage(ROOT_TARGET))]
+        usages += router.call_reachable_targets(self._list_other_targets(), messages.GetSpaceUsage)
+        return min(u.available_bytes / (u.available_bytes + u.used_bytes) for u in usages)
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         # Clients should not be frozen during TLS handshakes, or while a dead server times out.
         targets = self._router.list_targets()
@@ -186,7 +198,7 @@ class LustreSource:
         router.call_target(MGS, messages.EraseConfiguration(name))
         router.call_target(ROOT_TARGET, messages.DestroySnapshot(ROOT_TARGET, name))
 
-    def open_snapshot(self, name: str) -> Snapshot:
+    def open_snapshot(self, name: str, unavailable_servers: Sequence[str] = ()) -> Snapshot:
         from fidsync.source.lustre.snapshot import LustreSnapshot
 
         return LustreSnapshot(self._router, self._changes, name)

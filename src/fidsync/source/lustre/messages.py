@@ -108,6 +108,7 @@ class ChangelogState(msgspec.Struct, frozen=True):
     current_index: int
     user: ChangelogUser | None
     registration_count: int
+    boot_id: str
 
 
 class GetChangelogState(CrossSiteRequest[ChangelogState]):
@@ -153,6 +154,16 @@ class DeleteState(Request[None]):
 
 
 class PingTarget(Request[None]):
+    target: Target
+
+
+class SpaceUsage(msgspec.Struct, frozen=True):
+    used_bytes: int  # Includes snapshots.
+    available_bytes: int
+    live_bytes: int  # Uncompressed.
+
+
+class GetSpaceUsage(CrossSiteRequest[SpaceUsage]):
     target: Target
 
 
@@ -259,7 +270,7 @@ class ContinueListing(CrossSiteRequest[EntryPage]):
     cursor: str
 
 
-class ListParents(Request[BitMap64]):
+class ListLinks(CrossSiteRequest[list[Entry]]):
     snapshot_name: SnapshotName
     fids: BitMap64
 

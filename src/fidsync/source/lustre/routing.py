@@ -1,12 +1,13 @@
 """Sends each request to the agent whose node has the target, or the file system, mounted."""
 
+import contextvars
 import random
 import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, as_completed, wait
 from contextlib import suppress
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from fidsync.config import LustreConfig, TlsConfig
 from fidsync.errors import ConfigurationError, UnreachableError
@@ -40,6 +41,10 @@ class Router:
         self.executor.shutdown(wait=False)
         for agent in self.agents:
             agent.close()
+
+    def submit_call(self, function: Callable[..., T], *arguments: Any) -> Future[T]:
+        """Call `function` on another thread, in the cancellation scope of this one."""
+        return self.executor.submit(contextvars.copy_context().run, function, *arguments)
 
     def list_targets(self) -> list[str]:
         """Return the MDTs and OSTs that the MGS knows, so that none is omitted silently."""
@@ -89,15 +94,14 @@ class Router:
         except UnreachableError:
             return []
         return _list_reachable_replies(
-            [self.executor.submit(self._call_agent, agent, request) for agent in agents]
+            [self.submit_call(self._call_agent, agent, request) for agent in agents]
         )
 
     def _execute_calls(
         self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
     ) -> list[Future[ReplyT]]:
         calls = [
-            self.executor.submit(self.call_target, target, create_request(target))
-            for target in targets
+            self.submit_call(self.call_target, target, create_request(target)) for target in targets
         ]
         wait(calls)
         return calls

@@ -8,10 +8,9 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
-from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
-from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
 from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
@@ -41,10 +40,17 @@ class LustreSnapshot:
             if page.cursor is None:
                 return
             request = messages.ContinueListing(self._name, page.cursor)
-            page = self._wait_for_read(self._router.executor.submit(agent.call, request))
+            page = self._wait_for_read(self._router.submit_call(agent.call, request))
+
+    def list_links(self, fids: BitMap64) -> pl.DataFrame:
+        rows = list(chain.from_iterable(self._read_batches(messages.ListLinks, fids)))
+        return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
+
+    def select_unavailable(self, fids: BitMap64) -> BitMap64:
+        return BitMap64()  # A cut requires every target.
 
     def list_parents(self, fids: BitMap64) -> BitMap64:
-        return union_bitmaps(self._read_batches(messages.ListParents, fids))
+        return BitMap64(self.list_links(fids)["parent_fid"])
 
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         replies = self._read_batches(messages.ResolveMigrations, fids)
@@ -65,11 +71,19 @@ class LustreSnapshot:
         return self._call_client(messages.ReadData(self._name, rows))[1] if rows else b""
 
     def _read_batches(
-        self, create_request: Callable[[str, BitMap64], Request[ReplyT]], fids: BitMap64
+        self,
+        create_request: Callable[[str, BitMap64], Request[ReplyT]],
+        fids: BitMap64,
+        batch_size: int = _MAX_REQUEST_FID_COUNT,
     ) -> Iterator[ReplyT]:
         remaining_fids = iter(fids)
-        while batch := BitMap64(list(islice(remaining_fids, _MAX_REQUEST_FID_COUNT))):
-            yield self._call_client(create_request(self._name, batch))[1]
+        while batch := BitMap64(list(islice(remaining_fids, batch_size))):
+            try:
+                yield self._call_client(create_request(self._name, batch))[1]
+            except MessageTooLargeError:
+                if len(batch) == 1:
+                    raise
+                yield from self._read_batches(create_request, batch, len(batch) // 2)
 
     def _call_client(self, request: Request[ReplyT]) -> tuple[Client, ReplyT]:
         def call_agent(agent: Client) -> tuple[Client, ReplyT]:
@@ -81,7 +95,7 @@ class LustreSnapshot:
                 return agent, agent.call(request)
 
         router = self._router
-        return self._wait_for_read(router.executor.submit(router.run_on_client, call_agent))
+        return self._wait_for_read(router.submit_call(lambda: router.run_on_client(call_agent)))
 
     def _wait_for_read(self, call: Future[ReplyT]) -> ReplyT:
         while wait([call], _REMOUNT_INTERVAL_SECONDS).not_done:

@@ -45,14 +45,15 @@ def convert_inode_number(inode_number: int) -> int:
     return pack_fid(*divmod(inode_number, 1 << 24))
 
 
-def parse_parent_fids(value: bytes) -> list[int]:
-    """Return the parent of each link in the attribute `trusted.link`. It can be a stripe."""
-    parent_fids, offset = [], _LINK_HEADER.size
+def parse_links(value: bytes) -> list[tuple[int, bytes]]:
+    """Return the parent FID, which can be a stripe, and the name of each link in `trusted.link`."""
+    links, offset = [], _LINK_HEADER.size
     for _ in range(*_LINK_HEADER.unpack_from(value)):
         length, sequence, object_id = _LINK_ENTRY.unpack_from(value, offset)
-        parent_fids.append(pack_fid(sequence, object_id))
+        name = value[offset + _LINK_ENTRY.size : offset + length]
+        links.append((pack_fid(sequence, object_id), name))
         offset += length
-    return parent_fids
+    return links
 
 
 def is_migrating(directory_layout: bytes) -> bool:

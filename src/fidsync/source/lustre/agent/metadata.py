@@ -4,6 +4,7 @@ import re
 import threading
 from collections import defaultdict
 from contextlib import suppress
+from pathlib import Path
 
 from pyroaring import BitMap64
 
@@ -60,6 +61,7 @@ class MetadataService:
     def __init__(self, node: Node, state: StateService) -> None:
         self._node = node
         self._state = state
+        self._kernel_boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
         self._locks: defaultdict[tuple[str, str], threading.Lock] = defaultdict(threading.Lock)
         self._committed_states: dict[tuple[str, str], ChangelogState] = {}
 
@@ -112,10 +114,13 @@ class MetadataService:
         return fids
 
     def _read_state(self, target: str, consumer: str) -> ChangelogState:
-        current_index, users = read_changelog_users(self._node.get_device_name(target))
+        device_name = self._node.get_device_name(target)
+        current_index, users = read_changelog_users(device_name)
+        # `instance` is the mount count that the MDT stores. It can repeat after a disk rollback.
+        boot_id = f"{read_parameter(f'mdt/{device_name}/instance')}-{self._kernel_boot_id}"
         prefix = _get_registration_prefix(consumer)
         registrations = self._state.list_keys(messages.ListStateKeys(target, prefix))
-        return ChangelogState(current_index, users.get(consumer), len(registrations))
+        return ChangelogState(current_index, users.get(consumer), len(registrations), boot_id)
 
     def _change_users(self, target: str, *arguments: str) -> None:
         run_tool("lctl", "--device", self._node.get_device_name(target), *arguments)

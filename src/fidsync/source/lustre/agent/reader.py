@@ -7,6 +7,7 @@ import itertools
 import os
 import secrets
 import stat
+import struct
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -17,7 +18,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, InvalidFidError, format_fid
 from fidsync.errors import UnreachableError
-from fidsync.source.errors import UnreadableFileError
+from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
+from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.messages import ByteRange, Entry, EntryPage, Inode
@@ -26,6 +28,8 @@ _THREAD_COUNT = 16  # Each system call waits for a server.
 _PAGE_ENTRY_COUNT = 50_000
 _STAT_ATTEMPT_COUNT = 5  # Another thread can use or take a lock while it should be cancelled.
 _MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the OST for its holes.
+_MAX_TIME_NS = 2**63 - 1  # The year 2262. Lustre stores 64 bits of seconds.
+_MAX_FILE_EXTENT_COUNT = 1_000_000  # At most 28 MB in a reply.
 
 # These describe where Lustre stores the inode, and are meaningless on another file system.
 _INTERNAL_XATTRS = {
@@ -48,7 +52,18 @@ class SnapshotReader:
             self._listings.popitem()[1].close()
 
     def read_inodes(self, request: messages.ReadInodes) -> list[Inode]:
-        return [inode for inode in self._executor.map(self._read_inode, request.fids) if inode]
+        inodes, variable_bytes = [], 0
+        # Leaving the loop cancels the reads that have not started.
+        for inode in filter(None, self._executor.map(self._read_inode, request.fids)):
+            *_, symlink_target, xattrs = inode
+            variable_bytes += len(symlink_target or b"") + len(xattrs or b"")
+            if variable_bytes > MAX_VARIABLE_FIELD_BYTES and len(request.fids) > 1:
+                raise BatchTooLargeError(
+                    f"attributes of {len(request.fids)} inodes exceed "
+                    f"{MAX_VARIABLE_FIELD_BYTES} bytes"
+                )
+            inodes.append(inode)
+        return inodes
 
     def list_directories(self, request: messages.ListDirectories) -> EntryPage:
         return self._read_page(self._iterate_entries(request.fids))
@@ -58,11 +73,14 @@ class SnapshotReader:
             raise UnreachableError("the agent restarted during a directory listing")
         return self._read_page(entries)
 
-    def list_parents(self, request: messages.ListParents) -> BitMap64:
-        parents = set(itertools.chain(*self._executor.map(self._read_parents, request.fids)))
+    def list_links(self, request: messages.ListLinks) -> list[Entry]:
+        links = list(itertools.chain(*self._executor.map(self._read_links, request.fids)))
+        parents = {parent_fid for parent_fid, _, _ in links}
+        visible = dict(
+            zip(parents, self._executor.map(self._find_visible_fid, parents), strict=True)
+        )
         # A stripe without a path stands for itself, and `resolve_migrations` reports it as absent.
-        fids = self._executor.map(lambda fid: self._find_visible_fid(fid) or fid, parents)
-        return BitMap64(list(fids))
+        return [(visible[parent_fid] or parent_fid, name, fid) for parent_fid, name, fid in links]
 
     def resolve_migrations(self, request: messages.ResolveMigrations) -> dict[int, int]:
         new_fids = self._executor.map(self._resolve_migration, request.fids)
@@ -143,9 +161,9 @@ class SnapshotReader:
                 status.st_nlink,
                 status.st_size,
                 status.st_rdev,
-                status.st_atime_ns,
-                status.st_mtime_ns,
-                status.st_ctime_ns,
+                _clamp_time(status.st_atime_ns),
+                _clamp_time(status.st_mtime_ns),
+                _clamp_time(status.st_ctime_ns),
                 self._compute_version(fid, status.st_size) if stat.S_ISREG(status.st_mode) else 0,
                 os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
                 msgspec.msgpack.encode(dict(xattrs)) if xattrs else None,
@@ -176,10 +194,11 @@ class SnapshotReader:
         self._listings[cursor] = entries
         return EntryPage(page, cursor)
 
-    def _read_parents(self, fid: int) -> list[int]:
+    def _read_links(self, fid: int) -> list[Entry]:
         with _report_unreadable(fid):
-            value = self._read_xattr(fid, "trusted.link") if self._stat_inode(fid) else b""
-        return llapi.parse_parent_fids(value) if value else []
+            has_links = fid != ROOT_FID and self._stat_inode(fid)
+            value = self._read_xattr(fid, "trusted.link") if has_links else b""
+            return [(*link, fid) for link in llapi.parse_links(value)] if value else []
 
     def _read_xattr(self, fid: int, name: str) -> bytes:
         """Return an empty value if the inode or the attribute is absent."""
@@ -214,6 +233,8 @@ class SnapshotReader:
                     raise
                 end = os.lseek(descriptor, start, os.SEEK_HOLE)
                 extents.append((fid, start, end - start))
+                if len(extents) > _MAX_FILE_EXTENT_COUNT:
+                    extents = merge_nearest_extents(extents)
         return extents
 
     def _read_file_ranges(self, ranges: list[ByteRange]) -> list[bytes]:
@@ -243,6 +264,24 @@ class SnapshotReader:
                 os.close(descriptor)
 
 
+def _clamp_time(time_ns: int) -> int:
+    return max(-_MAX_TIME_NS, min(time_ns, _MAX_TIME_NS))
+
+
+def merge_nearest_extents(extents: list[ByteRange]) -> list[ByteRange]:
+    """Cover the sorted `extents` of one file with half as many, by including the smaller holes."""
+    holes = [start - sum(previous[1:]) for previous, (_, start, _) in itertools.pairwise(extents)]
+    max_hole_length = sorted(holes)[len(holes) // 2]
+    merged = extents[:1]
+    for hole_length, extent in zip(holes, extents[1:], strict=True):
+        if hole_length <= max_hole_length:
+            fid, start, length = merged[-1]
+            merged[-1] = fid, start, length + hole_length + extent[2]
+        else:
+            merged.append(extent)
+    return merged
+
+
 def stat_descriptor(descriptor: int, cancel_locks: Callable[[], None]) -> os.stat_result:
     """Like `os.fstat`, but with the attributes of every stripe of a directory.
 
@@ -265,3 +304,5 @@ def _report_unreadable(fid: int) -> Iterator[None]:
         yield
     except OSError as error:
         raise UnreadableFileError(f"cannot read {format_fid(fid)}: {error.strerror}") from error
+    except (InvalidFidError, struct.error) as error:  # A malformed layout or link attribute.
+        raise UnreadableFileError(f"cannot read {format_fid(fid)}: {error}") from error

@@ -93,7 +93,7 @@ def list_stream_inodes(stream: IO[bytes]) -> BitMap64 | None:
         if item.is_internal() or not is_inode:
             continue
         if links and llapi.is_stripe(item.xattrs.get(b"trusted.lmv", b"")):
-            fids.update(llapi.parse_parent_fids(links))
+            fids.update(parent_fid for parent_fid, _ in llapi.parse_links(links))
         elif fid:
             fids.add(pack_fid(*fid))
         else:

@@ -34,7 +34,7 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.ReadInodes: SnapshotReader.read_inodes,
         messages.ListDirectories: SnapshotReader.list_directories,
         messages.ContinueListing: SnapshotReader.continue_listing,
-        messages.ListParents: SnapshotReader.list_parents,
+        messages.ListLinks: SnapshotReader.list_links,
         messages.ResolveMigrations: SnapshotReader.resolve_migrations,
         messages.ListExtents: SnapshotReader.list_extents,
         messages.ReadData: SnapshotReader.read_data,
@@ -59,6 +59,7 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.GetChangelogState: metadata.get_changelog_state,
         messages.PeekChangelogState: metadata.peek_changelog_state,
         messages.ListOpenFiles: metadata.list_open_files,
+        messages.GetSpaceUsage: functools.partial(_get_space_usage, node),
         messages.CreateSnapshot: snapshots.create_snapshot,
         messages.ListSnapshots: snapshots.list_snapshots,
         messages.MountSnapshot: snapshots.mount_snapshot,
@@ -92,6 +93,12 @@ def _get_roles(node: Node, request: messages.GetRoles) -> messages.NodeRoles:
 
 def _ping_target(node: Node, request: messages.PingTarget) -> None:
     node.get_dataset(request.target)
+
+
+def _get_space_usage(node: Node, request: messages.GetSpaceUsage) -> messages.SpaceUsage:
+    properties = "used,available,logicalreferenced"
+    output = run_tool("zfs", "list", "-H", "-p", "-o", properties, node.get_dataset(request.target))
+    return messages.SpaceUsage(*map(int, output.split()))
 
 
 def _get_identity(node: Node, _request: messages.GetIdentity) -> str:

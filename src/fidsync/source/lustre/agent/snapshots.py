@@ -10,6 +10,7 @@ from pathlib import Path
 from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError
+from fidsync.rpc.cancellation import interrupt_on_cancellation
 from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import (
@@ -67,7 +68,8 @@ class SnapshotService:
         with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
             assert process.stdout is not None and process.stderr is not None
             try:
-                fids = parse_stream(process.stdout)
+                with interrupt_on_cancellation(process.kill):
+                    fids = parse_stream(process.stdout)
             except CorruptDataError as error:
                 process.stdout.close()
                 raise CommandError(
