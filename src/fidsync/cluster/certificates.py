@@ -60,11 +60,3 @@ def create_certificates(directory: Path, validity: timedelta = DEFAULT_VALIDITY)
         write_file_atomically(Path(tls.key_file), key_data)
         write_file_atomically(Path(tls.certificate_file), issue_certificate(subject, key))
     write_file_atomically(Path(tls.ca_file), issue_certificate(ca_name, ca_key))
-
-
-def read_expiry_time(tls: TlsConfig) -> datetime:
-    """Return the time at which the site's certificate chain stops being valid."""
-    chain = x509.load_pem_x509_certificates(Path(tls.certificate_file).read_bytes())
-    authorities = x509.load_pem_x509_certificates(Path(tls.ca_file).read_bytes())
-    chain += [authority for authority in authorities if authority.subject == chain[-1].issuer]
-    return min(certificate.not_valid_after_utc for certificate in chain)

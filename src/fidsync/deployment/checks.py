@@ -12,7 +12,6 @@ from typing import Literal
 
 import msgspec
 
-from fidsync.cluster.certificates import read_expiry_time
 from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig, TlsConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver.messages import GetManifest
@@ -21,6 +20,7 @@ from fidsync.repository.publication import check_source
 from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping, create_tls_context
+from fidsync.rpc.tls import read_expiry_time
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.checks import list_setup_problems
 

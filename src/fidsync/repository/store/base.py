@@ -59,8 +59,8 @@ class Store(abc.ABC):
         return list(itertools.starmap(self.get_range, ranges))
 
     @abc.abstractmethod
-    def scan_keys(self, prefix: str) -> Iterator[str]:
-        """Yield the keys that start with `prefix`, including those of unfinished writes.
+    def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
+        """Yield the keys above `start_after` that have `prefix`, also those of unfinished writes.
 
         They are usually in order, which only the speed of garbage collection depends on.
         """
@@ -74,9 +74,10 @@ class Store(abc.ABC):
         for key in keys:
             self.delete(key)
 
-    def list_keys(self, prefix: str) -> list[str]:
+    def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         """Return the keys of the complete objects that start with `prefix`, sorted."""
-        return sorted(key for key in self.scan_keys(prefix) if not key.endswith(TEMPORARY_SUFFIX))
+        keys = self.scan_keys(prefix, start_after)
+        return sorted(key for key in keys if not key.endswith(TEMPORARY_SUFFIX))
 
 
 def open_store(url: str) -> Store:

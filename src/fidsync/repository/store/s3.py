@@ -87,11 +87,11 @@ class S3Store(Store):
         validate_range(key, offset, length, offset + len(data))
         return data
 
-    def scan_keys(self, prefix: str) -> Iterator[str]:
+    def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
         # The client lists whole path segments only.
         directory = prefix.rpartition("/")[0]
         with self._translate_errors("list", prefix):
-            for page in self._client.list(directory, chunk_size=1000):
+            for page in self._client.list(directory, offset=start_after or None, chunk_size=1000):
                 yield from (item["path"] for item in page if item["path"].startswith(prefix))
 
     def delete(self, key: str) -> None:
