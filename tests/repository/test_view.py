@@ -3,6 +3,7 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.repository.format import lookup_blocks, runs
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES
 from fidsync.repository.maintenance.retention import prune_points
@@ -11,8 +12,10 @@ from tests.repository.model import FIDS, KEEP_NOTHING, NAMES, History, Window, c
 
 
 @pytest.fixture
-def history(repository, small_limits):
-    """Retained points in both compacted and published runs."""
+def history(repository, small_limits, monkeypatch):
+    """Retained points in published runs, and in compacted ones with and without lookup blocks."""
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 5)
+    monkeypatch.setattr(lookup_blocks, "BLOCK_ROWS", 2)
     history = History(repository)
     history.publish_windows(12, hold_probability=0.4)
     prune_points(repository, KEEP_NOTHING)
@@ -128,9 +131,9 @@ def test_lookup_in_a_large_file_reads_only_the_needed_row_groups(
         window.set_chunk(1, offset * BLOCK_BYTES, b"data")
     window.publish()
     reader = Repository.open(repository.store.url)
-    get_range, requests = reader.store.get_range, []
+    get_ranges, requests = reader.store.get_ranges, []
     monkeypatch.setattr(
-        reader.store, "get_range", lambda *request: requests.append(request) or get_range(*request)
+        reader.store, "get_ranges", lambda ranges: requests.extend(ranges) or get_ranges(ranges)
     )
     with reader.open_point() as view:
         ranges = [(1, 100 * BLOCK_BYTES + 3, 1)]

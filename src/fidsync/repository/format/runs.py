@@ -2,8 +2,10 @@
 
 The descriptor of a run holds the checksum of its footer, and the footer holds the bounds and the
 checksum of each row group. A partial read is therefore verified before Parquet decodes it.
+The descriptor also locates the sections: pack usage, and what makes lookups in a large run cheap.
 """
 
+import array
 import base64
 import contextlib
 import io
@@ -15,12 +17,16 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
+import zstandard
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
-from fidsync.encoding import decode_json, encode_json
+from fidsync.encoding import decode_json, decode_msgpack, encode_json, encode_msgpack
 from fidsync.errors import CorruptDataError
+from fidsync.repository.format.arrays import split_by_size
+from fidsync.repository.format.lookup_blocks import BlockWriter
+from fidsync.repository.format.search_keys import encode_row_keys
+from fidsync.repository.format.sections import Section, read_sections
 from fidsync.repository.format.tables import CHUNKS, TABLES, Key, Table
 from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
 from fidsync.repository.store.redundancy import read_redundant
@@ -28,9 +34,13 @@ from fidsync.repository.store.redundancy import read_redundant
 ROW_GROUP_ROWS = 8192
 ROW_GROUP_MEMORY_BYTES = 4 << 20  # Reached only by rows with large xattrs.
 MAX_FID_SET_BYTES = 512
+MIN_LOOKUP_BLOCK_RUN_ROWS = 16_384  # A smaller run is decoded and cached whole.
 
 _ROW_GROUPS_FIELD = b"fidsync.row_groups"
-_PACK_USAGE_FIELD = b"fidsync.pack_usage"
+_PACK_USAGE_FIELD = b"fidsync.pack_usage"  # Format 1.
+_PACK_USAGE_SCHEMA = pl.Schema(
+    {"pack_key": pl.String, "pack_data_bytes": pl.Int64, "live_bytes": pl.Int64}
+)
 
 UInt63 = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
 
@@ -82,6 +92,9 @@ class Run(Bounds, frozen=True, kw_only=True):
     footer_checksum: str
     pack_key_range: tuple[str, str] | None = None  # Inclusive bounds of the referenced packs.
     fid_set: bytes | None = None  # The serialized `fids`.
+    pack_usage: Section | None = None
+    block_index: Section | None = None
+    key_filter: Section | None = None
     epoch: int = 0  # Assigned on publication.
     level: int = 0
     clock_ns: int = 0  # Repository clock when the run was published or last compacted.
@@ -93,6 +106,11 @@ class Run(Bounds, frozen=True, kw_only=True):
             raise ValueError(f"key bounds of run {self.object_key} do not match table {self.table}")
         if (fids := self.fids) is not None and self.first_fid not in fids:
             raise ValueError(f"FID set of run {self.object_key} lacks its first key")
+
+    @property
+    def needs_lookup_blocks(self) -> bool:
+        """Whether a `RunWriter` would add them to this run, which has none."""
+        return self.block_index is None and self.row_count >= MIN_LOOKUP_BLOCK_RUN_ROWS
 
     @property
     def fids(self) -> BitMap64 | None:
@@ -108,13 +126,14 @@ class Run(Bounds, frozen=True, kw_only=True):
 class RunWriter:
     """Encodes one run in memory from batches of sorted rows."""
 
-    def __init__(self, table: Table) -> None:
+    def __init__(self, table: Table, *, adds_lookup_blocks: bool = True) -> None:
         self.row_count = 0
         self._table = table
         self._buffer = io.BytesIO()
         self._groups: list[RowGroup] = []
         self._pack_usage: list[pl.DataFrame] = []
         self._fids: BitMap64 | None = BitMap64()
+        self._blocks = BlockWriter(table) if adds_lookup_blocks else None
         encodings: dict[str, Any] = {
             name: "DELTA_BINARY_PACKED" if dtype.is_integer() else "DELTA_BYTE_ARRAY"
             for name, dtype in table.schema.items()
@@ -134,15 +153,15 @@ class RunWriter:
 
     @property
     def size(self) -> int:
-        return self._buffer.tell()
+        return self._buffer.tell() + (self._blocks.size if self._blocks else 0)
 
     def write_rows(self, rows: pl.DataFrame) -> None:
         """Append at least one row."""
-        row_bytes = int(rows.estimated_size()) // rows.height + 1
-        group_rows = min(ROW_GROUP_ROWS, ROW_GROUP_MEMORY_BYTES // row_bytes + 1)
-        for group in rows.iter_slices(group_rows):
-            offset = self.size
-            self._writer.write_table(group.to_arrow())
+        row_bytes, arrow_rows = _measure_rows(rows), rows.to_arrow()
+        min_row_bytes = ROW_GROUP_MEMORY_BYTES // ROW_GROUP_ROWS  # Limits the row count too.
+        for span in split_by_size(row_bytes.clip(min_row_bytes), min_row_bytes * ROW_GROUP_ROWS):
+            group, offset = rows[span], self._buffer.tell()
+            self._writer.write_table(arrow_rows[span])
             point_ids = group.get_column("point_id", default=pl.Series([0])).to_numpy()
             self._groups.append(
                 RowGroup(
@@ -153,31 +172,38 @@ class RunWriter:
                     row_count=group.height,
                     index=len(self._groups),
                     offset=offset,
-                    length=self.size - offset,
+                    length=self._buffer.tell() - offset,
                     checksum=compute_checksum(bytes(self._buffer.getbuffer()[offset:])),
-                    memory_bytes=group.height * row_bytes,
+                    memory_bytes=int(row_bytes[span].sum()),
                 )
             )
+        if self._blocks:
+            self._blocks.write_rows(rows)
         self.row_count += rows.height
         if self._fids is not None:
-            self._fids |= to_bitmap(rows.to_series(0))
-            self._fids.run_optimize()
-            if len(self._fids.serialize()) > MAX_FID_SET_BYTES:
-                self._fids = None
+            self._fids = _extend_fid_set(self._fids, rows.to_series(0).to_numpy())
         if self._table is CHUNKS and not rows["deleted"].all():
             self._pack_usage.append(_measure_pack_usage(rows))
 
     def finish_run(self, key: str) -> tuple[Run, bytes]:
-        footer_offset = self.size
+        groups_end = self._buffer.tell()
         fields = {_ROW_GROUPS_FIELD: encode_json(self._groups)}
-        pack_key_range = None
+        self._writer.add_key_value_metadata(cast(Any, fields))
+        self._writer.close()
+        # Nothing in a Parquet file refers to the footer's offset, so sections can precede it.
+        footer = bytes(self._buffer.getbuffer()[groups_end:])
+        self._buffer.seek(groups_end)
+        pack_key_range = pack_usage = block_index = key_filter = None
         if self._pack_usage:
             usage = sum_pack_usage(self._pack_usage).sort("pack_key")
             pack_key_range = usage["pack_key"][0], usage["pack_key"][-1]
-            stream = usage.write_ipc_stream(None, compression="zstd")
-            fields[_PACK_USAGE_FIELD] = base64.b64encode(stream.getvalue())
-        self._writer.add_key_value_metadata(cast(Any, fields))
-        self._writer.close()
+            columns = encode_msgpack([column.to_list() for column in usage])
+            pack_usage = self._write_section(zstandard.compress(columns, 1))
+        if self._blocks and self.row_count >= MIN_LOOKUP_BLOCK_RUN_ROWS:
+            blocks, *sections = self._blocks.finish_blocks(self._buffer.tell())
+            self._buffer.write(blocks)
+            block_index, key_filter = map(self._write_section, sections)
+        self._buffer.write(footer)
         data = self._buffer.getvalue()
         run = Run(
             first_row_key=self._groups[0].first_row_key,
@@ -189,12 +215,18 @@ class RunWriter:
             object_key=key,
             size=len(data),
             checksum=compute_checksum(data),
-            footer_length=len(data) - footer_offset,
-            footer_checksum=compute_checksum(data[footer_offset:]),
+            footer_length=len(footer),
+            footer_checksum=compute_checksum(footer),
             pack_key_range=pack_key_range,
             fid_set=self._fids.serialize() if self._fids else None,
+            pack_usage=pack_usage,
+            block_index=block_index,
+            key_filter=key_filter,
         )
         return run, data
+
+    def _write_section(self, data: bytes) -> Section:
+        return Section(self._buffer.tell(), self._buffer.write(data), compute_checksum(data))
 
 
 class RunReader:
@@ -204,14 +236,9 @@ class RunReader:
         self.run = run
         self._store = store
         self._table = TABLES[run.table]
-
-        def read_footer(key: str) -> bytes:
-            footer = store.get_range(key, run.size - run.footer_length, run.footer_length)
-            verify_checksum(key, footer, run.footer_checksum)
-            return footer
-
-        footer = read_redundant(run.object_key, read_footer)
-        with self._translate_errors():
+        section = Section(run.size - run.footer_length, run.footer_length, run.footer_checksum)
+        [footer] = read_sections(store, [(run.object_key, section)])
+        with translate_decoding_errors(self.run.object_key):
             self._metadata = pq.read_metadata(pa.BufferReader(footer))
             self.groups = decode_json(
                 self._get_field(_ROW_GROUPS_FIELD),
@@ -221,8 +248,8 @@ class RunReader:
             for index, group in enumerate(self.groups):
                 if group.index != index or not group.has_valid_keys(self._table):
                     raise ValueError(f"row group {index} has invalid bounds")
-            self.first_fids = np.array([group.first_fid for group in self.groups], np.uint64)
-            self.last_fids = np.array([group.last_fid for group in self.groups], np.uint64)
+            self.first_keys = encode_row_keys([group.first_row_key for group in self.groups])
+            self.last_keys = encode_row_keys([group.last_row_key for group in self.groups])
 
     def read_groups(self, groups: Sequence[RowGroup]) -> pl.DataFrame:
         return self.decode_rows(groups, self.fetch_groups(groups))
@@ -241,26 +268,36 @@ class RunReader:
         return read_redundant(self.run.object_key, read_verified)
 
     def decode_rows(self, groups: Sequence[RowGroup], data: bytes) -> pl.DataFrame:
-        with self._translate_errors():
+        with translate_decoding_errors(self.run.object_key):
             rows = pl.DataFrame(self._decode_columns(groups, data, None))
         if not rows.schema.items() <= self._table.schema.items():
             raise CorruptDataError(
                 f"run {self.run.object_key} lacks the schema of table {self.run.table}"
             )
-        return self._table.conform_rows(rows)  # Format 1 has fewer columns.
+        rows = self._table.conform_rows(rows)  # Format 1 has fewer columns.
+        if "point_id" in rows:
+            point_ids = rows["point_id"].to_numpy()
+            if not (
+                (self.run.min_point_id <= point_ids) & (point_ids <= self.run.max_point_id)
+            ).all():
+                raise CorruptDataError(
+                    f"run {self.run.object_key} has a point ID outside its range"
+                )
+        return rows
 
     def decode_fids(
         self, groups: Sequence[RowGroup], data: bytes, name: str | None = None
     ) -> NDArray[np.uint64]:
         """Decode only the column `name`, by default the first key column. Nulls are omitted."""
         name = name or self._table.key_columns[0]
-        with self._translate_errors():
+        with translate_decoding_errors(self.run.object_key):
             column = pl.Series(self._decode_columns(groups, data, [name])[name])
             return np.asarray(column.drop_nulls(), np.uint64)
 
     def read_pack_usage(self) -> pl.DataFrame:
-        """Return `pack_key`, `pack_data_bytes` and `live_bytes`. Requires `run.pack_key_range`."""
-        with self._translate_errors():
+        if self.run.pack_usage:
+            return read_pack_usage(self._store, self.run)
+        with translate_decoding_errors(self.run.object_key):
             return pl.read_ipc_stream(base64.b64decode(self._get_field(_PACK_USAGE_FIELD)))
 
     def _decode_columns(
@@ -276,25 +313,46 @@ class RunReader:
     def _get_field(self, name: bytes) -> bytes:
         return (self._metadata.metadata or {})[name]
 
-    @contextlib.contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except (
-            pa.ArrowException,
-            pl.exceptions.PolarsError,
-            OSError,
-            LookupError,
-            ValueError,
-        ) as error:
-            raise CorruptDataError(f"run {self.run.object_key} is malformed: {error}") from error
+
+@contextlib.contextmanager
+def translate_decoding_errors(key: str) -> Iterator[None]:
+    """Report a failure to decode the run `key` as `CorruptDataError`."""
+    try:
+        yield
+    except (
+        pa.ArrowException,
+        pl.exceptions.PolarsError,
+        zstandard.ZstdError,
+        OSError,
+        LookupError,
+        ValueError,
+    ) as error:
+        raise CorruptDataError(f"run {key} is malformed: {error}") from error
 
 
 def encode_run(table: Table, rows: pl.DataFrame, key: str) -> tuple[Run, bytes]:
-    """Sort and encode at least one row. Columns are completed by `Table.conform_rows`."""
-    writer = RunWriter(table)
+    """Sort and encode at least one row. Columns are completed by `Table.conform_rows`.
+
+    The run has no lookup blocks, because it crosses the link and is compacted soon.
+    """
+    writer = RunWriter(table, adds_lookup_blocks=False)
     writer.write_rows(table.conform_rows(rows).sort(table.key_columns))
     return writer.finish_run(key)
+
+
+def read_pack_usage(store: Store, run: Run) -> pl.DataFrame:
+    """Return `pack_key`, `pack_data_bytes` and `live_bytes`. Requires `run.pack_key_range`."""
+    if run.pack_usage is None:
+        return RunReader(store, run).read_pack_usage()
+    [data] = read_sections(store, [(run.object_key, run.pack_usage)])
+    with translate_decoding_errors(run.object_key):
+        content = zstandard.ZstdDecompressor().decompressobj().decompress(data)
+        columns = decode_msgpack(
+            content,
+            tuple[list[str], list[UInt63], list[UInt63]],
+            f"pack usage of run {run.object_key}",
+        )
+        return pl.DataFrame(columns, _PACK_USAGE_SCHEMA, orient="col")
 
 
 def read_run(
@@ -310,11 +368,26 @@ def read_run(
 
 
 def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
-    return (
-        pl.concat(frames)
-        .group_by("pack_key")
-        .agg(pl.first("pack_data_bytes"), pl.sum("live_bytes"))
+    return _sum_by_pack(pl.concat(frames).lazy()).collect()
+
+
+def _extend_fid_set(fid_set: BitMap64, fids: NDArray[np.uint64]) -> BitMap64 | None:
+    """Add the sorted `fids`. Return None if the result exceeds `MAX_FID_SET_BYTES`."""
+    if np.count_nonzero(np.diff(fids) > 1) > MAX_FID_SET_BYTES:
+        return None
+    fid_set.update(array.array("Q", fids.tobytes()))
+    fid_set.run_optimize()
+    return fid_set if len(fid_set.serialize()) <= MAX_FID_SET_BYTES else None
+
+
+def _measure_rows(rows: pl.DataFrame) -> NDArray[np.int64]:
+    """Return about the memory that each row takes."""
+    value_bytes = pl.sum_horizontal(
+        0, pl.col(pl.Binary).bin.size(), pl.col(pl.String).str.len_bytes()
     )
+    row_bytes = np.full(rows.height, 8 * rows.width)
+    row_bytes += rows.select(value_bytes).to_series().to_numpy()
+    return row_bytes
 
 
 def _measure_pack_usage(chunks: pl.DataFrame) -> pl.DataFrame:
@@ -322,5 +395,9 @@ def _measure_pack_usage(chunks: pl.DataFrame) -> pl.DataFrame:
     location = pl.col("pack_key").hash() ^ pl.col("frame_offset").hash(1)
     location ^= pl.col("offset_in_frame").hash(2)
     live_bytes = pl.coalesce("chunk_length", "length") * location.is_first_distinct()
-    usage = chunks.select("pack_key", "pack_data_bytes", live_bytes=live_bytes)
-    return sum_pack_usage([usage]).drop_nulls("pack_key")
+    usage = chunks.lazy().select("pack_key", "pack_data_bytes", live_bytes=live_bytes)
+    return _sum_by_pack(usage).drop_nulls("pack_key").collect()
+
+
+def _sum_by_pack(usage: pl.LazyFrame) -> pl.LazyFrame:
+    return usage.group_by("pack_key").agg(pl.first("pack_data_bytes"), pl.sum("live_bytes"))

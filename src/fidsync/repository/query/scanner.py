@@ -4,13 +4,18 @@ import functools
 import heapq
 import itertools
 import threading
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 
 import cachetools
 import polars as pl
 
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import PENDING, Key, Table
+from fidsync.repository.query.block_reader import BlockReader
+from fidsync.repository.query.cache import RunCache
+from fidsync.repository.query.run_set import RunSet
 from fidsync.repository.store.base import Store
 
 BATCH_MEMORY_BYTES = 16 << 20
@@ -18,6 +23,7 @@ CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
 
 _FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
 _ROW_CACHE_BYTES = 256 << 20
+_CACHED_RUN_SET_COUNT = 4
 
 BoundsFilter = Callable[[Bounds], bool]
 RowFilter = Callable[[pl.DataFrame], pl.DataFrame]
@@ -39,30 +45,40 @@ class Scanner:
     """Reads runs through LRU caches of footers and decoded row groups. Thread-safe."""
 
     def __init__(self, store: Store) -> None:
-        @cachetools.cached(
-            cachetools.TTLCache(
-                _FOOTER_CACHE_BYTES,
-                CACHE_SECONDS,
-                getsizeof=lambda reader: reader.run.footer_length,
-            ),
-            key=lambda run: (run.object_key, run.checksum),
-            lock=threading.Lock(),
+        self.blocks = BlockReader(store)
+        self._store = store
+        self._readers = RunCache[RunReader](
+            _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
         )
-        def open_run(run: Run) -> RunReader:
-            return RunReader(store, run)
+        self._groups = RunCache[CachedGroup](_ROW_CACHE_BYTES, lambda group: group.memory_bytes)
+        self._run_sets = cachetools.LRUCache[object, RunSet](_CACHED_RUN_SET_COUNT)
+        self._used_run_sets = weakref.WeakSet[RunSet]()  # Cached, or held by a view.
+        self._lock = threading.Lock()
 
-        @cachetools.cached(
-            cachetools.TTLCache(
-                _ROW_CACHE_BYTES, CACHE_SECONDS, getsizeof=lambda group: group.memory_bytes
-            ),
-            key=lambda run, group: (run.checksum, group.index),
-            lock=threading.Lock(),
+    def load_run_set(
+        self, manifest: Manifest, list_runs: Callable[[Manifest], list[Run]]
+    ) -> RunSet:
+        """Return the runs of `manifest`, and evict those that are no longer in use."""
+        key = (*manifest.run_pages, *manifest.inline_runs)
+        with self._lock:
+            run_set = self._run_sets.get(key)
+        if run_set is None:
+            run_set = RunSet(list_runs(manifest))
+            with self._lock:
+                self._run_sets[key] = run_set
+                self._used_run_sets.add(run_set)
+                checksums = set[str]().union(*(item.checksums for item in self._used_run_sets))
+            for cache in (self._readers, self._groups, self.blocks.indexes, self.blocks.filters):
+                cache.retain_runs(checksums)
+        return run_set
+
+    def open_run(self, run: Run) -> RunReader:
+        return self._readers.get(run) or self._readers.put(run, RunReader(self._store, run))
+
+    def read_group(self, run: Run, group: RowGroup) -> CachedGroup:
+        return self._groups.get(run, group.index) or self._groups.put(
+            run, CachedGroup(lambda: self.open_run(run), group), group.index
         )
-        def read_group(run: Run, group: RowGroup) -> CachedGroup:
-            return CachedGroup(lambda: open_run(run), group)
-
-        self.open_run = open_run
-        self.read_group = read_group
 
     def scan_versions(
         self,

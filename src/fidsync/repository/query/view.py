@@ -1,7 +1,5 @@
 """The tables as they were at one point."""
 
-import bisect
-import itertools
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -10,13 +8,16 @@ from numpy.typing import NDArray
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_series
+from fidsync.repository.format.arrays import drop_duplicates
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.format.runs import Bounds, Run
+from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, Key, Table
+from fidsync.repository.query.key_ranges import KeyRanges, select_fids
+from fidsync.repository.query.lookup import lookup_versions
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
 
-Fids = NDArray[np.uint64]  # Sorted and distinct.
+_JOINED_BATCH_ROWS = 200_000
 
 
 class View:
@@ -29,9 +30,8 @@ class View:
         self.point_id = point_id
         self._catalog = catalog
         self.scanner = scanner
-        runs = catalog.list_runs(manifest)
-        self._runs = [run for run in runs if run.epoch == epoch and run.min_point_id <= point_id]
-        self._runs.sort(key=lambda run: run.max_point_id, reverse=True)
+        self._epoch = epoch
+        self._run_set = scanner.load_run_set(manifest, catalog.list_runs)
 
     @property
     def point(self) -> Point:
@@ -39,14 +39,16 @@ class View:
 
     def list_runs(self, table: Table) -> list[Run]:
         """Return the runs that can hold rows of this view, newest first."""
-        return [run for run in self._runs if run.table == table.name]
+        runs = self._run_set.get_table(self._epoch, table).runs
+        return [run for run in runs if run.min_point_id <= self.point_id]
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         return self.read_rows(INODES, fids)
 
     def read_rows(self, table: Table, fids: BitMap64) -> pl.DataFrame:
         """Return the rows whose first key column is in `fids`."""
-        return self._read_files(table, to_series(fids).to_numpy(), lambda _: True)
+        ranges = KeyRanges.from_fids(table, to_series(fids).to_numpy())
+        return self._select_live(table, self._lookup_versions(table, ranges))
 
     def read_chunks(self, ranges: pl.DataFrame) -> pl.DataFrame:
         """Return the chunks that overlap one of the `RANGE_SCHEMA` rows."""
@@ -55,18 +57,15 @@ class View:
         ranges = _filter_rows(ranges, ranges["length"].to_numpy() > 0)
         ranges = ranges.select("fid", start=start, end=end).sort("fid", "start")
         fids, starts, ends = (column.to_numpy() for column in ranges)
-        block_starts = starts - starts % BLOCK_BYTES
-
-        def may_match(bounds: Bounds) -> bool:
-            # The row at offset 0 is always needed, because it can reset the file.
-            if bounds.first_fid != bounds.last_fid or bounds.first_row_key[1] == 0:
-                return True
-            span = _find_span(fids, bounds)
-            first_offset, last_offset = int(bounds.first_row_key[1]), int(bounds.last_row_key[1])
-            return bool(((block_starts[span] <= last_offset) & (ends[span] > first_offset)).any())
-
-        distinct_fids = ranges["fid"].unique(maintain_order=True).to_numpy()
-        chunks = self._read_files(CHUNKS, distinct_fids, may_match)
+        # The row at offset 0 is always needed, because it can reset the file.
+        distinct_fids = drop_duplicates(fids)
+        file_starts = fids.searchsorted(distinct_fids)
+        key_ranges = KeyRanges.from_bounds(
+            np.insert(fids, file_starts, distinct_fids),
+            np.insert(starts - starts % BLOCK_BYTES, file_starts, 0),
+            np.insert(ends - 1, file_starts, 0),
+        )
+        chunks = self._select_live(CHUNKS, self._lookup_versions(CHUNKS, key_ranges))
         if len(distinct_fids) == len(fids):  # One range per file needs no join.
             indexes = np.searchsorted(fids, chunks["fid"].to_numpy())
             offsets = chunks["offset"].to_numpy().astype(np.uint64)
@@ -85,7 +84,7 @@ class View:
         pages = self._scan_newest(
             ENTRIES,
             lambda bounds: bounds.overlaps_range(start, end) and bounds.overlaps_fids(parent_fids),
-            lambda rows: _select_fids(rows, fids),
+            lambda rows: select_fids(rows, fids),
         )
         return _drop_tombstones(ENTRIES.slice_range(page, start, end) for page in pages)
 
@@ -111,19 +110,10 @@ class View:
     def lookup_entries(self, keys: pl.DataFrame) -> pl.DataFrame:
         """Return the entries that have the `parent_fid` and `name` of a row of `keys`."""
         keys = keys.select(ENTRIES.key_columns).sort(ENTRIES.key_columns)
-        key_tuples = keys.rows()
-
-        def may_match(bounds: Bounds) -> bool:
-            index = bisect.bisect_left(key_tuples, bounds.first_row_key)
-            return index < len(key_tuples) and key_tuples[index] <= bounds.last_row_key
-
-        def select_keys(rows: pl.DataFrame) -> pl.DataFrame:
-            start = bisect.bisect_left(key_tuples, ENTRIES.get_key(rows, 0))
-            end = bisect.bisect_right(key_tuples, ENTRIES.get_key(rows, -1))
-            return rows.join(keys[start:end], ENTRIES.key_columns, "semi", maintain_order="left")
-
-        pages = self._scan_newest(ENTRIES, may_match, select_keys)
-        return ENTRIES.concat_rows(list(_drop_tombstones(pages)))
+        ranges = KeyRanges.from_entries(keys)
+        batches = _combine_frames(self._lookup_versions(ENTRIES, ranges), _JOINED_BATCH_ROWS)
+        matches = (rows.join(keys, ENTRIES.key_columns, "semi") for rows in batches)
+        return self._select_live(ENTRIES, matches)
 
     def scan_table(
         self, table: Table, start: Key | None = None, end: Key | None = None
@@ -169,38 +159,12 @@ class View:
         )
         return filter(len, map(resolver.select_newest, batches))
 
-    def _read_files(self, table: Table, fids: Fids, may_match: BoundsFilter) -> pl.DataFrame:
-        """Search the runs from newest to oldest, each only for the FIDs that it can affect."""
-        frames = []
-        # For each FID, the newest row found that hides all older ones.
-        final_point_ids = np.full(len(fids), -1)
-        for run in self.list_runs(table):
-            span = _find_span(fids, run)
-            run_fids = fids[span][final_point_ids[span] <= run.max_point_id]
-            if not len(run_fids) or not may_match(run):
-                continue
-            reader = self.scanner.open_run(run)
-            starts = np.searchsorted(run_fids, reader.first_fids, "left")
-            ends = np.searchsorted(run_fids, reader.last_fids, "right")
-            for group in itertools.compress(reader.groups, (starts < ends).tolist()):
-                if group.min_point_id > self.point_id or not may_match(group):
-                    continue
-                group_fids = run_fids[starts[group.index] : ends[group.index]]
-                cached = self.scanner.read_group(run, group)
-                candidates = cached.fids.take(cached.fids.searchsorted(group_fids), mode="clip")
-                if not (candidates == group_fids).any():
-                    continue
-                rows = _select_fids(cached.decode_rows(), group_fids)
-                frames.append(rows)
-                if len(table.key_columns) > 1 and not table.has_resets:
-                    continue
-                point_ids = rows["point_id"].to_numpy()
-                is_final = point_ids <= self.point_id
-                if table.has_resets:
-                    is_final &= rows["resets_file"].to_numpy()
-                indexes = np.searchsorted(fids, rows["fid"].to_numpy()[is_final])
-                np.maximum.at(final_point_ids, indexes, point_ids[is_final])
-        rows = sort_versions(table, table.concat_rows(frames))
+    def _lookup_versions(self, table: Table, ranges: KeyRanges) -> Iterator[pl.DataFrame]:
+        tiers = self._run_set.get_table(self._epoch, table).tiers
+        return lookup_versions(self.scanner, table, tiers, ranges, self.point_id)
+
+    def _select_live(self, table: Table, versions: Iterable[pl.DataFrame]) -> pl.DataFrame:
+        rows = sort_versions(table, table.concat_rows(list(versions)))
         rows = _VersionResolver(table, self.point_id).select_newest(rows)
         return _filter_rows(rows, ~rows["deleted"].to_numpy())
 
@@ -242,17 +206,13 @@ def _filter_rows(rows: pl.DataFrame, mask: NDArray[np.bool_]) -> pl.DataFrame:
     return rows if mask.all() else rows[np.flatnonzero(mask)]
 
 
-def _find_span(fids: Fids, bounds: Bounds) -> slice:
-    start = fids.searchsorted(np.uint64(bounds.first_fid), "left")
-    return slice(start, fids.searchsorted(np.uint64(bounds.last_fid), "right"))
-
-
-def _select_fids(rows: pl.DataFrame, fids: Fids) -> pl.DataFrame:
-    """Return the rows whose first column, which is sorted, is in `fids`."""
-    column = rows.to_series(0).to_numpy()
-    fids = fids[fids.searchsorted(column[0], "left") : fids.searchsorted(column[-1], "right")]
-    starts, ends = column.searchsorted(fids, "left"), column.searchsorted(fids, "right")
-    counts = ends - starts
-    if (starts[1:] == ends[:-1]).all():
-        return rows.slice(int(starts[0]) if len(fids) else 0, int(counts.sum()))
-    return rows[np.repeat(ends - np.cumsum(counts), counts) + np.arange(counts.sum())]
+def _combine_frames(frames: Iterable[pl.DataFrame], row_count: int) -> Iterator[pl.DataFrame]:
+    """Concatenate consecutive frames until they have `row_count` rows."""
+    batch, batch_rows = [], 0
+    for frame in frames:
+        batch.append(frame)
+        if (batch_rows := batch_rows + frame.height) >= row_count:
+            yield pl.concat(batch)
+            batch, batch_rows = [], 0
+    if batch:
+        yield pl.concat(batch)

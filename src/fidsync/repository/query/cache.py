@@ -1,0 +1,34 @@
+"""Caches of what has been read from runs."""
+
+import threading
+from collections.abc import Callable, Set
+from typing import Generic, TypeVar
+
+import cachetools
+
+from fidsync.repository.format.runs import Run
+
+T = TypeVar("T")
+
+
+class RunCache(Generic[T]):
+    """An LRU cache of parts of runs, bounded in bytes. Thread-safe."""
+
+    def __init__(self, max_bytes: int, measure_bytes: Callable[[T], int]) -> None:
+        self._items = cachetools.LRUCache[tuple[str, str, int], T](max_bytes, measure_bytes)
+        self._lock = threading.Lock()
+
+    def get(self, run: Run, index: int = 0) -> T | None:
+        with self._lock:
+            return self._items.get((run.checksum, run.object_key, index))
+
+    def put(self, run: Run, value: T, index: int = 0) -> T:
+        if self._items.getsizeof(value) <= self._items.maxsize:
+            with self._lock:
+                self._items[run.checksum, run.object_key, index] = value
+        return value
+
+    def retain_runs(self, checksums: Set[str]) -> None:
+        with self._lock:
+            for key in [key for key in self._items if key[0] not in checksums]:
+                del self._items[key]

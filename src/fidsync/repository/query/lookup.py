@@ -1,0 +1,76 @@
+"""Finding the versions of a batch of keys in all runs of a table."""
+
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+import polars as pl
+
+from fidsync.repository.format.arrays import clip_fids, drop_duplicates, match_fids
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import Table
+from fidsync.repository.query.key_ranges import KeyRanges, select_fids
+from fidsync.repository.query.run_set import Tier
+from fidsync.repository.query.scanner import Scanner
+
+
+def lookup_versions(
+    scanner: Scanner, table: Table, tiers: list[Tier], ranges: KeyRanges, point_id: int
+) -> Iterator[pl.DataFrame]:
+    """Yield, in any order, at least the versions that decide the keys in `ranges` at `point_id`.
+
+    The result has only the FIDs of `ranges`, but can have some versions of their other keys.
+    """
+    # For the FID of each range, the point ID of the newest row found that hides all older ones.
+    final_ids = np.full(len(ranges.fids), -1)
+    first_indexes = ranges.fids.searchsorted(ranges.fids)
+    open_ranges = ranges
+    is_open = np.ones(len(ranges.fids), np.bool_)
+    for tier in tiers:
+        if tier.min_point_id > point_id:
+            continue
+        was_open, is_open = is_open, final_ids[first_indexes] <= tier.max_point_id
+        if (is_open != was_open).any():
+            open_ranges = ranges[is_open]
+        open_ids = final_ids[first_indexes[is_open]]
+        spans = [
+            (run, span)
+            for run, span in tier.find_runs(open_ranges)
+            if run.min_point_id <= point_id and open_ids[span].min() <= run.max_point_id
+        ]
+        for rows in _search_runs(scanner, table, spans, open_ranges, point_id):
+            yield rows
+            if table.has_resets or len(table.key_columns) == 1:
+                point_ids = rows["point_id"].to_numpy()
+                is_final = point_ids <= point_id
+                if table.has_resets:
+                    is_final &= rows["resets_file"].to_numpy()
+                indexes = ranges.fids.searchsorted(rows["fid"].to_numpy()[is_final])
+                np.maximum.at(final_ids, indexes, point_ids[is_final])
+
+
+def _search_runs(
+    scanner: Scanner, table: Table, spans: list[tuple[Run, slice]], ranges: KeyRanges, point_id: int
+) -> Iterator[pl.DataFrame]:
+    return itertools.chain(
+        scanner.blocks.search_runs(table, [item for item in spans if item[0].block_index], ranges),
+        *(
+            _search_row_groups(scanner, run, ranges[span], point_id)
+            for run, span in spans
+            if not run.block_index
+        ),
+    )
+
+
+def _search_row_groups(
+    scanner: Scanner, run: Run, ranges: KeyRanges, point_id: int
+) -> Iterator[pl.DataFrame]:
+    fids = drop_duplicates(ranges.fids)
+    if (run_fids := run.fids) is not None and not any(map(run_fids.__contains__, fids.tolist())):
+        return
+    reader = scanner.open_run(run)
+    for index in ranges.find_overlapping(reader.first_keys, reader.last_keys).tolist():
+        if (group := reader.groups[index]).min_point_id <= point_id:
+            cached = scanner.read_group(run, group)
+            if match_fids(clip_fids(fids, cached.fids), cached.fids).any():
+                yield select_fids(cached.decode_rows(), fids)

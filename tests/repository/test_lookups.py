@@ -1,0 +1,181 @@
+"""Lookups through lookup blocks equal scans, read little, and survive the loss of one copy."""
+
+import random
+
+import duckdb
+import polars as pl
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.errors import CorruptDataError
+from fidsync.repository.format import runs
+from fidsync.repository.format.key_filter import encode_filter, hash_entry_keys
+from fidsync.repository.format.manifest import generate_key
+from fidsync.repository.format.runs import RunReader, RunWriter
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, ENTRIES, INODES, PARENTS, PENDING
+from fidsync.repository.query.scanner import Scanner
+from fidsync.repository.query.view import View
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
+
+
+@pytest.fixture(autouse=True)
+def blocks_in_every_run(monkeypatch):
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1)
+
+
+@pytest.fixture
+def requests(repository, monkeypatch):
+    ranges, get_ranges = [], repository.store.get_ranges
+    monkeypatch.setattr(
+        repository.store, "get_ranges", lambda items: ranges.extend(items) or get_ranges(items)
+    )
+    return ranges
+
+
+def store_run(repository, table, rows, point_id=1, level=3):
+    writer = RunWriter(table)
+    rows = table.conform_rows(pl.DataFrame(rows).with_columns(point_id=point_id))
+    for batch in rows.sort(table.key_columns).iter_slices(len(rows) // 3 + 1):
+        writer.write_rows(batch)
+    run, data = writer.finish_run(generate_key(1, "parquet"))
+    put_redundant(repository.store, run.object_key, data)
+    return replace(run, epoch=1, level=level)
+
+
+def open_view(repository, live_runs, point_id=9, scanner=None):
+    manifest = replace(repository.read_manifest(), inline_runs=live_runs)
+    return View(repository.catalog, scanner or Scanner(repository.store), manifest, 1, point_id)
+
+
+def generate_value(generator, dtype):
+    if dtype == pl.Binary:
+        return generator.randbytes(generator.choice([0, 1, 16, 300]))
+    if dtype == pl.String:
+        return "é" * generator.randrange(20)
+    return generator.getrandbits({pl.UInt32: 32, pl.UInt64: 64}.get(dtype.base_type(), 63))
+
+
+@pytest.mark.parametrize(
+    "table", [ENTRIES, PARENTS, INODES, CHUNKS, PENDING, CONTENTS], ids=lambda table: table.name
+)
+def test_blocks_return_every_value_unchanged(repository, table):
+    generator = random.Random(0)
+    fids = [0, 2**64 - 1, *(generator.getrandbits(64) for _ in range(200))]
+    columns = {
+        name: [
+            generate_value(generator, dtype)
+            if name in table.key_columns or generator.random() < 0.7
+            else None
+            for _ in fids
+        ]
+        for name, dtype in table.schema.items()
+        if dtype != pl.Boolean
+    }
+    columns[table.key_columns[0]] = fids if table is INODES else generator.choices(fids[:9], k=202)
+    rows = pl.DataFrame(columns, {name: table.schema[name] for name in columns})
+    view = open_view(repository, [store_run(repository, table, rows.unique(table.key_columns))])
+    stored = pl.concat(view.scan_table(table)).rows()
+    for selected in (fids, fids[:1], fids[1::7], [5], []):
+        expected = [row for row in stored if row[0] in selected]
+        assert view.read_rows(table, BitMap64(selected)).rows() == expected
+
+
+def test_newer_row_does_not_hide_other_keys_of_its_fid(repository):
+    links = [{"fid": [1], "parent_fid": [parent_fid], "name": [b"a"]} for parent_fid in (7, 8)]
+    live_runs = [
+        store_run(repository, PARENTS, rows, index + 1, 3 - index)
+        for index, rows in enumerate(links)
+    ]
+    rows = open_view(repository, live_runs).read_rows(PARENTS, BitMap64([1]))
+    assert rows["parent_fid"].to_list() == [7, 8]
+
+
+@pytest.mark.parametrize("prefix", [b"", b"\xff" * 60, b"x" * 240])
+def test_entries_of_a_large_directory_are_found_by_name(repository, requests, prefix):
+    rows = pl.DataFrame(
+        {"parent_fid": 256, "name": [prefix + b"%d" % fid for fid in range(3000)]}
+    ).with_row_index("fid")
+    view = open_view(repository, [store_run(repository, ENTRIES, rows)])
+    keys = ENTRIES.conform_rows(rows)
+    assert view.lookup_entries(keys[1234])["fid"].to_list() == [1234]
+    assert len(requests) <= 3 or len(prefix) > 120
+    for _ in range(2):  # The second time through the filter.
+        assert sorted(view.lookup_entries(keys[::7])["fid"]) == list(range(0, 3000, 7))
+    assert view.lookup_entries(keys.clear()).is_empty()
+
+
+def test_scattered_lookup_reads_about_one_small_block(repository, requests):
+    live_runs = [
+        store_run(repository, INODES, {"fid": range(0, 40_000, stride)}, point_id, 5 - point_id)
+        for point_id, stride in ((1, 1), (2, 4), (3, 16))
+    ]
+    view = open_view(repository, live_runs)
+    view.read_inodes(BitMap64(range(3, 40_000, 400)))
+    requests.clear()
+    assert view.read_inodes(BitMap64(range(1, 40_000, 400)))["point_id"].to_list() == [1] * 100
+    assert 100 <= len(requests) <= 115
+    assert max(length for _, _, length in requests) < 1000
+    assert view.read_inodes(BitMap64([2, 4, 16]))["point_id"].to_list() == [1, 2, 3]
+    assert view.scanner.blocks.filters.get(live_runs[0]) is None
+
+
+def test_caches_drop_the_runs_of_old_manifests(repository):
+    scanner = Scanner(repository.store)
+    stored = [store_run(repository, INODES, {"fid": [fid]}) for fid in range(6)]
+    for run in stored:
+        open_view(repository, [run], scanner=scanner).read_inodes(run.fids)
+    assert [bool(scanner.blocks.indexes.get(run)) for run in stored] == [False] * 2 + [True] * 4
+
+
+@pytest.mark.parametrize("part", ["block", "block_index", "key_filter", "truncation"])
+def test_damage_is_read_from_the_copy_or_reported(repository, part):
+    run = store_run(repository, INODES, {"fid": range(0, 200, 2)})
+    data = bytearray(repository.store.get(run.object_key))
+    if part == "truncation":
+        del data[run.block_index.offset :]
+    else:
+        data[run.block_index.offset - 9 if part == "block" else getattr(run, part).offset] ^= 1
+
+    def read_fids():
+        view = open_view(repository, [run])
+        return [view.read_inodes(BitMap64([fid]))["fid"].to_list() for fid in (197, 198)]
+
+    repository.store.put(run.object_key, data)
+    assert read_fids() == [[], [198]]
+    repository.store.put(get_copy_key(run.object_key), data)
+    with pytest.raises(CorruptDataError, match=run.object_key):
+        read_fids()
+
+
+def test_row_groups_stay_small_where_xattrs_are_large(repository):
+    xattrs = [bytes(128 << 10)] * 100 + [None] * 20_000
+    run = store_run(repository, INODES, {"fid": range(len(xattrs)), "xattrs": xattrs})
+    reader = RunReader(repository.store, run)
+    sizes = [reader.read_groups([group])["xattrs"].bin.size().sum() for group in reader.groups]
+    assert max(sizes) <= runs.ROW_GROUP_MEMORY_BYTES + (128 << 10)
+    rows = open_view(repository, [run]).read_inodes(BitMap64([0, 99, 100]))
+    assert rows["xattrs"].to_list() == [xattrs[0], xattrs[99], None]
+
+
+def test_duckdb_reads_a_run_with_sections(repository):
+    run = store_run(repository, INODES, {"fid": range(1000)})
+    table = duckdb.read_parquet(f"{repository.store.url}/{run.object_key}")
+    assert table.sum("fid").fetchall() == [(sum(range(1000)),)]
+
+
+def test_run_lists_its_fids_only_if_they_are_compact(repository):
+    for fids in ([1, 2**40, 2**62], range(20_000)):
+        assert store_run(repository, INODES, {"fid": fids}).fids == BitMap64(fids)
+    assert store_run(repository, INODES, {"fid": range(0, 900, 3)}).fids is None
+
+
+def test_rows_outside_the_point_range_of_their_run_are_refused(repository):
+    run = replace(store_run(repository, INODES, {"fid": [1]}), min_point_id=2, max_point_id=2)
+    with pytest.raises(CorruptDataError, match="outside its range"):
+        runs.read_run(repository.store, run)
+
+
+def test_filter_encoding_is_stable():
+    entries = pl.DataFrame({"parent_fid": [1, 2], "name": [b"a", b"a longer \xff name"]})
+    assert encode_filter(hash_entry_keys(ENTRIES.conform_rows(entries))).hex() == "1004488600000000"
