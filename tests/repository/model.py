@@ -15,6 +15,7 @@ from fidsync.repository.format.position import Cut, Plan, ResumePosition
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.maintenance.runner import Maintenance
+from fidsync.repository.store.redundancy import put_redundant
 
 KEEP_NOTHING = RetentionConfig(keep_all_seconds=0, keep_hourly_seconds=0, keep_daily_seconds=0)
 # Adjacent FIDs above 2^53 are equal as floats, and those above 2^63 are negative if signed.
@@ -95,7 +96,10 @@ class Window:
         if self._new_data:
             pack_key, data = generate_key(self.plan_id, "pack"), b"".join(self._new_data.values())
             lengths = pl.Series("length", map(len, self._new_data.values()))
-            locations, pack = encode_pack(pack_key, data, lengths)
+            keys = pl.DataFrame(
+                list(self._new_data), {"fid": pl.UInt64, "offset": pl.Int64}, orient="row"
+            )
+            locations, pack = encode_pack(pack_key, data, keys.with_columns(lengths))
             store.put(pack_key, pack)
             locations = locations.with_columns(lengths, hash_chunks(data, lengths))
             for key, location in zip(self._new_data, locations.to_dicts(), strict=True):
@@ -105,7 +109,7 @@ class Window:
             if rows:
                 frame = pl.DataFrame(list(rows.values()), table.schema)
                 run, data = encode_run(table, frame, generate_key(self.plan_id, "parquet"))
-                store.put(run.object_key, data)
+                put_redundant(store, run.object_key, data)
                 self.runs.append(run)
                 rows.clear()
 

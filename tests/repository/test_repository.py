@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.encoding import encode_json
 from fidsync.errors import CorruptDataError
 from fidsync.repository.chain import KEPT_MANIFEST_COUNT, RepositoryMissingError
 from fidsync.repository.format.catalog import PointMissingError
-from fidsync.repository.format.manifest import encode_manifest
 from fidsync.repository.format.position import Walk
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.publication import PromotedError, SourceMismatchError, StalePlanError
@@ -71,7 +71,7 @@ def test_idle_refresh_adds_no_point_and_no_object(repository):
     create_maintenance(repository).clean_chain()
     [point] = repository.list_points()
     assert (point.point_id, point.first_cut_time_ns, point.cut_time_ns) == (1, 1, 11)
-    assert len(repository.store.list_keys("")) == KEPT_MANIFEST_COUNT
+    assert len(repository.store.list_keys("manifests/")) == KEPT_MANIFEST_COUNT
 
 
 def test_walk_windows_publish_rows_but_no_complete_point(repository):
@@ -151,6 +151,6 @@ def test_manifest_stays_small_with_an_hour_of_points_and_many_runs(repository, m
     for point_id in range(2, 3601):
         manifest = catalog.add_point(manifest, replace(manifest.newest_point, point_id=point_id), 1)
     manifest = catalog.add_runs(manifest, manifest.inline_runs[:1] * 10_000, 1)
-    assert len(encode_manifest(manifest)) < 64 << 10
+    assert len(encode_json(manifest)) < 64 << 10
     assert [point.point_id for point in catalog.list_points(manifest)] == list(range(1, 3601))
     assert len(catalog.list_runs(manifest)) == 10_003

@@ -1,11 +1,21 @@
 """`fidsync receiver`."""
 
+import contextlib
+import functools
+import threading
+import time
+
 from fidsync.cli.options import ConfigOption, NameOption
-from fidsync.config import find_node, load_config
+from fidsync.config import Config, NodeConfig, find_node, load_config
+from fidsync.errors import FidsyncError
 from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
+from fidsync.processes import BackgroundProcess, ErrorReporter
 from fidsync.receiver.node import Receiver
+from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.repository import Repository
+from fidsync.rpc.server import reduce_thread_switch_interval
 
 
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
@@ -13,6 +23,23 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     config = load_config(config_path)
     node = find_node(config.receivers, name)
     configure_logging(name)
+    maintenance = BackgroundProcess(
+        "maintenance", functools.partial(_maintain_repository, config, node)
+    )
+    reduce_thread_switch_interval()
     receiver = Receiver(config, node)
     start_monitoring(config, node)
-    receiver.run(BackupObserver(receiver.repository).handlers)
+    receiver.run(BackupObserver(receiver.repository).handlers, maintenance.supervise_process)
+
+
+def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
+    configure_logging(node.name)
+    while True:
+        with contextlib.suppress(FidsyncError):  # The receiver creates it, or reports the error.
+            repository = Repository.open(config.repository)
+            break
+        time.sleep(1)
+    node_index, node_count = config.receivers.index(node), len(config.receivers)
+    run_maintenance(
+        repository, config.retention, node_index, node_count, threading.Event(), report_error
+    )

@@ -14,7 +14,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver import messages
 from fidsync.receiver.messages import ReplicationState
 from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, get_plan_prefix
-from fidsync.repository.format.runs import Run, read_run
+from fidsync.repository.format.runs import Run, read_pack_usage, read_run
 from fidsync.repository.format.tables import PENDING, WEIGHTS
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
@@ -63,11 +63,17 @@ def put_object(repository: Repository, request: messages.PutObject) -> None:
     if not request.key.startswith(DATA_PREFIX):
         raise FidsyncError(f"object key {request.key!r} is outside {DATA_PREFIX}")
     verify_checksum(request.key, request.data, request.checksum)
-    is_published_run = request.key.endswith(".parquet") and WEIGHTS.name not in request.key
-    for key in [request.key, *([get_copy_key(request.key)] if is_published_run else [])]:
+
+    def create_object(key: str) -> None:
         # The primary site must not be able to overwrite history. A retry finds its own object.
         if not repository.store.create(key, request.data):
             verify_checksum(key, repository.store.get(key), request.checksum)
+
+    if request.key.endswith(".parquet") and WEIGHTS.name not in request.key:
+        with ThreadPoolExecutor(2) as executor:
+            list(executor.map(create_object, [request.key, get_copy_key(request.key)]))
+    else:
+        create_object(request.key)
 
 
 def open_plan(repository: Repository, request: messages.OpenPlan) -> ReplicationState:
@@ -132,7 +138,7 @@ def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) ->
 
 def _list_output_keys(repository: Repository, plan_id: int, runs: Sequence[Run]) -> set[str]:
     def list_new_packs(run: Run) -> list[str]:
-        pack_keys = repository.scanner.open_run(run).read_pack_usage()["pack_key"]
+        pack_keys = read_pack_usage(repository.store, run)["pack_key"]
         return pack_keys.filter(pack_keys.str.starts_with(get_plan_prefix(plan_id))).to_list()
 
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:

@@ -12,6 +12,7 @@ from fidsync.receiver.messages import HashRanges, LookupIntactChunks, ReplaceChu
 from fidsync.receiver.tasks import TaskOutput, TaskResult, decode_frame, encode_frame
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
+from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
@@ -111,5 +112,8 @@ def _read_chunks(repository: Repository, chunks: pl.DataFrame) -> Iterator[bytes
     )
     for batch in chunks.partition_by("batch_index"):
         results = read_intact_chunks(repository.store, batch)
+        if None in results:
+            pack_keys = batch["pack_key"].filter([data is None for data in results])
+            report_damage(repository, pack_keys.unique().to_list())
         for data, overlaps in zip(results, batch["overlaps"], strict=True):
             yield None if overlaps else data

@@ -2,18 +2,19 @@
 
 import functools
 import logging
-import threading
 import time
 from collections.abc import Callable
 from typing import Any
 
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
+from fidsync.processes import ErrorReporter
 from fidsync.receiver import messages
 from fidsync.receiver.handlers import HANDLERS
-from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import (
+    ObjectMissingError,
     StoreError,
     open_store,
 )
@@ -36,7 +37,9 @@ class Receiver:
         self._request_error: str | None = None
         self._request_error_time = 0.0
 
-    def run(self, extra_handlers: Handlers) -> None:
+    def run(
+        self, extra_handlers: Handlers, supervise_maintenance: Callable[[ErrorReporter], None]
+    ) -> None:
         """Serve requests and maintain the repository until the process ends."""
         config, node = self._config, self._node
         handlers: dict[type, Callable[[Any], object]] = {
@@ -56,14 +59,7 @@ class Receiver:
         while not is_initialized:
             time.sleep(1)
             is_initialized = self._initialize_repository()
-        run_maintenance(
-            self.repository,
-            config.retention,
-            config.receivers.index(node),
-            len(config.receivers),
-            threading.Event(),
-            self._set_maintenance_error,
-        )
+        supervise_maintenance(self._set_maintenance_error)
 
     def _initialize_repository(self) -> bool:
         try:
@@ -80,6 +76,8 @@ class Receiver:
         except (StoreError, CorruptDataError) as error:
             logger.error("request failed", extra={"error": str(error)})
             self._request_error, self._request_error_time = str(error), time.monotonic()
+            if isinstance(error, ObjectMissingError | CorruptDataError):
+                report_damage(self.repository)
             raise
 
     def _probe_storage(self, repository: Repository, _request: messages.ProbeStorage) -> None:

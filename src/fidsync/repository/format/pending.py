@@ -9,7 +9,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import default_to_empty
 
 
-class Backfill(msgspec.Struct, frozen=True, kw_only=True):
+class Backfill(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The only job that can commit. Like an open plan, it protects its base and its outputs."""
 
     job_id: int  # The sequence number of the manifest that opened it.
@@ -21,7 +21,7 @@ class Backfill(msgspec.Struct, frozen=True, kw_only=True):
     start_clock_ns: int = 0  # When the first job on this point was opened.
 
 
-class PendingChanges(msgspec.Struct, frozen=True, kw_only=True):
+class PendingChanges(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The effect of one commit on the files that have pending ranges."""
 
     added_fids: BitMap64 = default_to_empty()
@@ -31,7 +31,7 @@ class PendingChanges(msgspec.Struct, frozen=True, kw_only=True):
     added_bytes: int = 0  # Net of the resolved ones.
 
 
-class PendingFiles(msgspec.Struct, frozen=True, kw_only=True):
+class PendingFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     fids: BitMap64 = default_to_empty()
     byte_count: int = 0  # An estimate: a range that changed in several windows counts for each.
     start_indexes: list[int] | None = None  # Of the cut before the oldest of the changes.
@@ -49,7 +49,7 @@ class PendingFiles(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, fids=remaining_fids) if remaining_fids else PendingFiles()
 
 
-class PendingState(msgspec.Struct, frozen=True, kw_only=True):
+class PendingState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The files that have pending ranges in the last point. A file can be in both groups."""
 
     job: PendingFiles = PendingFiles()  # With ranges that the last job has not resolved.

@@ -6,7 +6,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import default_to_empty
 
 
-class Cut(msgspec.Struct, frozen=True, kw_only=True):
+class Cut(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One moment on all shards, and the snapshot that preserves it."""
 
     snapshot_name: str  # Unique, so it also identifies the cut.
@@ -21,7 +21,7 @@ class Cut(msgspec.Struct, frozen=True, kw_only=True):
     unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
 
 
-class Walk(msgspec.Struct, frozen=True, kw_only=True):
+class Walk(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The pending set of an initial sync, a full comparison or a requested resync."""
 
     # A full walk has not found the directories whose inode row is older than this point. None if
@@ -43,7 +43,7 @@ class Walk(msgspec.Struct, frozen=True, kw_only=True):
     visited_bytes: int = 0  # Of the data that the walk has sent or made pending.
 
 
-class ResumePosition(msgspec.Struct, frozen=True, kw_only=True):
+class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Everything that replication needs to resume after a published window."""
 
     point_id: int  # A recovery point has this ID only if `walk` is None.
@@ -61,7 +61,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True):
     rebuild_cursors: dict[str, int | None] = {}
 
 
-class Plan(msgspec.Struct, frozen=True, kw_only=True):
+class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The immutable inputs of one window. Its tasks are a function of these and the base."""
 
     source_identity: str
