@@ -1,0 +1,56 @@
+"""The holds that fidsync adds before a mass change. Only an operator releases them."""
+
+import itertools
+import posixpath
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from fidsync.repository.format.catalog import Catalog
+from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.mass_change import MassChange
+
+AUTOMATIC_LABEL_PREFIX = "mass-deletion-"
+MAX_AUTOMATIC_HOLD_COUNT = 32
+MAX_MASS_CHANGE_COUNT = 32
+
+
+def add_automatic_hold(
+    manifest: Manifest, points: Iterator[Point], point_id: int
+) -> tuple[Manifest, str]:
+    """Hold a point and, if it is partial, the complete one before it. `points` is newest first.
+
+    Returns the label too. At the limit, that is of an existing hold: a later change must not
+    displace the point before the first one.
+    """
+    points = itertools.dropwhile(lambda point: point.point_id > point_id, points)
+    complete_id = next((point.point_id for point in points if point.is_complete), point_id)
+    added = {f"{AUTOMATIC_LABEL_PREFIX}{held_id}": held_id for held_id in (complete_id, point_id)}
+    labels = {label for label in manifest.holds if label.startswith(AUTOMATIC_LABEL_PREFIX)}
+    if len(labels | added.keys()) > MAX_AUTOMATIC_HOLD_COUNT:
+        holds = manifest.holds
+        return manifest, min(labels, key=lambda x: (holds[x] > point_id, abs(holds[x] - point_id)))
+    return replace(manifest, holds=manifest.holds | added), f"{AUTOMATIC_LABEL_PREFIX}{point_id}"
+
+
+def hold_before_mass_change(catalog: Catalog, change: MassChange, manifest: Manifest) -> Manifest:
+    """Record `change`, or merge it into the one that it continues. Idempotent."""
+    changes = list_unacknowledged_changes(manifest)
+    for index, earlier in enumerate(changes):
+        is_nested = posixpath.commonpath([earlier.path, change.path]) in (earlier.path, change.path)
+        if is_nested and earlier.clean_point_id <= change.clean_point_id <= earlier.point_id:
+            changes[index] = replace(
+                max(earlier, change, key=lambda item: item.deleted_count + item.overwritten_count),
+                hold_label=earlier.hold_label,
+                clean_point_id=earlier.clean_point_id,
+                point_id=max(earlier.point_id, change.point_id),
+            )
+            return replace(manifest, mass_changes=changes)
+    point = catalog.find_point(manifest, change.clean_point_id)
+    manifest, label = add_automatic_hold(manifest, catalog.scan_points(manifest), point.point_id)
+    changes[MAX_MASS_CHANGE_COUNT - 1 :] = [replace(change, hold_label=label)]
+    return replace(manifest, mass_changes=changes)
+
+
+def list_unacknowledged_changes(manifest: Manifest) -> list[MassChange]:
+    return [change for change in manifest.mass_changes if change.hold_label in manifest.holds]

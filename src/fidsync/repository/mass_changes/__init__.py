@@ -1,0 +1,1 @@
+"""Detection of subtrees in which most files were deleted or overwritten."""

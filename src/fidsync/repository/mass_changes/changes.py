@@ -1,0 +1,123 @@
+"""What happened to files between two points."""
+
+import stat
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
+from fidsync.changelog.ranges import clip_ranges, merge_ranges
+from fidsync.repository.format.manifest import Point
+from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.tables import INODES, PENDING
+from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
+
+OLD_FILE_AGE_NS = 86400 * 10**9
+
+FID_HASH = pl.col("fid").hash()  # Selects samples. Consecutive FIDs are correlated.
+
+_HEAD_BYTES = 4096
+_COMPARED_FILE_COUNT = 32
+_BATCH_FILE_COUNT = 100_000
+
+
+def scan_inode_versions(
+    view: View, base_point_id: int, fids: BitMap64 | None = None, sampling_interval: int = 1
+) -> Iterator[pl.DataFrame]:
+    """Yield the `inodes` rows after the base, of all or of the given `fids`, with tombstones."""
+    predicates = [
+        pl.col("point_id").is_between(base_point_id + 1, view.point_id),
+        FID_HASH % sampling_interval == 0 if fids is None else is_in_bitmap(fids),
+    ]
+    return view.scanner.scan_versions(
+        INODES,
+        view.list_runs(INODES),
+        lambda bounds: (
+            bounds.max_point_id > base_point_id and (fids is None or bounds.overlaps_fids(fids))
+        ),
+        lambda rows: rows.filter(predicates),
+        use_cache=False,
+    )
+
+
+def list_changed_fids(
+    view: View, points: Sequence[Point], sampling_interval: int = 1
+) -> list[list[BitMap64]]:
+    """Return batches of the FIDs that changed after each of `points`, up to the next one.
+
+    `view` is that of the last point.
+    """
+    point_ids = pl.Series([point.point_id for point in points])
+    fids: dict[int, BitMap64] = defaultdict(BitMap64)
+    for rows in scan_inode_versions(view, point_ids[0], None, sampling_interval):
+        rows = rows.select("fid", index=point_ids.search_sorted(rows["point_id"], "left") - 1)
+        for (index,), group in rows.group_by("index"):
+            fids[index] |= to_bitmap(group["fid"])
+    return [
+        [
+            fids[index][start : start + _BATCH_FILE_COUNT]
+            for start in range(0, len(fids[index]), _BATCH_FILE_COUNT)
+        ]
+        for index in range(len(points) - 1)
+    ]
+
+
+def select_files(base: View, inodes: pl.DataFrame) -> pl.DataFrame:
+    """Return the regular files whose data is backed up, with the column `is_old`."""
+    files = inodes.filter(has_file_type(stat.S_IFREG), pl.col("data_version").is_not_null())
+    is_old = pl.col("mtime_ns") <= base.point.cut_time_ns - OLD_FILE_AGE_NS
+    return files.select("fid", "uid", "size", "mtime_ns", "data_version", "point_id", is_old=is_old)
+
+
+def compare_files(files: pl.DataFrame, view: View) -> pl.DataFrame:
+    """Add `is_deleted`, `is_written` and `is_changed` to rows of `select_files`."""
+    inodes = view.read_inodes(to_bitmap(files["fid"]))
+    inodes = inodes.select("fid", new_mtime_ns="mtime_ns", new_version="data_version")
+    is_written = (pl.col("data_version") != pl.col("new_version")) & (pl.col("size") > 0)
+    return files.join(inodes, on="fid", how="left").with_columns(
+        is_deleted=pl.col("new_mtime_ns").is_null(),
+        is_written=is_written.fill_null(False),
+        # A new `mtime_ns` counts, because the file is not old at its next change.
+        is_changed=is_written.fill_null(False)
+        | pl.col("mtime_ns").ne_missing(pl.col("new_mtime_ns")),
+    )
+
+
+def estimate_overwritten_fraction(
+    store: Store, base: View, view: View, files: pl.DataFrame
+) -> float:
+    """Return the fraction of the written `files` in which most of the first bytes differ.
+
+    That separates encryption and truncation from appends and short updates.
+    """
+    files = files.filter("is_written")
+    base_pending = base.read_rows(PENDING, to_bitmap(files["fid"]))
+    files = files.join(base_pending, on="fid", how="anti")
+    ranges = files.bottom_k(_COMPARED_FILE_COUNT, by=FID_HASH).sort("fid")
+    ranges = ranges.select("fid", offset=0, length=pl.col("size").clip(0, _HEAD_BYTES))
+    if ranges.is_empty():
+        return 0.0
+    ranges = ranges.cast(RANGE_SCHEMA)
+    differs = _read_heads(store, base, ranges) != _read_heads(store, view, ranges)
+    # A mass overwrite usually exceeds the link, so its data is still pending.
+    pending = clip_ranges(merge_ranges(view.read_rows(PENDING, to_bitmap(ranges["fid"]))), ranges)
+    for index, offset, length in pending.select("range_index", "offset", "length").iter_rows():
+        differs[index, offset : offset + length] = True
+    return float(np.mean(2 * differs.sum(axis=1) > ranges["length"].to_numpy()))
+
+
+def _read_heads(store: Store, view: View, ranges: pl.DataFrame) -> NDArray[np.uint8]:
+    """Return one row of bytes for each of the sorted `ranges`. Damaged data reads as zeros."""
+    heads = np.zeros((len(ranges), _HEAD_BYTES), np.uint8)
+    rows = view.read_chunks(ranges)
+    indexes = ranges["fid"].search_sorted(rows["fid"])
+    chunks = read_intact_chunks(store, rows)
+    for index, offset, data in zip(indexes, rows["offset"], chunks, strict=True):
+        head = np.frombuffer(data or b"", np.uint8)[: ranges["length"][index] - offset]
+        heads[index, offset : offset + len(head)] = head
+    return heads

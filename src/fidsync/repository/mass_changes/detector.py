@@ -1,0 +1,177 @@
+"""The maintenance step that finds mass changes and holds the points before them.
+
+A sample of each window's changes is counted for every directory above them. A subtree is examined
+only once its count could amount to most of its files, so the cost follows the changes.
+"""
+
+import contextlib
+import functools
+import itertools
+import logging
+from collections.abc import Callable
+from typing import TypeVar
+
+import polars as pl
+from msgspec.structs import asdict
+from pyroaring import BitMap64
+
+from fidsync.repository.automatic_holds import hold_before_mass_change
+from fidsync.repository.format.catalog import PointMissingError
+from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.mass_change import MassChange
+from fidsync.repository.mass_changes.changes import (
+    FID_HASH,
+    compare_files,
+    list_changed_fids,
+    select_files,
+)
+from fidsync.repository.mass_changes.counters import (
+    COUNT_SCHEMA,
+    ChangeCounter,
+    ChangeCounters,
+    read_counters,
+    write_counters,
+)
+from fidsync.repository.mass_changes.subtree import MIN_RECENT_LOSS_COUNT, SubtreeComparison
+from fidsync.repository.query.directories import join_first_links, read_parent_directories
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_SAMPLED_ENTRY_COUNT = 4000  # Of the whole tree, at least.
+# Of 500 changed files, fewer than half of the expected 31 are sampled with a probability of 0.001.
+_MAX_OLD_SAMPLING_INTERVAL = 16
+_WINDOWS_PER_STEP = 64
+_RECOUNT_INTERVAL_NS = 3600 * 10**9  # Without a cursor.
+
+
+def detect_mass_changes(repository: Repository) -> Callable[[int], bool]:
+    """Examine the points after the cursor. Return whether retention may prune a point ID."""
+    while True:
+        # Another process, whose cursor is ahead, can prune the points that this one reads.
+        with contextlib.suppress(PointMissingError):
+            return _advance_cursor(repository)
+
+
+def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
+    counters = read_counters(repository.store)
+    manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    if not points or not manifest.has_parent_index:  # Each window would scan all entries.
+        return lambda point_id: point_id < manifest.last_point_id
+    last_point = points[-1]
+    points = [point for point in points if point.epoch == last_point.epoch]
+    if not points[0].point_id <= counters.point_id <= last_point.point_id:
+        start_ns = last_point.clock_ns - _RECOUNT_INTERVAL_NS
+        earlier_ids = (point.point_id for point in points if point.clock_ns <= start_ns)
+        counters = ChangeCounters(max(earlier_ids, default=points[0].point_id))
+
+    start_index = points.index(_find_retained_point(points, counters.point_id))
+    for index in range(start_index, len(points) - 1, _WINDOWS_PER_STEP):
+        step_points = points[index : index + _WINDOWS_PER_STEP + 1]
+        if max(point.entry_count for point in step_points) >= MIN_RECENT_LOSS_COUNT:
+            _examine_windows(repository, counters, step_points, points)
+            write_counters(repository.store, counters)
+    protected_ids = counters.list_protected_ids(last_point.clock_ns)
+    return lambda point_id: point_id < last_point.point_id and point_id not in protected_ids
+
+
+def _examine_windows(
+    repository: Repository, counters: ChangeCounters, points: list[Point], retained: list[Point]
+) -> None:
+    interval = min(*map(_get_sampling_interval, points), _MAX_OLD_SAMPLING_INTERVAL)
+    windows = _apply_to_views(
+        repository, points[-1:], lambda view: list_changed_fids(view, points, interval)
+    )
+    for (base, point), batches in zip(itertools.pairwise(points), windows, strict=True):
+        counts = [
+            _apply_to_views(
+                repository, [base, point], functools.partial(_count_changes, fids, interval)
+            )
+            for fids in batches
+        ]
+        if any(map(len, counts)):
+            counters.add_window(base, point, pl.concat(counts))
+            counters.replace_counters(
+                [_examine_subtree(repository, due, retained, point) for due in counters.list_due()]
+            )
+        counters.point_id = point.point_id
+
+
+def _count_changes(fids: BitMap64, old_interval: int, base: View, view: View) -> pl.DataFrame:
+    """Return `COUNT_SCHEMA` rows for the changes of which `fids` are one in `old_interval`."""
+    interval = _get_sampling_interval(base.point)
+    is_sampled = FID_HASH % interval == 0
+    files = select_files(base, base.read_inodes(fids)).filter(is_sampled | pl.col("is_old"))
+    if files.is_empty() or (files := compare_files(files, view).filter("is_changed")).is_empty():
+        return COUNT_SCHEMA.to_frame()
+    counts = (
+        join_first_links(base, files)
+        .group_by("parent_fid")
+        .agg(
+            pl.sum("is_old").cast(pl.Int64) * old_interval,
+            is_sampled.sum().cast(pl.Int64) * interval,
+        )
+    )
+    directories = read_parent_directories(base, counts)
+    rows = [
+        (fid, includes_recent, count)
+        for parent_fid, old_count, total_count in counts.iter_rows()
+        for includes_recent, count in ((False, old_count), (True, total_count))
+        if count and parent_fid in directories
+        for fid in directories[parent_fid].fids
+    ]
+    return pl.DataFrame(rows, COUNT_SCHEMA, orient="row")
+
+
+def _examine_subtree(
+    repository: Repository, counter: ChangeCounter, retained: list[Point], point: Point
+) -> ChangeCounter:
+    """Hold a point if the subtree has a mass change. Return its next counter."""
+
+    def compare_subtree(base: View, view: View) -> tuple[SubtreeComparison, MassChange | None]:
+        comparison = SubtreeComparison(repository, base, view, counter.scope)
+        return comparison, comparison.describe_change() if comparison.is_mass_change else None
+
+    # The files may be newer than the counter, so the start of its last burst is a base too.
+    comparisons = []
+    for base_id in sorted({counter.base_point_id, counter.burst_point_id}):
+        base = _find_retained_point(retained, base_id)
+        comparison, change = _apply_to_views(repository, [base, point], compare_subtree)
+        comparisons.append(comparison)
+        if change:
+            logger.warning("mass change detected", extra=asdict(change))
+            update = functools.partial(hold_before_mass_change, repository.catalog, change)
+            repository.chain.commit(update)
+            break
+    if change or max(item.loss_count for item in comparisons) < counter.change_count / 3:
+        # Otherwise most changes were harmless, and the base would become ever older.
+        return counter._replace(
+            change_count=0,
+            due_count=int(comparisons[0].required_count / 2),
+            base_point_id=point.point_id,
+            burst_point_id=point.point_id,
+        )
+    # Each further change can add at most one loss.
+    missing_count = min(item.required_count - item.loss_count for item in comparisons)
+    return counter._replace(due_count=counter.change_count + max(int(missing_count / 2), 1))
+
+
+def _get_sampling_interval(point: Point) -> int:
+    """Return a power of 2, so that a sparser sample is a subset of a denser one."""
+    return 1 << max(point.entry_count // _SAMPLED_ENTRY_COUNT, 1).bit_length() - 1
+
+
+def _find_retained_point(points: list[Point], point_id: int) -> Point:
+    return next((point for point in reversed(points) if point.point_id <= point_id), points[0])
+
+
+def _apply_to_views(repository: Repository, points: list[Point], function: Callable[..., T]) -> T:
+    """Uses no pin, because that of a killed receiver would delay garbage collection."""
+
+    def apply_function(manifest: Manifest) -> T:
+        return function(*(repository.open_view(manifest, point.point_id) for point in points))
+
+    return repository.chain.apply_to_newest(apply_function)[1]

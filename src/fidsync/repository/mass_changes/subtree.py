@@ -1,0 +1,205 @@
+"""Measures how much of one subtree was deleted or overwritten, from a sample of bounded size."""
+
+import itertools
+import stat
+from collections import Counter
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    select_fids,
+    to_bitmap,
+    to_series,
+)
+from fidsync.repository.format.manifest import Point
+from fidsync.repository.format.mass_change import MassChange
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.mass_changes.changes import (
+    FID_HASH,
+    compare_files,
+    estimate_overwritten_fraction,
+    list_changed_fids,
+    scan_inode_versions,
+    select_files,
+)
+from fidsync.repository.query.directories import join_first_links, read_parent_directories
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+MIN_OLD_FILE_COUNT = 1000
+# Jobs replace their recent files all the time, so those count only as a share of all entries.
+MIN_RECENT_LOSS_COUNT = 300
+MIN_RECENT_LOSS_FRACTION = 0.05
+
+_LISTED_ENTRIES_PER_LEVEL = 50_000
+_SAMPLED_ENTRIES_PER_LEVEL = 2048
+_REPORTED_LOSS_FRACTION = 0.9  # The reported directory is the deepest one with this share.
+_MAX_GAP_FACTOR = 20  # Times the mean interval. A longer gap precedes the start of the change.
+_MAX_PRECEDING_WINDOW_COUNT = 8
+
+_IS_AFFECTED = pl.col("is_deleted") | pl.col("is_written")
+
+
+class Scope(NamedTuple):
+    """The old files below a directory, or all files below it."""
+
+    directory_fid: int
+    includes_recent: bool
+
+    def get_min_loss_count(self, point: Point) -> float:
+        if self.includes_recent:
+            return max(MIN_RECENT_LOSS_COUNT, point.entry_count * MIN_RECENT_LOSS_FRACTION)
+        return MIN_OLD_FILE_COUNT / 2
+
+    def filter_by_age(self, files: pl.DataFrame) -> pl.DataFrame:
+        return files if self.includes_recent else files.filter("is_old")
+
+
+class SubtreeComparison:
+    """The files of a scope in `base`, and what remains of them in `view`."""
+
+    def __init__(self, repository: Repository, base: View, view: View, scope: Scope) -> None:
+        self._repository = repository
+        self._base = base
+        self._view = view
+        self._scope = scope
+        files = scope.filter_by_age(_sample_files(base, scope.directory_fid))
+        self._files = files = compare_files(files, view)
+        file_count = _estimate_count(files)
+        self.required_count = max(file_count // 2 + 1, scope.get_min_loss_count(base.point))
+        self._overwritten_fraction = estimate_overwritten_fraction(
+            repository.store, base, view, files
+        )
+        deleted_count, overwritten_count = self._estimate_losses(files)
+        if scope.includes_recent and deleted_count + overwritten_count >= self.required_count:
+            # Recent files that give way to unrelated ones are the normal work of a job.
+            net_count = max(base.point.entry_count - view.point.entry_count, 0)
+            replaced = _select_replaced(view, files.filter("is_deleted"))
+            deleted_count = min(deleted_count, net_count + _estimate_count(replaced))
+        self.loss_count = deleted_count + overwritten_count
+        is_large = scope.includes_recent or file_count >= MIN_OLD_FILE_COUNT
+        self.is_mass_change = is_large and self.loss_count >= self.required_count
+
+    def describe_change(self) -> MassChange:
+        """Locate a mass change in the tree and in time. The caller assigns `hold_label`."""
+        directories = read_parent_directories(self._base, self._files)
+        affected, weights = self._files.filter(_IS_AFFECTED), Counter[int]()
+        for parent_fid, weight in affected.select("parent_fid", "weight").iter_rows():
+            if directory := directories.get(parent_fid):
+                weights.update(dict.fromkeys(directory.fids, weight))
+        min_weight = _REPORTED_LOSS_FRACTION * max(weights.values(), default=0)
+        candidates = (item for fid, item in directories.items() if weights[fid] >= min_weight)
+        directory = max(candidates, key=lambda item: len(item.fids))
+        files = _select_below(self._base, self._files, directory.fids[-1])
+        files = self._files if files.is_empty() else files  # No path reaches them yet.
+        affected = files.filter(_IS_AFFECTED)
+        deleted_count, overwritten_count = self._estimate_losses(files)
+        return MassChange(
+            hold_label="",
+            clean_point_id=self._find_clean_point(affected, directory.fids[-1]).point_id,
+            point_id=self._view.point_id,
+            path=directory.path,
+            uid=affected.group_by("uid").agg(pl.sum("weight")).sort("weight", "uid")["uid"][-1],
+            file_count=_estimate_count(files),
+            deleted_count=deleted_count,
+            overwritten_count=overwritten_count,
+        )
+
+    def _estimate_losses(self, files: pl.DataFrame) -> tuple[int, int]:
+        """Return the numbers of deleted and of overwritten files."""
+        written_count = _estimate_count(files.filter("is_written"))
+        deleted_count = _estimate_count(files.filter("is_deleted"))
+        return deleted_count, round(written_count * self._overwritten_fraction)
+
+    def _find_clean_point(self, affected: pl.DataFrame, directory_fid: int) -> Point:
+        manifest, start_id = self._view.manifest, self._find_start_point_id(affected)
+        earlier_points = (
+            point
+            for point in self._repository.catalog.scan_points(manifest)
+            if point.point_id < start_id and point.epoch == self._base.point.epoch
+        )
+        points = [next(earlier_points)]
+        # The sample can miss the first changes, so the preceding windows are read in full,
+        # but not those before the files were written.
+        written_point_id = affected["point_id"].quantile(_REPORTED_LOSS_FRACTION) or 0
+        for point in itertools.islice(earlier_points, _MAX_PRECEDING_WINDOW_COUNT):
+            if point.point_id >= written_point_id:
+                points.insert(0, point)
+        views = [self._repository.open_view(manifest, point.point_id) for point in points]
+        for index, batches in reversed(list(enumerate(list_changed_fids(views[-1], points)))):
+            base, view = views[index : index + 2]
+            if not any(self._has_loss(base, view, fids, directory_fid) for fids in batches):
+                return points[index + 1]
+        return points[0]
+
+    def _find_start_point_id(self, affected: pl.DataFrame) -> int:
+        """Return the first point of the burst of changes, ignoring isolated ones before it."""
+        pages = scan_inode_versions(self._view, self._base.point_id, to_bitmap(affected["fid"]))
+        last_changes = pl.concat(page.group_by("fid").agg(pl.max("point_id")) for page in pages)
+        point_ids = np.sort(last_changes["point_id"].to_numpy())
+        lower_id, upper_id = np.quantile(point_ids, [0.25, 0.75])
+        max_gap = max(1, _MAX_GAP_FACTOR * 2 * (upper_id - lower_id) / len(point_ids))
+        gaps = np.diff(point_ids[: len(point_ids) // 4 + 1], prepend=-np.inf)
+        return int(point_ids[np.flatnonzero(gaps > max_gap)[-1]])
+
+    def _has_loss(self, base: View, view: View, fids: BitMap64, directory_fid: int) -> bool:
+        files = self._scope.filter_by_age(select_files(base, base.read_inodes(fids)))
+        files = _select_below(base, join_first_links(base, files), directory_fid)
+        files = compare_files(files, view)
+        if files["is_deleted"].any():
+            return True
+        return estimate_overwritten_fraction(self._repository.store, base, view, files) > 0
+
+
+def _estimate_count(files: pl.DataFrame) -> int:
+    return round(files["weight"].sum())
+
+
+def _sample_files(view: View, root_fid: int) -> pl.DataFrame:
+    """Return linked files, each with the `weight` that it has in the sample of its tree level."""
+    frames, weight = [], 1.0
+    fids, visited_fids = BitMap64([root_fid]), BitMap64()
+    while fids := fids - visited_fids:
+        visited_fids |= fids
+        entries, listed_count = _list_some_directories(view, fids)
+        weight *= len(fids) / listed_count * max(len(entries) / _SAMPLED_ENTRIES_PER_LEVEL, 1)
+        entries = entries.bottom_k(_SAMPLED_ENTRIES_PER_LEVEL, by=FID_HASH)
+        inodes = view.read_inodes(to_bitmap(entries["fid"]))
+        files = select_files(view, inodes).join(entries, on="fid")
+        frames.append(files.with_columns(weight=weight))
+        fids = select_fids(inodes, has_file_type(stat.S_IFDIR))
+    return pl.concat(frames)
+
+
+def _list_some_directories(view: View, fids: BitMap64) -> tuple[pl.DataFrame, int]:
+    """List randomly chosen directories, up to a limit of entries. Also return their number."""
+    shuffled = to_series(fids).to_frame().sort(FID_HASH)["fid"]
+    pages, entry_count, listed_count = [], 0, 0
+    while listed_count < len(fids) and entry_count < _LISTED_ENTRIES_PER_LEVEL:
+        batch = shuffled.slice(listed_count, max(listed_count, 16))
+        listed_count += len(batch)
+        for page in view.list_entries(to_bitmap(batch)):
+            pages.append(page)
+            if (entry_count := entry_count + len(page)) > 4 * _LISTED_ENTRIES_PER_LEVEL:
+                break
+    return ENTRIES.concat_rows(pages).select(ENTRY_SCHEMA.names()), listed_count
+
+
+def _select_replaced(view: View, deleted: pl.DataFrame) -> pl.DataFrame:
+    """Return the files whose name belongs to another file, possibly with one more extension."""
+    entries, _ = _list_some_directories(view, to_bitmap(deleted["parent_fid"]))
+    stems = pl.Series([name.rpartition(b".")[0] for name in entries["name"]], dtype=pl.Binary)
+    names = pl.concat([entries, entries.with_columns(name=stems)])
+    return deleted.join(names, on=ENTRIES.key_columns, how="semi")
+
+
+def _select_below(view: View, links: pl.DataFrame, directory_fid: int) -> pl.DataFrame:
+    directories = read_parent_directories(view, links).items()
+    parent_fids = BitMap64(fid for fid, item in directories if directory_fid in item.fids)
+    return links.filter(is_in_bitmap(parent_fids, "parent_fid"))
