@@ -82,8 +82,10 @@ def measure_repository(repository):
 
 
 def measure_memory(testbed, role):
-    pids = (node.get_pid() for node in testbed.select_nodes(role))
-    return max(psutil.Process(pid).memory_info().rss for pid in pids) >> 20
+    """Include child processes, and count the pages that they share with their parent once."""
+    processes = [psutil.Process(node.get_pid()) for node in testbed.select_nodes(role)]
+    trees = [[process, *process.children()] for process in processes]
+    return max(sum(process.memory_full_info().pss for process in tree) for tree in trees) >> 20
 
 
 def measure_restart(testbed):

@@ -241,7 +241,10 @@ class _Pass:
 
     def _sweep_packs(self, packs: pl.DataFrame) -> pl.DataFrame:
         # Until the source has replaced a lost run, its packs are the only copy of their data.
-        has_damage = any(damage.repaired_point_id is None for damage in self._roots.newest.damage)
+        newest = self._roots.newest
+        has_damage = any(
+            damage.affects_point(newest.epoch, newest.last_point_id) for damage in newest.damage
+        )
         is_kept = (packs["pack_data_bytes"] > 0) & has_damage
         for run in self._unreadable_runs:
             first_key, last_key = run.pack_key_range or ("", "")
