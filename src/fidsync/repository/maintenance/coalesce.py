@@ -9,9 +9,14 @@ import polars as pl
 
 from fidsync.changelog.columns import to_series
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.packs import SHARED_FRAME_BYTES, hash_chunks, read_intact_chunks
+from fidsync.repository.format.packs import SHARED_FRAME_BYTES, hash_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
-from fidsync.repository.maintenance.repack import PACK_DATA_BYTES, move_chunks, write_pack
+from fidsync.repository.maintenance.repack import (
+    PACK_DATA_BYTES,
+    move_chunks,
+    read_movable_chunks,
+    write_pack,
+)
 from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.store.base import Store
 
@@ -67,7 +72,7 @@ class Coalescer:
             self._store,
             rows,
             pl.Series(is_selected),
-            lambda chunks: read_intact_chunks(self._store, chunks),
+            lambda chunks: read_movable_chunks(self._store, chunks),
             self._compaction_id,
         )
         self.written_bytes += written_bytes
@@ -128,7 +133,7 @@ class Coalescer:
 
     def _merge_groups(self, members: pl.DataFrame) -> pl.DataFrame:
         """Return `index` and the new row for each member of a group whose data is intact."""
-        data = pl.Series("data", read_intact_chunks(self._store, members), pl.Binary)
+        data = pl.Series("data", read_movable_chunks(self._store, members), pl.Binary)
         members = members.with_columns(data).filter(~pl.col("data").has_nulls().over("group"))
         is_first = pl.col("group").is_first_distinct()
         columns = ["index", "fid", "offset", "point_id", "resets_file"]

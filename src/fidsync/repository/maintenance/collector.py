@@ -18,7 +18,6 @@ from collections.abc import Iterable, Iterator
 
 import polars as pl
 
-from fidsync.errors import CorruptDataError
 from fidsync.repository.chain import KEPT_MANIFEST_COUNT
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
@@ -27,13 +26,14 @@ from fidsync.repository.format.manifest import (
     get_plan_prefix,
     parse_sequence,
 )
-from fidsync.repository.format.runs import Run
+from fidsync.repository.format.runs import Run, read_pack_usage
 from fidsync.repository.maintenance.ledger import Ledger, LedgerInvalidError, sum_counts
 from fidsync.repository.maintenance.listing import take_prefix_ids
 from fidsync.repository.pins import PinMonitor
+from fidsync.repository.query.damage import omit_failed_object
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
-from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key
+from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 
 KEYS_PER_BATCH = 200_000  # Bounds memory, and the work that a crash discards.
 
@@ -115,18 +115,23 @@ class Collector:
         def add_root(manifest: Manifest) -> None:
             runs = catalog.list_runs(manifest)
             roots.runs.update((run.object_key, run) for run in runs if run.pack_key_range)
-            pages = (*manifest.point_pages, *manifest.run_pages)
-            roots.object_keys |= {run.object_key for run in runs} | {page.key for page in pages}
+            roots.object_keys |= catalog.list_object_keys(manifest)
+
+        def add_intact_objects(manifest: Manifest) -> None:
+            try:
+                add_root(manifest)
+            except LOSS_ERRORS as error:
+                add_intact_objects(omit_failed_object(catalog, manifest, error))
 
         add_root(newest)
         roots.live_run_keys.update(roots.runs)
         with contextlib.suppress(ObjectMissingError):
-            add_root(chain.read_previous(newest))  # The substitute if the newest is damaged.
+            add_intact_objects(chain.read_previous(newest))  # The substitute for a lost newest.
         for sequence in newest.open_ids:
             add_root(chain.read_manifest(sequence))
         for sequence in pinned_sequences:
             with contextlib.suppress(ObjectMissingError):  # The pin was released or had expired.
-                add_root(chain.read_manifest(sequence))
+                add_intact_objects(chain.read_manifest(sequence, allow_loss=True))
         return roots
 
 
@@ -195,8 +200,8 @@ class _Pass:
         if (was_counted, was_live) == (is_counted, is_live):
             return None
         try:
-            usage = self._repository.scanner.open_run(run).read_pack_usage()
-        except (CorruptDataError, ObjectMissingError) as error:
+            usage = read_pack_usage(self._store, run)
+        except LOSS_ERRORS as error:
             if was_counted:
                 raise LedgerInvalidError(str(error)) from error
             logger.info("keeping the packs of an unreadable run", extra={"error": str(error)})
@@ -243,7 +248,8 @@ class _Pass:
         # Until the source has replaced a lost run, its packs are the only copy of their data.
         newest = self._roots.newest
         has_damage = any(
-            damage.affects_point(newest.epoch, newest.last_point_id) for damage in newest.damage
+            damage.pack_hashes is None and damage.affects_point(newest.epoch, newest.last_point_id)
+            for damage in newest.damage
         )
         is_kept = (packs["pack_data_bytes"] > 0) & has_damage
         for run in self._unreadable_runs:

@@ -15,7 +15,6 @@ import polars as pl
 from msgspec.structs import replace
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key, get_plan_prefix
 from fidsync.repository.format.runs import Run, RunWriter
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
@@ -27,7 +26,7 @@ from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, Store
-from fidsync.repository.store.redundancy import put_redundant
+from fidsync.repository.store.redundancy import LOSS_ERRORS, put_redundant
 
 CLAIM_RENEWAL_SECONDS = 5.0
 CLAIM_TIMEOUT_SECONDS = 20.0
@@ -60,7 +59,7 @@ class CompactionJob:
         self._may_split = len(merge.inputs) > 1 or any(
             first_run.first_fid < fid <= first_run.last_fid for fid in merge.split_fids
         )
-        self._has_changes = self._may_split
+        self._has_changes = self._may_split or first_run.needs_lookup_blocks
         self._is_claimed = True
         self._repacked_bytes = 0
 
@@ -158,7 +157,7 @@ class CompactionJob:
         """Remove `contents` rows of files that the last point lacks. Only senders read them."""
         start = random.randrange(0, max(rows.height, 1), CHECKED_HINTS_PER_BATCH)
         fids = rows["fid"].slice(start, CHECKED_HINTS_PER_BATCH)
-        with contextlib.suppress(CorruptDataError, ObjectMissingError):  # The scrub reports it.
+        with contextlib.suppress(*LOSS_ERRORS):  # The scrub reports it.
             live_fids = self._view.read_rows(INODES, to_bitmap(fids))["fid"]
             deleted_fids = fids.filter(~fids.is_in(live_fids.implode()))
             return rows.remove(pl.col("fid").is_in(deleted_fids.implode()))
@@ -238,7 +237,7 @@ def read_heartbeat(store: Store, compaction_id: int) -> bytes:
     """Return a value that changes for as long as the compaction is running."""
     try:
         return store.get(_get_heartbeat_key(compaction_id))
-    except ObjectMissingError:
+    except LOSS_ERRORS:
         return b""
 
 

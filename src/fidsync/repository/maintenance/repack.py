@@ -9,7 +9,6 @@ from collections.abc import Callable, Set
 import polars as pl
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import generate_key, get_plan_prefix
 from fidsync.repository.format.packs import (
     SHARED_FRAME_BYTES,
@@ -17,11 +16,11 @@ from fidsync.repository.format.packs import (
     expand_slices,
     read_intact_chunks,
 )
-from fidsync.repository.format.runs import Run
+from fidsync.repository.format.runs import Run, read_pack_usage
 from fidsync.repository.format.tables import BLOCK_BYTES, LOCATION_COLUMNS
 from fidsync.repository.maintenance.ledger import Ledger
-from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError, Store
+from fidsync.repository.store.base import Store
+from fidsync.repository.store.redundancy import LOSS_ERRORS, failed_keys
 
 PACK_DATA_BYTES = 32 << 20
 # As fractions of the live bytes: the dead bytes at which repacking starts and stops, and the most
@@ -49,9 +48,9 @@ class RepackGoal:
 
 
 class Repacker:
-    def __init__(self, repository: Repository) -> None:
+    def __init__(self, store: Store) -> None:
         self.goal = RepackGoal()
-        self._store, self._scanner = repository.store, repository.scanner
+        self._store = store
         self._damaged_pack_keys: set[str] = set()
         self._moves: pl.DataFrame | None = None
 
@@ -124,8 +123,8 @@ class Repacker:
         keys = pack_keys[bisect_left(pack_keys, first_key) : bisect_right(pack_keys, last_key)]
         if keys:
             # The run is either compacted and deleted by now, or left to the scrub.
-            with contextlib.suppress(ObjectMissingError, CorruptDataError):
-                used_keys = self._scanner.open_run(run).read_pack_usage()["pack_key"]
+            with contextlib.suppress(*LOSS_ERRORS):
+                used_keys = read_pack_usage(self._store, run)["pack_key"]
                 return used_keys.filter(used_keys.is_in(keys)).to_list()
         return []
 
@@ -142,12 +141,23 @@ class Repacker:
         return moves.filter(is_own | pl.col("new_pack_key").is_in(usable_keys))
 
     def _read_chunks(self, chunks: pl.DataFrame) -> list[bytes | None]:
-        """A damaged chunk stays where it is, for `verify` to report, and blocks no compaction."""
-        results = read_intact_chunks(self._store, chunks)
-        for key in chunks["pack_key"].filter([data is None for data in results]).unique():
-            logger.error("pack is damaged", extra={"pack_key": key})
-            self._damaged_pack_keys.add(key)
+        """A damaged chunk stays where it is, for the scrub to repair, and blocks no compaction."""
+        results = read_movable_chunks(self._store, chunks)
+        self._damaged_pack_keys.update(_list_damaged_packs(chunks, results))
         return results
+
+
+def read_movable_chunks(store: Store, chunks: pl.DataFrame) -> list[bytes | None]:
+    """Return None for each damaged chunk, and direct the scrub to its pack."""
+    results = read_intact_chunks(store, chunks)
+    for key in _list_damaged_packs(chunks, results):
+        logger.error("pack is damaged", extra={"pack_key": key})
+        failed_keys.append(key)
+    return results
+
+
+def _list_damaged_packs(chunks: pl.DataFrame, results: list[bytes | None]) -> pl.Series:
+    return chunks["pack_key"].filter([data is None for data in results]).unique()
 
 
 def move_chunks(

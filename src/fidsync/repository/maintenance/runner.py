@@ -205,9 +205,7 @@ class Maintenance:
 
     def _fence_if_full(self) -> bool:
         """After a failed upload, release the bases and the outputs of the open plan and job."""
-        try:
-            self._repository.store.get(FULL_MARKER_KEY)
-        except ObjectMissingError:
+        if not self._repository.store.list_keys(FULL_MARKER_KEY):
             return False
         logger.warning("closing the open plan and backfill job to free space")
         self._repository.chain.commit(close_writers)
