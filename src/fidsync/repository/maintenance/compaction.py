@@ -201,10 +201,7 @@ class CompactionJob:
         return run
 
     def _renew_claim(self) -> None:
-        """Write a heartbeat object. A commit would conflict with publications."""
-        self._is_claimed = self._id in self._repository.chain.read_newest().open_ids
-        if self._is_claimed:
-            self._repository.store.put(_get_heartbeat_key(self._id), secrets.token_bytes(8))
+        self._is_claimed = renew_claim(self._repository, self._id)
 
     def _replace_inputs(self, manifest: Manifest, outputs: list[Run]) -> Manifest:
         claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
@@ -231,6 +228,13 @@ class CompactionJob:
             # Frequent merges into this level must not postpone the descent of its tombstones.
             clocks_ns += [run.clock_ns for run in self.merge.inputs if run.level == level]
         return replace(output, epoch=self._epoch, level=level, clock_ns=min(clocks_ns))
+
+
+def renew_claim(repository: Repository, compaction_id: int) -> bool:
+    """Return whether the claim is open. A commit here would conflict with publications."""
+    if is_open := compaction_id in repository.chain.read_newest().open_ids:
+        repository.store.put(_get_heartbeat_key(compaction_id), secrets.token_bytes(8))
+    return is_open
 
 
 def read_heartbeat(store: Store, compaction_id: int) -> bytes:

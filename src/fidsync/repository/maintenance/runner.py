@@ -57,7 +57,7 @@ class Maintenance:
         self._repository = repository
         self._node_index = node_index
         self._stop = stop
-        self._repacker = Repacker(repository)
+        self._repacker = Repacker(repository.store)
         self._manifest_collector = Collector(repository)
         self._data_collector = Collector(repository)
         self._claim_ages = AgeTracker[tuple[int, bytes]]()
