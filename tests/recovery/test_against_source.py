@@ -12,7 +12,7 @@ from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.verification.compare import compare_with_snapshot
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.packs import CHUNK_BYTES
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import hold_snapshot, request_sync
 from fidsync.sim.client.fid_api import Handle
@@ -42,11 +42,11 @@ def test_comparison_finds_each_kind_of_difference(cluster, client, monkeypatch):
     for name in "ab":
         client.mknod(f"swap/{name}")
     for name in ("same", "hole", "tail"):
-        client.truncate(name, 3 * CHUNK_BYTES)
-    client.write_file("same", bytes(100), CHUNK_BYTES + 5)
+        client.truncate(name, 3 * BLOCK_BYTES)
+    client.write_file("same", bytes(100), BLOCK_BYTES + 5)
     old_id = request_sync(cluster.config, 120)
 
-    for name, offset in {"data": 1, "hole": 2 * CHUNK_BYTES + 7, "tail": 100_000}.items():
+    for name, offset in {"data": 1, "hole": 2 * BLOCK_BYTES + 7, "tail": 100_000}.items():
         client.write_file(name, b"x", offset)
     client.chmod("mode", 0o600)
     client.setxattr("xattrs", "user.a", b"")

@@ -1,22 +1,20 @@
 import stat
+from pathlib import Path
 
 import pytest
-from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.errors import CorruptDataError
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.tree import read_inode
 from fidsync.recovery.verification import scrub
 from fidsync.recovery.verification.verify import Verifier
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format import catalog
-from fidsync.repository.format.packs import CHUNK_BYTES
-from fidsync.repository.format.position import Walk
-from fidsync.repository.format.tables import INODES
+from fidsync.repository.format.tables import BLOCK_BYTES, INODES
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.recovery.model import corrupt_packs
-from tests.repository.model import Window
+from tests.repository.model import State, Window, list_runs
 from tests.support.cli import run_fidsync
 
 
@@ -72,18 +70,53 @@ def test_unreadable_pack_does_not_stop_the_scrub(model, tmp_path):
     assert [damage.paths for damage in verify_backup(model).damaged_objects] == [[b"/a"], [b"/c"]]
 
 
-def test_each_damaged_run_is_found(model, tmp_path):
+def test_each_damaged_copy_of_a_run_is_found(model, tmp_path):
     model.add_file("file", b"data")
     point_id = model.publish()
-    paths = list(tmp_path.rglob("*.parquet"))
-    assert len(paths) == 3
-    for path in paths:
-        data = path.read_bytes()
-        path.write_bytes(b"X" + data[1:])
+    store, runs = model.repository.store, list_runs(model.repository)
+    assert len(runs) == 4
+    for run in runs:
+        key, data = run.object_key, store.get(run.object_key)
+        store.put(key, b"X" + data[1:])
+        verification = verify_backup(model)
+        assert verification.is_intact and verification.damaged_copies == [key]
+        store.delete(get_copy_key(key))
         [damage] = verify_backup(model).damaged_objects
-        assert damage.key.endswith(path.name)
-        assert damage.point_ids == [point_id]
-        path.write_bytes(data)
+        assert damage.key == key
+        assert damage.point_ids == ([] if run.table == "parents" else [point_id])
+        put_redundant(store, key, data)
+
+
+def test_partial_point_is_checked_outside_its_pending_files(model):
+    fid, unread_fid = model.add_file("truncated", b"data"), model.add_directory("unread")
+    model.nodes[fid].size = 1
+    del model.nodes[unread_fid]
+    model.pending = {fid: 3, unread_fid: 0}
+    model.publish()
+    assert verify_backup(model).is_intact
+    del model.pending[unread_fid]
+    model.publish()
+    [problem] = verify_backup(model).problems
+    assert (problem.description, problem.paths) == ("entry has no inode", [b"/unread"])
+
+
+def test_orphan_inode_is_counted_but_is_no_damage(model):
+    model.add_file("file")
+    model.unlink("file")
+    model.publish_verbatim()
+    verification = verify_backup(model)
+    assert verification.is_intact and verification.orphan_inode_count == 1
+
+
+def test_link_that_the_parent_index_lacks_is_found(model):
+    fid = model.add_file("old")
+    model.publish()
+    window = Window(model.repository, State(entries=model.entries))
+    window.set_entry(ROOT_FID, b"old", None)
+    window.set_entry(ROOT_FID, b"new", fid)
+    window.publish()
+    [problem] = verify_backup(model).problems
+    assert problem.description == "parent index lacks a link"
 
 
 def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
@@ -114,7 +147,6 @@ def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
 @pytest.mark.parametrize(
     ("corrupt_model", "description"),
     [
-        (lambda model: model.unlink("sparse"), "inode has no entry"),
         (lambda model: model.unlink("hard-link"), "link count differs"),
         (lambda model: model.link("run", "second"), "link count differs"),
         (lambda model: model.nodes.pop(model.resolve_path("fifo")), "entry has no inode"),
@@ -123,8 +155,8 @@ def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
         (lambda model: model.add_file(".."), "invalid entry"),
         (lambda model: model.add_file("file", uid=None), "invalid attributes"),
         (lambda model: model.add_file("file", size=3, chunks={0: b"data"}), "chunk is outside"),
-        (lambda model: model.add_file("file", size=9, chunks={1: b"data"}), "chunk is outside"),
-        (lambda model: model["sparse"].write_chunk(0, bytes(CHUNK_BYTES + 1)), "chunk is outside"),
+        (lambda model: model.add_file("file", size=9, chunks={0: b"data", 3: b"x"}), "overlap"),
+        (lambda model: model["sparse"].chunks.update({BLOCK_BYTES - 1: b"xy"}), "crosses a block"),
         (lambda model: model["run"].write_chunk(0, b"data"), "chunk is outside"),
     ],
 )
@@ -156,6 +188,8 @@ def test_inode_that_cannot_be_restored_is_found(model, fields, description):
     window.publish()
     [problem] = verify_backup(model).problems
     assert description in problem.description
+    Window(model.repository).publish(exclude_patterns=["/file"])
+    assert verify_backup(model).is_intact == ("data_version" in fields)
 
 
 def test_root_must_be_a_directory(model):
@@ -184,30 +218,15 @@ def test_scrub_resumes_between_two_versions_of_one_chunk(model, tmp_path, monkey
     assert verification.chunk_count == 3
 
 
-def test_damage_that_a_walk_will_publish_is_reported(model, tmp_path):
-    old_data, new_data = model.random.randbytes(100), model.random.randbytes(100)
-    model.add_file("unchanged", old_data)
-    fid = model.add_file("rewritten", size=100)
-    point_id = model.publish()
-    window = Window(model.repository)
-    window.set_chunk(fid, 0, new_data)
-    pending = {"pending_fids": BitMap64([fid]), "pending_directories": BitMap64()}
-    window.publish(walk=Walk(start_point_id=None, start_time_ns=0, **pending))
-    for data in (old_data, new_data):
-        corrupt_packs(tmp_path, data)
-    assert [
-        (damage.point_ids, damage.paths) for damage in verify_backup(model).damaged_objects
-    ] == [([point_id], [b"/unchanged"]), ([], [b"/rewritten"])]
-
-
-@pytest.mark.parametrize("pattern", ["*.points.json", "*.runs.json", "manifests/*"])
-def test_damaged_page_or_manifest_is_an_error(model, tmp_path, monkeypatch, pattern):
+@pytest.mark.parametrize("pattern", ["data/*/*.points.json", "data/*/*.runs.json"])
+def test_lost_page_is_reported_with_its_points(model, monkeypatch, pattern):
     for name in ("POINTS_PER_PAGE", "RUNS_PER_PAGE"):
         monkeypatch.setattr(catalog, name, 1)
+    point_id = model.publish()
     model.publish()
-    model.publish()
-    path = max(tmp_path.rglob(pattern))
-    path.write_bytes(path.read_bytes().replace(b'"epoch":1', b'"epoch":2'))
+    root = Path(model.repository.store.url)
+    key = str(min(root.glob(pattern)).relative_to(root))
+    put_redundant(model.repository.store, key, b"[]")
     model.repository = Repository(model.repository.store)  # Without cached pages.
-    with pytest.raises(CorruptDataError, match=path.name):
-        verify_backup(model)
+    damages = verify_backup(model).damaged_objects
+    assert damages[0].key == key and point_id in damages[-1].point_ids

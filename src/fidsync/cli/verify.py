@@ -9,7 +9,7 @@ import typer
 from rich import filesize
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import ExitCode, print_json, print_line
+from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     RepositoryOption,
@@ -27,6 +27,8 @@ from fidsync.recovery.verification.compare import OpenSnapshot
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.verify import Verification, Verifier
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import open_store
 from fidsync.sender.client import hold_snapshot
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot
@@ -44,7 +46,7 @@ def run_command(
         bool, typer.Option("--against-source", help="Compare a new point with its snapshot.")
     ] = False,
     is_repair: Annotated[
-        bool, typer.Option("--repair", help="Fetch damaged data that the source still has.")
+        bool, typer.Option("--repair", help="Repair metadata, and with -c also data.")
     ] = False,
     timeout_seconds: Annotated[
         float,
@@ -64,13 +66,15 @@ def run_command(
 
     The exit code is 3 if there is damage or a difference.
     """
-    if (is_against_source or is_repair) and config_path is None:
-        raise ConfigurationError("--against-source and --repair read the source; use -c FILE")
+    if is_against_source and config_path is None:
+        raise ConfigurationError("--against-source reads the source; use -c FILE")
     if is_against_source and (point_id, time_text, checkpoint_path) != (None, None, None):
         raise ConfigurationError(
             "--against-source creates its own point, so it excludes --point, --at and --checkpoint"
         )
     bytes_per_second = None if rate_text is None else parse_rate(rate_text)
+    if is_repair and (location := url or (config_path and load_config(config_path).repository)):
+        _supersede_lost_manifest(location)
     repository = open_repository(config_path, url)
     point_id = select_point(repository, point_id, time_text)
     with ExitStack() as stack:
@@ -91,7 +95,9 @@ def run_command(
         pool = stack.enter_context(WorkerPool(worker_count))
         verifier = Verifier(repository, scrubber, pool, report_progress)
         verification = verifier.check_backup(open_snapshot)
-        if is_repair and verification.damaged_objects:
+        if is_repair:
+            verifier.repair_metadata()
+        if is_repair and config_path and scrubber.checkpoint.damaged_fids:
             open_snapshot = open_snapshot or hold_new_snapshot()[1]
             verifier.repair_chunks(verification, open_snapshot())
     warn_of_paths("excluded from replication, so without data", verification.excluded_files)
@@ -107,6 +113,14 @@ def run_command(
         print_line(f"No damage found. Point {verification.point_id} {result}.")
 
 
+def _supersede_lost_manifest(url: str) -> None:
+    if Repository(open_store(url)).chain.supersede_lost_manifest():
+        print_warning(
+            "both copies of the newest manifest were lost, so its commit was undone; "
+            "if it was a `promote`, `hold`, `release` or `failback`, repeat that command"
+        )
+
+
 @cache
 def _open_snapshot(config_path: Path, name: str) -> Snapshot:
     return open_source(load_config(config_path)).open_snapshot(name)
@@ -117,6 +131,12 @@ def _print_verification(verification: Verification) -> None:
         f"Checked {verification.run_count:,} table runs and {verification.chunk_count:,} chunks "
         f"({filesize.decimal(verification.data_bytes)})."
     )
+    if copy_count := len(verification.damaged_copies):
+        print_line(
+            f"Objects with one intact copy: {copy_count:,}. Receivers and --repair add another."
+        )
+    if verification.orphan_inode_count:
+        print_line(f"Inodes that no path reaches: {verification.orphan_inode_count:,}.")
     if verification.repaired_chunk_count:
         print_line(f"Chunks repaired: {verification.repaired_chunk_count:,}.")
     for damage in verification.damaged_objects:

@@ -15,7 +15,6 @@ from typing import TypeVar
 
 import cachetools
 from msgspec.structs import replace
-from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.format.envelope import decode_manifest, encode_manifest, verify_envelope
@@ -29,13 +28,15 @@ from fidsync.repository.format.manifest import (
     get_manifest_key,
     parse_sequence,
 )
-from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
+from fidsync.repository.store.base import ObjectMissingError, Store, StoreError, compute_checksum
 from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 
 # A manifest is deleted only when the chain is at least this far past it.
 KEPT_MANIFEST_COUNT = 8
 # A running receiver reads each new manifest within this time.
 MAX_CLOCK_LEAD_NS = 2 * 10**9
+
+REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8
 
@@ -171,20 +172,38 @@ class ManifestChain:
             return self.read_manifest(manifest.sequence - 1)
         return manifest
 
-    def supersede_lost_manifest(self, sequence: int) -> None:
-        """Continue from the predecessor of the newest manifest, of which both copies are corrupt.
+    def restore_newest(self) -> bool:
+        """Rewrite a lost newest manifest from memory. Return whether it now has an intact copy."""
+        sequence = self.find_newest_sequence() or 0
+        try:
+            with contextlib.suppress(ObjectMissingError):  # It has successors by now.
+                self._fetch_manifest(sequence)
+        except CorruptDataError:
+            with self._lock:
+                cached = self._decoded.get(sequence)
+            if not cached or cached[1] is not self._last_synced:
+                return False
+            self._store.put(get_copy_key(get_manifest_key(sequence)), cached[0])
+        return True
 
-        The collector keeps the objects of that predecessor. Senders see a rollback of one commit.
+    def supersede_lost_manifest(self) -> bool:
+        """If the newest manifest is lost, undo its commit and return True.
+
+        The collector keeps the objects of its predecessor. Only an operator may decide this,
+        because the commit can have been a promotion or a hold.
         """
-        previous = _upgrade_manifest(self.read_manifest(sequence - 1))
-        if previous.plan:  # The lost commit may have published its point.
-            point_id = previous.plan.point_id
-            abandoned_ids = BitMap64(range(previous.last_point_id + 1, point_id + 1))
-            abandoned_ids |= previous.abandoned_point_ids
-            previous = replace(previous, last_point_id=point_id, abandoned_point_ids=abandoned_ids)
-        self._append_manifest(
-            replace(close_writers(previous), sequence=sequence + 1, compactions=[])
-        )
+        sequence = self.find_newest_sequence() or 0
+        if self.restore_newest():
+            return False
+        previous = close_writers(_upgrade_manifest(self.read_manifest(sequence - 1)))
+        return bool(self._append_manifest(replace(previous, sequence=sequence + 1, compactions=[])))
+
+    def read_checksum(self, sequence: int) -> str | None:
+        """Return the checksum that both copies must have, or None for format 1, which has one."""
+        manifest, _ = self._read_copies(sequence)
+        if manifest.format_version < FORMAT_VERSION:
+            return None
+        return compute_checksum(self._fetch_manifest(sequence)[0])
 
     def find_newest_sequence(self) -> int | None:
         # In a versioned bucket, a listing from the start would pass every delete marker.
@@ -194,12 +213,13 @@ class ManifestChain:
     def _list_sequences(self, first_sequence: int) -> list[int]:
         sequences = []
         for prefix in ("", COPY_PREFIX):
-            for stored_key in self._store.scan_keys(prefix + MANIFEST_PREFIX):
+            start_after = prefix + get_manifest_key(first_sequence).removesuffix(".json")
+            for stored_key in self._store.scan_keys(prefix + MANIFEST_PREFIX, start_after):
                 key = stored_key.removeprefix(prefix)
                 sequence = parse_sequence(key)
                 if sequence is not None and key == get_manifest_key(sequence):
                     sequences.append(sequence)
-        return [sequence for sequence in sequences if sequence >= first_sequence]
+        return sequences
 
     def _read_copies(self, sequence: int) -> tuple[Manifest, bool]:
         """Return the manifest, and whether its second copy is intact."""
@@ -222,15 +242,19 @@ class ManifestChain:
             return data
 
         key = get_manifest_key(sequence)
-        try:
-            return fetch_copy(get_copy_key(key)), True
-        except ObjectMissingError:
-            return fetch_copy(key), False
-        except (CorruptDataError, StoreError) as error:
+        errors: list[FidsyncError] = []
+        for stored_key in (get_copy_key(key), key):
             try:
-                return fetch_copy(key), False
-            except LOSS_ERRORS:
-                raise error from None
+                return fetch_copy(stored_key), stored_key != key
+            except (CorruptDataError, StoreError) as error:
+                errors.insert(0, error)
+        for failure in errors:
+            if not isinstance(failure, LOSS_ERRORS):
+                raise failure
+        for failure in errors:
+            if isinstance(failure, CorruptDataError):
+                raise CorruptDataError(f"{failure}; no copy is intact, so run `{REPAIR_COMMAND}`")
+        raise errors[0]
 
     def _get_cached(self, sequence: int, data: bytes) -> Manifest | None:
         # The bytes are compared because a rollback of the storage reuses sequence numbers.
@@ -306,5 +330,5 @@ def _require_fid_sets(manifest: Manifest) -> None:
     if manifest.lost_keys:
         raise ObjectMissingError(
             f"both copies of object {min(manifest.lost_keys)}, which manifest "
-            f"{manifest.sequence} refers to, are lost; run `fidsync verify --repair`"
+            f"{manifest.sequence} refers to, are lost; run `{REPAIR_COMMAND}`"
         )

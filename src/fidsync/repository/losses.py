@@ -55,7 +55,11 @@ def add_damage(catalog: Catalog, manifest: Manifest, added: Iterable[Damage]) ->
             for point in catalog.scan_points(manifest)
             if point.is_complete and point.point_id < damage.min_point_id
         )
-        merged = [replace(damage, complete_point_id=next(older_ids, 0))]
+        # One object can cause several records, and windows identify each by its key.
+        used_keys = {item.object_key for item in records}
+        keys = (f"{damage.object_key}#{index}".removesuffix("#0") for index in itertools.count())
+        key = next(key for key in keys if key not in used_keys)
+        merged = [replace(damage, object_key=key, complete_point_id=next(older_ids, 0))]
         if len(records) >= MAX_DAMAGE_RECORDS:
             merged += [item for item in records if _get_kind(item) == _get_kind(damage)]
             records = [item for item in records if item not in merged]
@@ -70,8 +74,10 @@ def merge_damage(records: Sequence[Damage]) -> Damage:
         known_sets = [item for item in sets if item is not None]
         return BitMap64().union(*known_sets) if len(known_sets) == len(sets) else None
 
+    repaired_ids = [item.repaired_point_id or 0 for item in records]
     return replace(
         records[0],
+        repaired_point_id=max(repaired_ids) if all(repaired_ids) else None,
         first_row_key=min(item.first_row_key for item in records),
         last_row_key=max(item.last_row_key for item in records),
         min_point_id=min(item.min_point_id for item in records),

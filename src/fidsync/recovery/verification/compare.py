@@ -20,21 +20,21 @@ from fidsync.changelog.columns import (
     is_in_bitmap,
     to_bitmap,
 )
-from fidsync.recovery.handle import ViewHandle, open_cached_view
+from fidsync.changelog.ranges import END, split_ranges, subtract_ranges
+from fidsync.recovery.handle import ViewHandle, open_cached_repository, open_cached_view
 from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.reader import read_extents
 from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
-from fidsync.recovery.verification.scrub import split_by_length
 from fidsync.recovery.verification.structure import Problems
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.packs import CHUNK_BYTES, hash_chunks
-from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES
+from fidsync.repository.query.damaged_chunks import split_by_length
 from fidsync.repository.query.view import View
 from fidsync.source.interface import Snapshot
 
 # Called for each batch in worker processes, so it must be picklable and should cache its result.
 OpenSnapshot = Callable[[], Snapshot]
 
-_RANGE_END = pl.col("offset") + pl.col("length")
 _BATCH_INODE_COUNT = 20_000
 _EXTENT_BATCH_BYTES = 64 << 30
 # A read changes the access time without a record.
@@ -49,20 +49,16 @@ def compare_with_snapshot(
     pool: WorkerPool,
     report_progress: ReportProgress,
 ) -> Problems:
-    """Data is compared by hash; a scrub shows that the packs match the hashes."""
+    """Data is read as a restore reads it."""
     view = open_cached_view(handle)
     problems: Problems = defaultdict(BitMap64)
     inodes = (
         rows for page in view.scan_table(INODES) for rows in page.iter_slices(_BATCH_INODE_COUNT)
     )
-    chunks = (
-        rows
-        for page in view.scan_table(CHUNKS)
-        for rows in split_by_length(page.select(*RANGE_SCHEMA, "hash"))
-    )
+    chunks = (rows for page in view.scan_table(CHUNKS) for rows in _split_chunks(page))
     for table, compare, batches in [
         (INODES, functools.partial(_compare_inodes, handle, open_snapshot), inodes),
-        (CHUNKS, functools.partial(_compare_chunks, open_snapshot), chunks),
+        (CHUNKS, functools.partial(_compare_chunks, handle, open_snapshot), chunks),
     ]:
         row_count, total_count = 0, sum(run.row_count for run in view.list_runs(table))
         for batch, differences in pool.run_tasks(compare, batches):
@@ -101,14 +97,28 @@ def _compare_inodes(
     return differences
 
 
-def _compare_chunks(open_snapshot: OpenSnapshot, chunks: pl.DataFrame) -> Problems:
+def _split_chunks(page: pl.DataFrame) -> list[pl.DataFrame]:
+    """The row limit gives every worker a share of small files."""
+    return [rows for part in page.iter_slices(_BATCH_INODE_COUNT) for rows in split_by_length(part)]
+
+
+def _compare_chunks(
+    handle: ViewHandle, open_snapshot: OpenSnapshot, chunks: pl.DataFrame
+) -> Problems:
     snapshot = open_snapshot()
     # The inode comparison reports the files that are absent or shorter at the source.
     inodes = snapshot.read_inodes(to_bitmap(chunks["fid"])).filter(has_file_type(stat.S_IFREG))
-    chunks = chunks.join(inodes, on="fid", maintain_order="left")
-    chunks = chunks.filter(pl.col("offset") + pl.col("length") <= pl.col("size"))
-    hashes = hash_chunks(snapshot.read_data(chunks.select(*RANGE_SCHEMA)), chunks["length"])
-    return {"data": to_bitmap(chunks["fid"].filter(hashes != chunks["hash"]))}
+    chunks = chunks.join(inodes.select("fid", "size"), on="fid", maintain_order="left")
+    chunks = chunks.filter(pl.col("size") >= END)
+    expected = bytes(snapshot.read_data(chunks.select(*RANGE_SCHEMA)))
+    positions = chunks["length"].cum_sum() - chunks["length"]
+    position_by_key = dict(zip(chunks.select("fid", "offset").rows(), positions, strict=True))
+    fids = BitMap64(
+        fid
+        for fid, offset, data in read_extents(open_cached_repository(handle.url).store, chunks)
+        if data is None or not expected.startswith(data, position_by_key[fid, offset])
+    )
+    return {"data": fids}
 
 
 def _digest_listings(pages: Iterable[pl.DataFrame]) -> dict[int, int]:
@@ -127,28 +137,7 @@ def _list_holes(view: View, snapshot: Snapshot, files: pl.DataFrame) -> Iterator
     extents = extents.with_columns(
         length=pl.min_horizontal("length", pl.col("size") - pl.col("offset"))
     )
-    for batch in split_by_length(_split_ranges(extents, _EXTENT_BATCH_BYTES), _EXTENT_BATCH_BYTES):
-        pieces = _split_ranges(batch, CHUNK_BYTES)
-        slots = pieces.select("fid", offset="aligned_offset", length=pl.lit(1, pl.Int64))
-        chunks = view.read_chunks(slots).select(
-            "fid", aligned_offset="offset", chunk_end=_RANGE_END
-        )
-        start = pl.max_horizontal("offset", "chunk_end")
-        holes = pieces.join(chunks, on=["fid", "aligned_offset"], how="left")
-        holes = holes.select("fid", offset=start, length=_RANGE_END - start)
-        yield from split_by_length(holes.filter(pl.col("length") > 0))
-
-
-def _split_ranges(ranges: pl.DataFrame, alignment: int) -> pl.DataFrame:
-    """Split `ranges` at the multiples of `alignment`."""
-    aligned_offsets = pl.int_ranges(
-        pl.col("offset") // alignment * alignment, _RANGE_END, alignment
-    )
-    start = pl.max_horizontal("offset", "aligned_offset")
-    end = pl.min_horizontal(_RANGE_END, pl.col("aligned_offset") + alignment)
-    return (
-        ranges.filter(pl.col("length") > 0)
-        .with_columns(aligned_offset=aligned_offsets)
-        .explode("aligned_offset")
-        .select("fid", "aligned_offset", offset=start, length=end - start)
-    )
+    extents = split_ranges(extents.filter(pl.col("length") > 0), _EXTENT_BATCH_BYTES)
+    for batch in split_by_length(extents.select(*RANGE_SCHEMA), _EXTENT_BATCH_BYTES):
+        holes = subtract_ranges(batch, view.read_chunks(batch))
+        yield from split_by_length(split_ranges(holes, BLOCK_BYTES))

@@ -15,19 +15,23 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.encoding import decode_json, encode_json
-from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.handle import open_cached_repository
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.maintenance.copies import read_copies
+from fidsync.repository.query.damaged_chunks import (
+    BATCH_BYTES,
+    find_damaged_chunks,
+    scan_stored_chunks,
+    split_by_length,
+)
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import Store, StoreError, verify_checksum
 
-BATCH_BYTES = 64 << 20
 CHECKPOINT_INTERVAL_SECONDS = 10.0
 
 
@@ -50,7 +54,7 @@ class Scrubber:
         bytes_per_second: float | None,
         report_progress: ReportProgress,
     ) -> None:
-        repository_id = repository.read_manifest().repository_id
+        repository_id = repository.chain.read_newest().repository_id
         self.checkpoint = _load_checkpoint(checkpoint_path, repository_id, point_id)
         self._repository = repository
         self._checkpoint_path = checkpoint_path
@@ -58,19 +62,27 @@ class Scrubber:
         self._report_progress = report_progress
         self._next_read_time = self._next_checkpoint_time = time.monotonic()
 
-    def check_runs(self, runs: list[Run]) -> dict[Run, str]:
-        """Return the damaged runs, each with its error."""
-        errors = {}
-        for index, run in enumerate(runs):
-            self._report_progress("Checking tables", index, len(runs))
-            self._limit_rate(run.size)
-            try:
-                verify_checksum(
-                    run.object_key, self._repository.store.get(run.object_key), run.checksum
-                )
-            except (CorruptDataError, StoreError) as error:
-                errors[run] = str(error)
-        return errors
+    def check_objects(
+        self, checksums: dict[str, str], runs: list[Run], pool: WorkerPool
+    ) -> dict[str, str]:
+        """Check both copies of these objects. Return the error of each damaged copy, by its key."""
+        sizes = {run.object_key: run.size for run in runs}
+
+        def list_batches() -> Iterator[dict[str, str]]:
+            batch: dict[str, str] = {}
+            batch_bytes = 0
+            for index, (key, checksum) in enumerate(checksums.items()):
+                self._report_progress("Checking metadata", index, len(checksums))
+                self._limit_rate(2 * sizes.get(key, 0))
+                batch[key] = checksum
+                if (batch_bytes := batch_bytes + sizes.get(key, 0)) >= BATCH_BYTES:
+                    yield batch
+                    batch, batch_bytes = {}, 0
+            yield batch
+
+        check_batch = functools.partial(_check_objects, self._repository.store.url)
+        results = pool.run_tasks(check_batch, list_batches())
+        return {key: error for _, errors in results for key, error in errors.items()}
 
     def check_chunks(self, runs: list[Run], view: View | None, pool: WorkerPool) -> None:
         """Check the chunks of `view`, or all versions in `runs`, and update `checkpoint`."""
@@ -100,13 +112,7 @@ class Scrubber:
         if view:
             pages = view.scan_table(CHUNKS, start)
         else:
-            pages = self._repository.scanner.scan_versions(
-                CHUNKS,
-                runs,
-                lambda bounds: bounds.overlaps_range(start, None),
-                lambda rows: CHUNKS.slice_range(rows, start, None).filter(~pl.col("deleted")),
-                use_cache=False,
-            )
+            pages = scan_stored_chunks(self._repository.scanner, runs, start)
         batch_bytes = min(BATCH_BYTES, int(self._bytes_per_second or BATCH_BYTES))
         for page in pages:
             unchecked = page.remove(pl.col("point_id") < point_id, fid=fid, offset=offset)
@@ -125,20 +131,13 @@ class Scrubber:
             self._next_checkpoint_time = time.monotonic() + CHECKPOINT_INTERVAL_SECONDS
 
 
-def split_by_length(rows: pl.DataFrame, batch_bytes: int = BATCH_BYTES) -> list[pl.DataFrame]:
-    """Split `rows`, in order, into batches whose total `length` is about `batch_bytes`."""
-    rows = rows.with_columns(batch_index=pl.col("length").cum_sum() // batch_bytes)
-    return rows.partition_by("batch_index", include_key=False)
-
-
-def find_damaged_chunks(store: Store, chunks: pl.DataFrame) -> pl.DataFrame:
-    try:
-        return chunks.filter([data is None for data in read_intact_chunks(store, chunks)])
-    except StoreError:  # Such as a bad sector, which must not hide the state of the other packs.
-        packs = chunks.partition_by("pack_key")
-        if len(packs) == 1:
-            return chunks
-        return pl.concat(find_damaged_chunks(store, rows) for rows in packs)
+def _check_objects(url: str, checksums: dict[str, str]) -> dict[str, str]:
+    store = open_cached_repository(url).store
+    return {
+        copy_key: str(error)
+        for key, checksum in checksums.items()
+        for copy_key, error in read_copies(store, key, checksum).errors.items()
+    }
 
 
 def _check_batch(url: str, chunks: pl.DataFrame) -> pl.DataFrame:

@@ -1,5 +1,6 @@
 """Checking that the tables of a recovery point describe one tree."""
 
+import functools
 import stat
 from collections import defaultdict
 from collections.abc import Callable
@@ -9,6 +10,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.matching import LinkedPaths
+from fidsync.changelog.ranges import END
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.tree import (
@@ -20,8 +23,9 @@ from fidsync.recovery.tree import (
     iterate_inodes,
 )
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.packs import CHUNK_BYTES
-from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS
+from fidsync.repository.query.links import read_links
+from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.view import View
 
 _MIN_BACKGROUND_ENTRY_COUNT = 100_000  # A smaller tree is checked before a worker has started.
@@ -29,6 +33,9 @@ _FILE_TYPES = (
     stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK,
     stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR, stat.S_IFBLK,
 )  # fmt: skip
+
+# A source that lost a transaction between shards can have such an inode. No restore reaches it.
+ORPHAN_DESCRIPTION = "inode has no entry"
 
 # A description of each problem, and the inodes that have it.
 Problems = dict[str, BitMap64]
@@ -38,21 +45,26 @@ def start_structure_check(handle: ViewHandle, pool: WorkerPool) -> Callable[[], 
     """Return a function that waits for the result, so that a scrub can run in the meantime."""
     if open_cached_view(handle).point.entry_count < _MIN_BACKGROUND_ENTRY_COUNT:
         pool = WorkerPool(1)
-    get_tree_problems = pool.start_task(_check_tree, handle)
-    get_chunk_problems = pool.start_task(_check_chunks, handle)
-    return lambda: get_tree_problems() | get_chunk_problems()
+    results = [
+        pool.start_task(check, handle) for check in (_check_tree, _check_chunks, _check_index)
+    ]
+    return lambda: {key: fids for get_result in results for key, fids in get_result().items()}
 
 
 def _check_tree(handle: ViewHandle) -> Problems:
     """Memory use is a few FID bitmaps, and one row for each file with several links."""
     view = open_cached_view(handle)
     problems: Problems = defaultdict(BitMap64)
+    pending = PendingTree(view)
     inode_fids, directory_fids = BitMap64(), BitMap64()
     # The rows of each file sum to its links in the inode table minus those in the entry table.
     link_balances = [pl.DataFrame(schema={"fid": pl.UInt64, "count": pl.Int64})]
     for inodes in view.scan_table(INODES):
         problems["inode has invalid attributes"] |= _find_invalid_inodes(inodes)
-        unversioned_fids = get_excluded_fids(inodes) - view.point.excluded_fids
+        unversioned_fids = get_excluded_fids(inodes) - view.point.excluded_fids - pending.fids
+        if unversioned_fids:
+            paths = LinkedPaths(functools.partial(read_links, view), unversioned_fids)
+            unversioned_fids -= paths.select_excluded(view.point.exclude_patterns)
         problems["inode has no data version, but is not excluded"] |= unversioned_fids
         inode_fids |= to_bitmap(inodes["fid"])
         directory_fids |= get_directory_fids(inodes)
@@ -72,11 +84,12 @@ def _check_tree(handle: ViewHandle) -> Problems:
         named_fids |= fids
 
     balances = pl.concat(link_balances).group_by("fid").sum().filter(pl.col("count") != 0)
-    problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
-    problems["entry has no inode"] = named_fids - inode_fids
-    problems["inode has no entry"] = inode_fids - named_fids
-    unreachable_fids = parent_fids - _find_reachable_directories(view, directory_fids)
-    problems["parent of an entry is not a reachable directory"] = unreachable_fids
+    problems["entry has no inode"] = named_fids - inode_fids - pending.unread_fids
+    if view.point.is_complete:  # Otherwise a pending directory can hold further entries.
+        problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
+        problems[ORPHAN_DESCRIPTION] = inode_fids - named_fids
+        unreachable_fids = parent_fids - _find_reachable_directories(view, directory_fids)
+        problems["parent of an entry is not a reachable directory"] = unreachable_fids
     return {description: fids for description, fids in problems.items() if fids}
 
 
@@ -105,14 +118,31 @@ def _find_reachable_directories(view: View, directory_fids: BitMap64) -> BitMap6
 
 def _check_chunks(handle: ViewHandle) -> Problems:
     view = open_cached_view(handle)
-    is_valid = (
-        has_file_type(stat.S_IFREG)
-        & (pl.col("offset") % CHUNK_BYTES == 0)
-        & pl.col("length").is_between(1, CHUNK_BYTES)
-        & pl.col("offset").is_between(0, pl.col("size") - pl.col("length"))
+    is_in_file = has_file_type(stat.S_IFREG) & pl.col("offset").is_between(
+        0, pl.col("size") - pl.col("length")
     )
-    fids = BitMap64()
-    for chunks in view.scan_table(CHUNKS):
-        rows = chunks.join(view.read_inodes(to_bitmap(chunks["fid"])), on="fid", how="left")
-        fids |= to_bitmap(rows.filter(~is_valid.fill_null(False))["fid"])
-    return {"chunk is outside a regular file": fids} if fids else {}
+    is_in_block = pl.col("length").is_between(1, BLOCK_BYTES - pl.col("offset") % BLOCK_BYTES)
+    starts_file = pl.col("fid").ne_missing(pl.col("fid").shift())
+    requirements = {
+        "chunk is outside a regular file": is_in_file,
+        "chunk crosses a block boundary": is_in_block,
+        "chunks overlap": starts_file | (pl.col("offset") >= END.shift()),
+    }
+    problems: Problems = defaultdict(BitMap64)
+    chunks, pending_fids = CHUNKS.schema.to_frame(), PendingTree(view).fids
+    for page in view.scan_table(CHUNKS):
+        chunks = chunks.tail(1).vstack(page)
+        inodes = view.read_inodes(to_bitmap(chunks["fid"])).select("fid", "mode", "size")
+        rows = chunks.join(inodes, on="fid", how="left", maintain_order="left")
+        for description, is_valid in requirements.items():
+            problems[description] |= to_bitmap(rows.filter(~is_valid.fill_null(False))["fid"])
+    return {key: fids - pending_fids for key, fids in problems.items() if fids - pending_fids}
+
+
+def _check_index(handle: ViewHandle) -> Problems:
+    view, fids = open_cached_view(handle), BitMap64()
+    for page in batch_pages(view.scan_table(ENTRIES)) if view.manifest.has_parent_index else ():
+        entries = page.drop_nulls("fid")
+        hints = view.read_rows(PARENTS, to_bitmap(entries["fid"]))
+        fids |= to_bitmap(entries.join(hints, on=PARENTS.key_columns, how="anti")["fid"])
+    return {"parent index lacks a link": fids} if fids else {}

@@ -1,14 +1,17 @@
 """Verification from start to finish: scrub, repair, structure and comparison with the source."""
 
 import stat
-from collections import defaultdict
+import threading
 from contextlib import suppress
 
 import msgspec
 import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, to_bitmap
+from fidsync.changelog.columns import has_file_type, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.ranges import END
 from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import get_excluded_fids
@@ -16,20 +19,28 @@ from fidsync.recovery.verification.compare import OpenSnapshot, compare_with_sna
 from fidsync.recovery.verification.damage import (
     Damage,
     describe_damaged_packs,
-    describe_damaged_runs,
+    describe_lost_rows,
     name_files,
-    read_damaged_rows,
 )
 from fidsync.recovery.verification.scrub import Scrubber
-from fidsync.recovery.verification.structure import Problems, start_structure_check
+from fidsync.recovery.verification.structure import (
+    ORPHAN_DESCRIPTION,
+    Problems,
+    start_structure_check,
+)
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.packs import hash_chunks
+from fidsync.repository.format.manifest import Manifest, get_manifest_key
+from fidsync.repository.format.packs import expand_slices
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
-from fidsync.repository.maintenance.repair import repair_packs
+from fidsync.repository.format.tables import CHUNKS, TABLES
+from fidsync.repository.maintenance.copies import record_losses, repair_manifests, repair_objects
+from fidsync.repository.maintenance.repair import create_chunk_mover, rewrite_runs
+from fidsync.repository.maintenance.runner import Maintenance
+from fidsync.repository.query.damage import list_damage, omit_lost_objects
+from fidsync.repository.query.damaged_chunks import read_damaged_rows
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Snapshot
 
@@ -51,6 +62,8 @@ class Verification(msgspec.Struct, kw_only=True):
     problems: list[Problem]
     excluded_files: list[bytes]
     repaired_chunk_count: int = 0
+    damaged_copies: list[str] = []  # Of objects whose other copy is intact.
+    orphan_inode_count: int = 0
 
     @property
     def is_intact(self) -> bool:
@@ -69,7 +82,7 @@ class Verifier:
         self._scrubber = scrubber
         self._pool = pool
         self._report_progress = report_progress
-        self._run_errors: dict[Run, str] = {}
+        self._errors: dict[str, str] = {}  # By the key of each damaged copy.
 
     def check_backup(self, open_snapshot: OpenSnapshot | None = None) -> Verification:
         """Check the scrubber's point, or the objects of all points and the tree of the newest.
@@ -78,18 +91,13 @@ class Verifier:
         """
         checkpoint = self._scrubber.checkpoint
         is_single_point = checkpoint.point_id is not None
-        with self._repository.open_point(checkpoint.point_id) as view:
-            view_runs = [
-                run for table in (ENTRIES, INODES, CHUNKS) for run in view.list_runs(table)
-            ]
-            runs = view_runs if is_single_point else self._list_intact_runs(view.manifest)
-            self._run_errors = self._scrubber.check_runs(runs)
-            is_readable = self._run_errors.keys().isdisjoint(view_runs)
-            handle = ViewHandle(self._repository.store.url, view.manifest.sequence, view.point_id)
+        with self._repository.pin_manifest() as stored_manifest:
+            manifest, runs = self._check_metadata(stored_manifest)
+            view = self._open_view(manifest)
+            is_readable = not list_damage(view)
+            handle = ViewHandle(self._repository.store.url, manifest.sequence, view.point_id)
             get_problems = start_structure_check(handle, self._pool) if is_readable else Problems
-            intact_runs = [run for run in runs if run not in self._run_errors]
-            scope = view if is_single_point and is_readable else None
-            self._scrubber.check_chunks(intact_runs, scope, self._pool)
+            self._scrubber.check_chunks(runs, view if is_single_point else None, self._pool)
             problems: Problems = {}
             if open_snapshot and is_readable:
                 problems = compare_with_snapshot(
@@ -97,62 +105,102 @@ class Verifier:
                 )
             self._report_progress("Checking the tree", 0, None)
             problems |= get_problems()
+            orphan_fids = problems.pop(ORPHAN_DESCRIPTION, ())
+            lost_keys = self._list_lost_keys()
             return Verification(
                 point_id=view.point_id,
                 run_count=len(runs),
                 chunk_count=checkpoint.chunk_count,
                 data_bytes=checkpoint.data_bytes,
-                damaged_objects=self._describe_damage(
-                    view.manifest, self._read_damaged_rows(view.manifest)
-                ),
+                damaged_objects=self._describe_damage(manifest, self._read_damaged_rows(manifest)),
                 problems=_describe_problems(view, problems),
                 excluded_files=_list_excluded_files(view) if is_readable else [],
+                damaged_copies=sorted(
+                    key for key in self._errors if key.removeprefix(COPY_PREFIX) not in lost_keys
+                ),
+                orphan_inode_count=len(orphan_fids),
             )
+
+    def repair_metadata(self) -> None:
+        """Rewrite the damaged copies, record the lost objects, and acknowledge the lost points."""
+        repository = self._repository
+        repair_manifests(repository)
+        record_losses(repository, set())
+        _, checksums = repository.chain.apply_to_newest(repository.catalog.list_objects)
+        keys = {key.removeprefix(COPY_PREFIX) for key in self._errors} & checksums.keys()
+        repair_objects(repository, {key: checksums[key] for key in keys})
+        repository.chain.commit(lambda manifest: replace(manifest, lost_point_ids=BitMap64()))
 
     def repair_chunks(self, verification: Verification, snapshot: Snapshot) -> None:
         """Replace the damaged chunks that `snapshot` still has, and update `verification`."""
         with self._repository.pin_manifest() as manifest:
             damaged = self._read_damaged_rows(manifest)
         sizes = snapshot.read_inodes(to_bitmap(damaged["fid"])).filter(has_file_type(stat.S_IFREG))
-        present = damaged.join(sizes, on="fid").filter(
-            pl.col("offset") + pl.col("length") <= pl.col("size")
-        )
-        ranges = defaultdict(list)
-        for chunk_hash, *chunk_range in present.select("hash", *RANGE_SCHEMA).iter_rows():
-            ranges[chunk_hash].append(chunk_range)
+        present = expand_slices(damaged).join(sizes, on="fid").filter(pl.col("size") >= END)
 
-        def read_replacement(chunk_hash: bytes) -> bytes | None:
-            for chunk_range in ranges[chunk_hash]:
-                request = pl.DataFrame([chunk_range], RANGE_SCHEMA, orient="row")
-                with suppress(UnreadableFileError):
-                    data = snapshot.read_data(request)
-                    if hash_chunks(data, request["length"])[0] == chunk_hash:
-                        return bytes(data)
+        def read_range(request: pl.DataFrame) -> bytes | None:
+            with suppress(UnreadableFileError):
+                return bytes(snapshot.read_data(request))
             return None
 
-        repair_packs(self._repository, set(present["pack_key"]), read_replacement)
+        repository, pack_keys, stop = self._repository, set(present["pack_key"]), threading.Event()
+        clean_chain = Maintenance(repository, None, stop).clean_chain
+        move_rows = create_chunk_mover(repository.store, pack_keys, present, read_range)
+        rewrite_runs(repository, pack_keys, move_rows, stop, lambda: stop.wait(1) or clean_chain())
         with self._repository.pin_manifest() as manifest:
             remaining = self._read_damaged_rows(manifest)
             verification.damaged_objects = self._describe_damage(manifest, remaining)
         repaired = damaged.join(remaining, on=[*CHUNKS.key_columns, "hash"], how="anti")
         verification.repaired_chunk_count = repaired.height
 
-    def _list_intact_runs(self, manifest: Manifest) -> list[Run]:
-        runs = self._repository.catalog.list_runs(manifest)
-        return [run for run in runs if run not in self._run_errors]
+    def _open_view(self, manifest: Manifest) -> View:
+        point_id = self._scrubber.checkpoint.point_id
+        if point_id is None and manifest.last_point and not manifest.newest_point:
+            point_id = manifest.last_point.point_id
+        return self._repository.open_view(manifest, point_id)
+
+    def _check_metadata(self, manifest: Manifest) -> tuple[Manifest, list[Run]]:
+        """Return `manifest` without its lost objects, and the runs that remain to be scrubbed."""
+        catalog, check_objects = self._repository.catalog, self._scrubber.check_objects
+        roots = {page.key: page.checksum for page in (*manifest.point_pages, *manifest.run_pages)}
+        if checksum := self._repository.chain.read_checksum(manifest.sequence):
+            roots[get_manifest_key(manifest.sequence)] = checksum
+        self._errors = check_objects(roots, [], self._pool)
+        manifest = omit_lost_objects(catalog, manifest, self._list_lost_keys())
+
+        runs = all_runs = catalog.list_runs(manifest)
+        if self._scrubber.checkpoint.point_id is not None:
+            view = self._open_view(manifest)
+            runs = [run for table in TABLES.values() for run in view.list_runs(table)]
+        skipped_keys = {run.object_key for run in set(all_runs) - set(runs)} | roots.keys()
+        checksums = catalog.list_objects(manifest)
+        checksums = {key: checksums[key] for key in checksums if key not in skipped_keys}
+        self._errors |= check_objects(checksums, runs, self._pool)
+        if manifest.format_version == 1:  # It has no second copies.
+            errors = self._errors
+            self._errors = {k: errors[k] for k in errors if k.removeprefix(COPY_PREFIX) in errors}
+        lost_keys = self._list_lost_keys()
+        runs = [run for run in runs if run.object_key not in lost_keys]
+        return omit_lost_objects(catalog, manifest, lost_keys), runs
+
+    def _list_lost_keys(self) -> set[str]:
+        return {key for key in self._errors if get_copy_key(key) in self._errors}
 
     def _read_damaged_rows(self, manifest: Manifest) -> pl.DataFrame:
-        runs, damaged_fids = (
-            self._list_intact_runs(manifest),
-            self._scrubber.checkpoint.damaged_fids,
-        )
-        return read_damaged_rows(self._repository, manifest, runs, damaged_fids)
+        runs = self._repository.catalog.list_runs(manifest)
+        pack_keys = self._scrubber.checkpoint.damaged_fids.keys()
+        return read_damaged_rows(self._repository, manifest, runs, pack_keys)
 
     def _describe_damage(self, manifest: Manifest, damaged_rows: pl.DataFrame) -> list[Damage]:
-        return [
-            *describe_damaged_runs(self._repository, manifest, self._run_errors),
-            *describe_damaged_packs(self._repository, manifest, damaged_rows),
-        ]
+        point_id = self._scrubber.checkpoint.point_id
+        damages = describe_lost_rows(self._repository, manifest, point_id)
+        for key in sorted(manifest.lost_keys - {damage.key for damage in damages}):
+            error = f"both copies of {key} are lost"
+            damages.append(Damage(key=key, error=error, point_ids=[], paths=[]))
+        if point_id is None and (point_ids := list(manifest.lost_point_ids)):
+            error = "points were lost with their page"
+            damages.append(Damage(key="", error=error, point_ids=point_ids, paths=[]))
+        return damages + describe_damaged_packs(self._repository, manifest, damaged_rows)
 
 
 def _list_excluded_files(view: View) -> list[bytes]:

@@ -25,7 +25,7 @@ from fidsync.repository.format.manifest import (
 from fidsync.repository.format.runs import Run
 from fidsync.repository.query.scanner import CACHE_SECONDS
 from fidsync.repository.store.base import Store, compute_checksum
-from fidsync.repository.store.redundancy import get_redundant, put_redundant
+from fidsync.repository.store.redundancy import LOSS_ERRORS, get_redundant, put_redundant
 
 POINTS_PER_PAGE = 32
 RUNS_PER_PAGE = 256
@@ -59,6 +59,21 @@ class Catalog:
     def list_object_keys(self, manifest: Manifest) -> set[str]:
         return set(self.list_objects(manifest))
 
+    def find_lost_pages(self, manifest: Manifest) -> set[str]:
+        pages: list[tuple[Reference, type]] = [(page, list[Point]) for page in manifest.point_pages]
+        lost_keys = set()
+        for page, page_type in [*pages, *((page, list[Run]) for page in manifest.run_pages)]:
+            try:
+                self._decode_page(page, page_type)
+            except LOSS_ERRORS:
+                lost_keys.add(page.key)
+        return lost_keys
+
+    def get_cached_page(self, checksum: str) -> bytes | None:
+        with self._lock:
+            decoded: Decoded[object] | None = self._pages.get(checksum)
+        return decoded.data if decoded else None
+
     def scan_points(self, manifest: Manifest) -> Iterator[Point]:
         """Yield the retained points, complete and partial, newest first."""
         if manifest.last_point:
@@ -74,7 +89,7 @@ class Catalog:
 
     def find_point(self, manifest: Manifest, point_id: int | None) -> Point:
         """Return a retained point, or the newest complete one if `point_id` is None."""
-        if point_id is None and manifest.newest_point:
+        if manifest.newest_point and point_id in (None, manifest.newest_point.point_id):
             return manifest.newest_point
         if point_id is None or manifest.last_point is None:
             raise PointMissingError(f"repository {self._store.url} has no recovery point yet")
@@ -206,7 +221,7 @@ def set_last_point(manifest: Manifest, point: Point) -> Manifest:
 
 def get_point_ids(manifest: Manifest) -> BitMap64:
     """Return the IDs of the retained points, without reading a page."""
-    points = filter(None, [*manifest.inline_points, manifest.last_point])
+    points = filter(None, [*manifest.inline_points, manifest.last_point, manifest.newest_point])
     point_ids = BitMap64(point.point_id for point in points)
     for page in manifest.point_pages:
         point_ids |= page.point_ids

@@ -28,6 +28,7 @@ class LostFids(BitMap64):
 
 @dataclasses.dataclass(frozen=True)
 class Decoded(Generic[T]):
+    data: bytes
     value: T
     fid_sets: set[Reference]
     lost_keys: set[str]
@@ -63,7 +64,7 @@ class FidSetReader:
 
         with translate_decoding_errors(description):
             value = msgspec.json.decode(data, type=value_type, dec_hook=resolve_bitmap)
-        return Decoded(value, fid_sets, lost_keys)
+        return Decoded(data, value, fid_sets, lost_keys)
 
 
 class FidSetWriter:

@@ -52,6 +52,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     entry_count: int
     stats: WindowStats
     backup_time_ns: UInt63 | None = None  # The receiver's wall clock at `clock_ns`.
+    plan_id: int = 0  # Of its window. No pack that was uploaded for this point has a lower ID.
     outage_ns: int = 0  # The part of `clock_ns` that passed without publication.
     exclude_patterns: list[str] = []
     unavailable_servers: list[str] = []

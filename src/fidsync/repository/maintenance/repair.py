@@ -1,74 +1,273 @@
-"""Moving chunks out of damaged packs, with replacements for those that cannot be read."""
+"""Recording damaged packs, and repairing the points that need them."""
 
+import itertools
+import logging
 import threading
-import time
+from collections import defaultdict
 from collections.abc import Callable, Collection, Set
 
 import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
 
-from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.packs import hash_chunks, read_intact_chunks
+from fidsync.changelog.columns import RANGE_SCHEMA, to_bitmap
+from fidsync.repository.format.damage import Damage, hash_pack_key
+from fidsync.repository.format.manifest import Manifest, close_writers
+from fidsync.repository.format.packs import expand_slices, hash_chunks, read_intact_chunks
 from fidsync.repository.format.runs import Run
-from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.losses import add_damage
+from fidsync.repository.maintenance.compaction import ChunkMover, CompactionJob
 from fidsync.repository.maintenance.levels import Merge
-from fidsync.repository.maintenance.repack import move_chunks
-from fidsync.repository.maintenance.runner import POLL_INTERVAL_SECONDS, Maintenance
+from fidsync.repository.maintenance.repack import move_chunks, write_pack
+from fidsync.repository.query.damage import find_damaged_files
+from fidsync.repository.query.damaged_chunks import (
+    read_damaged_rows,
+    refers_to_packs,
+    split_by_length,
+)
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import Store
+
+_VERSION_COLUMNS = [*CHUNKS.key_columns, "point_id"]
+_MAX_SEARCHED_PAGES = 64  # Of changed rows, for another file that has a lost chunk.
+
+logger = logging.getLogger(__name__)
+
+# Receives one `RANGE_SCHEMA` row. Returns the current bytes of that range, if they are readable.
+RangeReader = Callable[[pl.DataFrame], bytes | None]
 
 
-def repair_packs(
+def record_damaged_packs(repository: Repository, pack_keys: Collection[str]) -> None:
+    """Check these packs, and record the damage that a point needs and no record covers yet."""
+    with repository.pin_manifest() as base:
+        rows = read_damaged_rows(repository, base, repository.catalog.list_runs(base), pack_keys)
+    packs = [pack for pack in rows.partition_by("pack_key") if not _is_recorded(base, pack)]
+    if not packs:
+        return
+    records = [_describe_rows(base, part) for part in pl.concat(packs).partition_by("epoch")]
+
+    def update(manifest: Manifest) -> Manifest:
+        if all(_is_recorded(replace(base, damage=manifest.damage), pack) for pack in packs):
+            return manifest
+        if any(record.repaired_point_id is None for record in records):
+            manifest = close_writers(manifest)
+        return add_damage(repository.catalog, manifest, records)
+
+    logger.error("packs are damaged", extra={"keys": [pack["pack_key"][0] for pack in packs[:20]]})
+    repository.chain.commit(update)
+
+
+def repair_older_points(repository: Repository, damage: Damage, stop: threading.Event) -> None:
+    """Take the chunks of `damage` from the newest point. Remove the record if none stays lost."""
+    store, catalog = repository.store, repository.catalog
+    with repository.open_point() as view:
+        runs = catalog.list_runs(view.manifest)
+        pack_keys = _list_pack_keys(repository, runs, damage)
+        rows = read_damaged_rows(repository, view.manifest, runs, pack_keys)
+
+        def read_range(request: pl.DataFrame) -> bytes | None:
+            return _read_stored_range(store, view, request)
+
+        candidates = pl.concat(
+            [rows.select(CHUNKS.schema.names()), *_find_equal_chunks(view, rows)]
+        )
+        replace_chunks = create_chunk_mover(store, pack_keys, candidates, read_range)
+        slices = _select_unchanged_slices(repository, view, rows)
+
+        def repair_rows(rows: pl.DataFrame, compaction_id: int) -> tuple[pl.DataFrame, int]:
+            rows = _materialize_slices(store, rows, slices, read_range, compaction_id)
+            return replace_chunks(rows, compaction_id)
+
+        rewrite_runs(repository, pack_keys, repair_rows, stop, lambda: stop.wait(1))
+    if stop.is_set():
+        return
+    with repository.pin_manifest() as base:
+        lost_rows = read_damaged_rows(repository, base, catalog.list_runs(base), pack_keys)
+    lost_rows = lost_rows.filter(epoch=damage.epoch)
+
+    def update(manifest: Manifest) -> Manifest:
+        if damage not in manifest.damage:
+            return manifest
+        records = [item for item in manifest.damage if item != damage]
+        if lost_rows.height:
+            remainder = _describe_rows(base, lost_rows)
+            records.append(
+                replace(
+                    remainder,
+                    object_key=damage.object_key,
+                    repaired_point_id=remainder.repaired_point_id or damage.repaired_point_id,
+                    is_final=True,
+                )
+            )
+        return replace(manifest, damage=records)
+
+    repository.chain.commit(update)
+    counts = {"damaged_row_count": rows.height, "lost_row_count": lost_rows.height}
+    logger.warning("older points repaired", extra=counts)
+
+
+def create_chunk_mover(
+    store: Store, pack_keys: Collection[str], candidates: pl.DataFrame, read_range: RangeReader
+) -> ChunkMover:
+    """Return a function that moves chunks out of `pack_keys`.
+
+    A damaged chunk is sought at the ranges of the `chunks` rows in `candidates` that have its hash.
+    If none still has those bytes, its rows keep referring to the damaged pack.
+    """
+    ranges = defaultdict(list)
+    for chunk_hash, *values in expand_slices(candidates).select("hash", *RANGE_SCHEMA).iter_rows():
+        ranges[chunk_hash].append(values)
+
+    def read_replacement(chunk_hash: bytes) -> bytes | None:
+        for values in ranges[chunk_hash]:
+            request = pl.DataFrame([values], RANGE_SCHEMA, orient="row")
+            data = read_range(request)
+            if data is not None and hash_chunks(data, request["length"])[0] == chunk_hash:
+                return data
+        return None
+
+    def read_chunks(chunks: pl.DataFrame) -> list[bytes | None]:
+        results = zip(read_intact_chunks(store, chunks), chunks["hash"], strict=True)
+        return [data or read_replacement(chunk_hash) for data, chunk_hash in results]
+
+    return lambda rows, compaction_id: move_chunks(
+        store, rows, rows["pack_key"].is_in(list(pack_keys)), read_chunks, compaction_id
+    )
+
+
+def rewrite_runs(
     repository: Repository,
     pack_keys: Collection[str],
-    read_replacement: Callable[[bytes], bytes | None],
+    move_rows: ChunkMover,
+    stop: threading.Event,
+    wait_for_claims: Callable[[], object],
 ) -> None:
-    """Rewrite the runs that refer to `pack_keys`, for all retained points.
-
-    `read_replacement` receives the hash of a damaged chunk. If it returns None, or data with
-    another hash, the rows of that chunk keep referring to the damaged pack.
-    """
-    stop = threading.Event()
-    maintenance = Maintenance(repository, None, stop)
+    """Pass every run that refers to `pack_keys` through `move_rows`."""
     last_point_id = repository.read_manifest().last_point_id + 1  # Includes the open plan.
-    repaired_keys: set[str] = set()
+    rewritten_keys: set[str] = set()
     is_pending = True
-
-    def needs_repair(run: Run) -> bool:
-        if (
-            run.object_key in repaired_keys
-            or run.min_point_id > last_point_id
-            or not run.pack_key_range
-        ):
-            return False
-        first_pack, last_pack = run.pack_key_range
-        keys = [key for key in pack_keys if first_pack <= key <= last_pack]
-        if not keys:
-            return False
-        return repository.scanner.open_run(run).read_pack_usage()["pack_key"].is_in(keys).any()
 
     def choose_run(_: Manifest, runs: list[Run], claimed_keys: Set[str]) -> Merge | None:
         nonlocal is_pending
         is_pending = False
-        for run in filter(needs_repair, runs):
-            is_pending = True
-            if run.object_key not in claimed_keys:
-                return Merge([run], run.level)
+        for run in runs:
+            is_old = run.object_key not in rewritten_keys and run.min_point_id <= last_point_id
+            if is_old and refers_to_packs(repository.scanner, run, pack_keys):
+                is_pending = True
+                if run.object_key not in claimed_keys:
+                    return Merge([run], run.level)
         return None
 
-    def read_chunks(chunks: pl.DataFrame) -> list[bytes | None]:
-        results = read_intact_chunks(repository.store, chunks)
-        for index, expected_hash in enumerate(chunks["hash"]):
-            data = None if results[index] is not None else read_replacement(expected_hash)
-            if data is not None and hash_chunks(data, pl.Series([len(data)]))[0] == expected_hash:
-                results[index] = data
-        return results
-
-    def move_damaged_chunks(rows: pl.DataFrame, compaction_id: int) -> tuple[pl.DataFrame, int]:
-        is_damaged = rows["pack_key"].is_in(list(pack_keys))
-        return move_chunks(repository.store, rows, is_damaged, read_chunks, compaction_id)
-
-    while is_pending:
+    while is_pending and not stop.is_set():
         if job := CompactionJob.claim(repository, choose_run, None):
-            repaired_keys.update(run.object_key for run in job.execute(move_damaged_chunks, stop))
+            rewritten_keys.update(run.object_key for run in job.execute(move_rows, stop))
         elif is_pending:  # A receiver is compacting the run, or died while doing so.
-            time.sleep(POLL_INTERVAL_SECONDS)
-            maintenance.clean_chain()
+            wait_for_claims()
+
+
+def _is_recorded(manifest: Manifest, pack_rows: pl.DataFrame) -> bool:
+    """A pack is recorded again if it has more damage, in a point that its record calls repaired."""
+    point_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    is_needed = (pack_rows["point_id"] <= point_id) & (point_id <= pack_rows["last_point_id"])
+    return any(
+        damage.covers_pack(pack_rows["pack_key"][0]) and not (damage.is_final and is_needed.any())
+        for damage in manifest.damage
+    )
+
+
+def _describe_rows(manifest: Manifest, rows: pl.DataFrame) -> Damage:
+    """`rows` are results of `read_damaged_rows` that have one epoch."""
+    rows = rows.sort(CHUNKS.key_columns)
+    point_ids, last_ids = rows["point_id"].to_numpy(), rows["last_point_id"].to_numpy()
+    last_point_id = int(last_ids.max())
+    is_current = (rows["epoch"][0], last_point_id) == (manifest.epoch, manifest.last_point_id)
+    return Damage(
+        first_row_key=CHUNKS.get_key(rows, 0),
+        last_row_key=CHUNKS.get_key(rows, -1),
+        min_point_id=int(point_ids.min()),
+        max_point_id=int(point_ids.max()),
+        row_count=rows.height,
+        object_key=rows["pack_key"][0],
+        table=CHUNKS.name,
+        epoch=rows["epoch"][0],
+        fids=to_bitmap(rows["fid"]),
+        pack_hashes=BitMap64(map(hash_pack_key, rows["pack_key"].unique())),
+        repaired_point_id=None if is_current else last_point_id + 1,
+    )
+
+
+def _list_pack_keys(repository: Repository, runs: list[Run], damage: Damage) -> set[str]:
+    fids = damage.fids or BitMap64()
+    return {
+        key
+        for run in runs
+        if run.pack_key_range and run.epoch == damage.epoch and run.overlaps_fids(fids)
+        for key in repository.scanner.open_run(run).read_pack_usage()["pack_key"]
+        if damage.covers_pack(key)
+    }
+
+
+def _read_stored_range(store: Store, view: View, request: pl.DataFrame) -> bytes | None:
+    _, start, length = request.row(0)
+    rows, result = view.read_chunks(request), bytearray(length)
+    for offset, data in zip(rows["offset"], read_intact_chunks(store, rows), strict=True):
+        if data is None:
+            return None
+        part = data[max(start - offset, 0) : start + length - offset]
+        position = max(offset - start, 0)
+        result[position : position + len(part)] = part
+    return bytes(result)
+
+
+def _find_equal_chunks(view: View, rows: pl.DataFrame) -> list[pl.DataFrame]:
+    """Search the later changes for the hashes of `rows`: a replaced file has a new FID."""
+    if rows.is_empty():
+        return []
+    pages = view.scan_changes(CHUNKS, int(rows["point_id"].to_numpy().max()))
+    return [
+        page.filter(~pl.col("deleted")).join(rows, on="hash", how="semi")
+        for page in itertools.islice(pages, _MAX_SEARCHED_PAGES)
+    ]
+
+
+def _select_unchanged_slices(
+    repository: Repository, view: View, rows: pl.DataFrame
+) -> pl.DataFrame:
+    """Return the sliced `rows` of files that have the same data in `view`.
+
+    No hash can confirm such a row, because the rest of its chunk was overwritten.
+    """
+    slices = rows.filter(pl.col("chunk_length").is_not_null(), epoch=view.point.epoch)
+    frames = [slices.clear()]
+    for point in repository.catalog.scan_points(view.manifest) if slices.height else ():
+        has_point = pl.lit(point.point_id).is_between("point_id", "last_point_id")
+        if not point.is_complete or (group := slices.filter(has_point)).is_empty():
+            continue
+        slices, fids = slices.remove(has_point), to_bitmap(group["fid"])
+        old_view = repository.open_view(view.manifest, point.point_id)
+        fids -= find_damaged_files(view, fids) | find_damaged_files(old_view, fids)
+        unchanged = old_view.read_inodes(fids).join(view.read_inodes(fids), ["fid", "data_version"])
+        frames.append(group.join(unchanged, on="fid", how="semi"))
+    return pl.concat(frames)
+
+
+def _materialize_slices(
+    store: Store,
+    rows: pl.DataFrame,
+    slices: pl.DataFrame,
+    read_range: RangeReader,
+    compaction_id: int,
+) -> pl.DataFrame:
+    """Store the bytes of each of `rows` that is in `slices` as a chunk of its own."""
+    selected = rows.join(slices, on=[*_VERSION_COLUMNS, "length", "hash"], how="semi")
+    for batch in split_by_length(selected):
+        parts = [read_range(request) for request in batch.select(*RANGE_SCHEMA).iter_slices(1)]
+        batch = batch.filter(pl.Series([part is not None for part in parts]))
+        if data := b"".join(filter(None, parts)):
+            locations, _ = write_pack(store, compaction_id, data, batch)
+            chunks = batch.with_columns(*locations, hash_chunks(data, batch["length"]))
+            chunks = CHUNKS.conform_rows(chunks.drop("chunk_length", "offset_in_chunk"))
+            rows = rows.update(chunks, on=_VERSION_COLUMNS, include_nulls=True)
+    return rows

@@ -3,6 +3,7 @@
 Damaged packs are not considered: a read of their lost bytes fails its checksum.
 """
 
+import stat
 from collections.abc import Set
 
 import numpy as np
@@ -10,15 +11,13 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap, to_series
+from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import Manifest, find_data_keys
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, PENDING, Table
 from fidsync.repository.losses import remove_lost_objects
 from fidsync.repository.query.view import View
-
-_HAS_DATA = pl.col("data_version").is_not_null()
 
 
 def list_damage(view: View, *tables: Table) -> list[Damage]:
@@ -40,7 +39,7 @@ def find_damaged_inodes(view: View, fids: BitMap64) -> BitMap64:
         candidates = damage.select_fids(fids)
         is_newer = pl.col("point_id") >= min(damage.max_point_id, view.point_id)
         if damage.table == PENDING.name:  # A directory that has a newer row can still be unlisted.
-            is_newer = (pl.col("point_id") > damage.max_point_id) & _HAS_DATA
+            is_newer = (pl.col("point_id") > damage.max_point_id) & ~has_file_type(stat.S_IFDIR)
         damaged_fids |= candidates - to_bitmap(view.read_inodes(candidates).filter(is_newer)["fid"])
     return damaged_fids
 
@@ -98,7 +97,8 @@ def omit_failed_object(catalog: Catalog, manifest: Manifest, error: Exception) -
 
     Raises `error` if it names none. The message is all that remains of a worker's exception.
     """
-    salvaged = omit_lost_objects(catalog, manifest, find_data_keys(str(error)))
+    keys = find_data_keys(str(error)) | catalog.find_lost_pages(manifest)
+    salvaged = omit_lost_objects(catalog, manifest, keys)
     if replace(salvaged, lost_keys=manifest.lost_keys) == manifest:
         raise error
     return salvaged

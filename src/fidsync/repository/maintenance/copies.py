@@ -1,0 +1,146 @@
+"""Checking and repairing both copies of metadata objects, and recording the loss of both."""
+
+import contextlib
+import logging
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import msgspec
+import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import select_fids
+from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.format.fid_sets import LostFids
+from fidsync.repository.format.manifest import Manifest, close_writers, get_manifest_key
+from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
+from fidsync.repository.losses import add_damage, describe_unknown_rows, remove_lost_objects
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import Store, StoreError
+from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key, read_verified_object
+
+logger = logging.getLogger(__name__)
+
+
+class Copies(NamedTuple):
+    data: bytes | None  # None if no copy is intact.
+    errors: dict[str, FidsyncError]  # By the key of each damaged copy.
+
+
+def read_copies(store: Store, key: str, checksum: str) -> Copies:
+    data = None
+    errors: dict[str, FidsyncError] = {}
+    for copy_key in (key, get_copy_key(key)):
+        try:
+            data = read_verified_object(store, copy_key, checksum)
+        except (CorruptDataError, StoreError) as error:
+            errors[copy_key] = error
+    return Copies(data, errors)
+
+
+def repair_copies(repository: Repository, key: str, checksum: str) -> bool:
+    """Rewrite each damaged copy of an object. Return False if both are lost."""
+    data, errors = read_copies(repository.store, key, checksum)
+    data = data or repository.catalog.get_cached_page(checksum)
+    for copy_key, error in errors.items():
+        if data is not None:
+            repository.store.put(copy_key, data)
+            logger.warning("copy repaired", extra={"key": copy_key, "error": str(error)})
+        elif not isinstance(error, LOSS_ERRORS):
+            raise error
+    return data is not None
+
+
+def repair_objects(repository: Repository, checksums: Mapping[str, str]) -> None:
+    """Repair the objects with these keys and checksums, or record their loss."""
+    lost_keys = {key for key in checksums if not repair_copies(repository, key, checksums[key])}
+    if lost_keys:
+        record_losses(repository, lost_keys)
+
+
+def repair_manifests(repository: Repository) -> Manifest:
+    """Repair the manifests that writers need, and return the newest."""
+    chain = repository.chain
+    chain.restore_newest()
+    newest = chain.read_newest()
+    if newest.lost_keys:
+        newest = record_losses(repository, set(newest.lost_keys))
+    chain.sync_manifest(newest)  # Until then, its content is undecided.
+    lost_keys = set()
+    for sequence in {newest.sequence, max(newest.sequence - 1, 0), *newest.open_ids}:
+        key = get_manifest_key(sequence)
+        lost_keys.update([key] if sequence in newest.open_ids else [])
+        with contextlib.suppress(*LOSS_ERRORS):
+            if checksum := chain.read_checksum(sequence):
+                repair_copies(repository, key, checksum)
+            chain.read_manifest(sequence)
+            lost_keys.discard(key)
+    return record_losses(repository, lost_keys) if lost_keys else newest
+
+
+def record_losses(repository: Repository, keys: set[str]) -> Manifest:
+    """Commit a manifest that needs neither a lost page nor one of `keys`, which can be garbage."""
+    catalog = repository.catalog
+
+    def update(base: Manifest) -> Manifest:
+        manifest = base
+        if any(reference.key in keys for reference in base.fid_sets) or base.lost_keys:
+            # A set that this process still has in memory is stored again.
+            fid_sets = (item for item in base.fid_sets if item.key not in keys | base.lost_keys)
+            manifest = replace(base, fid_sets=frozenset(fid_sets), lost_keys=frozenset())
+        manifest = remove_lost_objects(catalog, manifest, keys | catalog.find_lost_pages(base))
+        if _has_lost_fids(base.position) or _has_lost_fids(base.pending):
+            manifest = _rebuild_position(repository, close_writers(manifest), min(base.lost_keys))
+        if manifest == base and not any(_needs_objects(repository, i, keys) for i in base.open_ids):
+            return base
+        logger.error("both copies are lost", extra={"keys": sorted(keys)})
+        # Every writer has a base that can refer to these objects.
+        return replace(close_writers(manifest), compactions=[])
+
+    return repository.chain.commit(update, allow_loss=True)
+
+
+def _needs_objects(repository: Repository, sequence: int, keys: set[str]) -> bool:
+    try:
+        manifest = repository.chain.read_manifest(sequence)
+        runs = repository.catalog.list_runs(manifest)
+    except LOSS_ERRORS:
+        return True
+    references = [*manifest.fid_sets, *manifest.point_pages, *manifest.run_pages]
+    return not keys.isdisjoint([item.key for item in references] + [r.object_key for r in runs])
+
+
+def _has_lost_fids(value: object) -> bool:
+    if isinstance(value, msgspec.Struct):
+        return any(map(_has_lost_fids, msgspec.structs.astuple(value)))
+    return isinstance(value, LostFids)
+
+
+def _rebuild_position(repository: Repository, manifest: Manifest, key: str) -> Manifest:
+    """Recompute the pending files, and make the next windows compare every inode and directory."""
+    assert manifest.position is not None
+    epoch, point_id = manifest.epoch, manifest.last_point_id
+    view = View(repository.catalog, repository.scanner, manifest, epoch, point_id)
+    pending_fids, unread_fids = BitMap64(), BitMap64()
+    for rows in view.scan_table(PENDING):
+        pending_fids |= select_fids(rows, pl.col("length") > 0)
+        unread_fids |= select_fids(rows, pl.col("length") == 0)
+    manifest = replace(
+        _replace_lost_fids(manifest),
+        position=replace(_replace_lost_fids(manifest.position), unread_fids=unread_fids),
+    )
+    pending = replace(manifest.pending, later=replace(manifest.pending.later, fids=pending_fids))
+    damage = [
+        describe_unknown_rows(key, table, epoch, point_id + 1, point_id + 1)
+        for table in (ENTRIES, INODES)
+    ]
+    return add_damage(repository.catalog, replace(manifest, pending=pending), damage)
+
+
+def _replace_lost_fids(value: Any) -> Any:
+    if not isinstance(value, msgspec.Struct):
+        return BitMap64() if isinstance(value, LostFids) else value
+    fields = msgspec.structs.asdict(value)
+    return replace(value, **{name: _replace_lost_fids(field) for name, field in fields.items()})
