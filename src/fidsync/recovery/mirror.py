@@ -14,9 +14,9 @@ from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.index import (
     DestinationError,
-    Index,
-    State,
-    Tree,
+    DestinationIndex,
+    DestinationState,
+    SubtreeVersion,
     open_index,
     read_saved_state,
 )
@@ -49,8 +49,8 @@ class Mirror:
         self,
         repository: Repository,
         destination: Destination,
-        index: Index,
-        state: State,
+        index: DestinationIndex,
+        state: DestinationState,
         pool: WorkerPool,
     ) -> None:
         self._repository = repository
@@ -93,7 +93,7 @@ class Mirror:
         root = resolve_path(view, state.path)
         if not stat.S_ISDIR(root.mode):
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
-        target = Tree(view.point_id, view.point.epoch, root.fid)
+        target = SubtreeVersion(view.point_id, view.point.epoch, root.fid)
         if base is None:
             plan.plan_copy(self._index, view, target)
         elif (
@@ -136,7 +136,7 @@ class Mirror:
         self._destination.remove_staging()
 
     def _commit_base(self, *, is_incomplete: bool) -> None:
-        self._state = State(
+        self._state = DestinationState(
             repository_id=self._state.repository_id,
             path=self._state.path,
             inode_number=self._state.inode_number,
@@ -171,7 +171,7 @@ def open_mirror(
             if state:  # Its tree was deleted, or is only unmounted.
                 index_path.replace(f"{index_path}.{state.inode_number}")
             index_path.touch(0o600)
-            state = State(
+            state = DestinationState(
                 repository_id=repository_id, path=path, inode_number=destination.inode_number
             )
         if state.inode_number != destination.inode_number:
@@ -195,7 +195,7 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     return _get_status(state)
 
 
-def _get_status(state: State) -> MirrorStatus:
+def _get_status(state: DestinationState) -> MirrorStatus:
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
     is_complete = state.target is None and not state.is_base_incomplete

@@ -11,9 +11,9 @@ from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     DestinationError,
-    Index,
-    State,
-    Tree,
+    DestinationIndex,
+    DestinationState,
+    SubtreeVersion,
     open_index,
     read_saved_state,
 )
@@ -38,7 +38,7 @@ from fidsync.text import escape_text
 class _Marker(msgspec.Struct):
     """Replaces the index while the staging directory is removed and the root gets its times."""
 
-    state: State
+    state: DestinationState
     entry_count: int
 
 
@@ -92,17 +92,17 @@ def restore_point(
 
 
 def _plan_restore(
-    destination: Destination, index: Index, view: View, path: bytes, root: Inode
-) -> State:
+    destination: Destination, index: DestinationIndex, view: View, path: bytes, root: Inode
+) -> DestinationState:
     index.create_tables()
     if stat.S_ISDIR(root.mode):
         destination.remove_default_acl()
-        target = Tree(view.point_id, view.point.epoch, root.fid)
+        target = SubtreeVersion(view.point_id, view.point.epoch, root.fid)
         plan_copy(index, view, target)
     else:
-        target = Tree(view.point_id, view.point.epoch, SYNTHETIC_ROOT_FID)
+        target = SubtreeVersion(view.point_id, view.point.epoch, SYNTHETIC_ROOT_FID)
         plan_single_entry(index, posixpath.basename(path), root)
-    state = State(
+    state = DestinationState(
         repository_id=view.manifest.repository_id,
         path=path,
         inode_number=destination.inode_number,
@@ -142,7 +142,9 @@ def _recreate_report(marker: _Marker, view: View, root: Inode) -> Report:
     )
 
 
-def _check_resumption(state: State, repository_id: str, point_id: int | None, path: bytes) -> int:
+def _check_resumption(
+    state: DestinationState, repository_id: str, point_id: int | None, path: bytes
+) -> int:
     """Return the point of the interrupted restore, if the arguments select the same tree."""
     assert state.target is not None
     is_same_path = (state.repository_id, state.path) == (repository_id, path)

@@ -11,7 +11,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-from fidsync.recovery.destination.index import Disposal, Index, Origin
+from fidsync.recovery.destination.index import DestinationIndex, Disposal, Origin
 from fidsync.recovery.tree import Link
 
 DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -38,7 +38,7 @@ def get_staged_name(fid: int) -> str:
 class Directories(abc.ABC):
     """A cache of descriptors. A returned descriptor is valid until the next call."""
 
-    def __init__(self, index: Index, root_fid: int, root: int, staging: int) -> None:
+    def __init__(self, index: DestinationIndex, root_fid: int, root: int, staging: int) -> None:
         self._index = index
         self._root_fid = self._last_fid = root_fid
         self._root = root

@@ -22,7 +22,7 @@ SYNTHETIC_ROOT_FID = 0
 # Replaces the FID of a removed file whose content is unknown, so that no entry reuses it.
 UNKNOWN_FID = -1
 
-Key = tuple[int, int]  # A FID and a file offset.
+ResumeKey = tuple[int, int]  # A FID and a file offset.
 FIRST_KEY = (UNKNOWN_FID, 0)
 
 _LOCK_TIMEOUT_SECONDS = 3600
@@ -73,7 +73,7 @@ class Disposal(enum.IntEnum):
     RENAME = 2  # A directory that can move straight to its new name.
 
 
-class Tree(msgspec.Struct, frozen=True):
+class SubtreeVersion(msgspec.Struct, frozen=True):
     """A subtree of one recovery point."""
 
     point_id: int
@@ -81,19 +81,19 @@ class Tree(msgspec.Struct, frozen=True):
     root_fid: int
 
 
-class State(msgspec.Struct, kw_only=True):
+class DestinationState(msgspec.Struct, kw_only=True):
     repository_id: str
     path: bytes
     inode_number: int  # Of the destination. A device number can change on reboot.
-    base: Tree | None = None  # None for an empty destination.
-    target: Tree | None = None  # None unless an update is in progress.
+    base: SubtreeVersion | None = None  # None for an empty destination.
+    target: SubtreeVersion | None = None  # None unless an update is in progress.
     step_index: int = 0
-    resume_key: Key = FIRST_KEY  # The work of the step below this key is durable.
+    resume_key: ResumeKey = FIRST_KEY  # The work of the step below this key is durable.
     is_base_incomplete: bool = False  # An update from `base` was abandoned.
     failure_counts: dict[str, int] = {}  # Attributes that the destination refused, by cause.
 
 
-class Index:
+class DestinationIndex:
     def __init__(self, path: Path, connection: sqlite3.Connection) -> None:
         self.path = path
         self.connection = connection
@@ -101,7 +101,7 @@ class Index:
     def create_tables(self) -> None:
         self.connection.executescript(f"BEGIN; {_SCHEMA} COMMIT;")
 
-    def commit_state(self, state: State) -> None:
+    def commit_state(self, state: DestinationState) -> None:
         """Commit `state` together with all changes to the tables."""
         self.connection.execute("REPLACE INTO checkpoint VALUES (0, ?)", [encode_msgpack(state)])
         self.connection.commit()
@@ -125,23 +125,23 @@ class Index:
 
 
 @contextmanager
-def open_index(path: Path) -> Iterator[Index]:
-    """Changes that `Index.commit_state` has not committed are rolled back on exit."""
+def open_index(path: Path) -> Iterator[DestinationIndex]:
+    """Changes that `commit_state` has not committed are rolled back on exit."""
     try:
         with closing(sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
             connection.execute("PRAGMA cache_size = -65536")  # KiB
             # The default does not sync the deletion of the journal, which is the commit.
             connection.execute("PRAGMA synchronous = EXTRA")
-            yield Index(path, connection)
+            yield DestinationIndex(path, connection)
     except sqlite3.DatabaseError as error:
         raise DestinationError(f"cannot use the index {path}: {error}") from error
 
 
-def read_saved_state(path: Path) -> State | None:
+def read_saved_state(path: Path) -> DestinationState | None:
     """Return the last committed state of the index at `path`, without creating the file."""
     if not path.exists():
         return None
     with open_index(path) as index:
         index.create_tables()
         row = index.connection.execute("SELECT state FROM checkpoint").fetchone()
-    return decode_msgpack(row[0], State, f"state in {path}") if row else None
+    return decode_msgpack(row[0], DestinationState, f"state in {path}") if row else None

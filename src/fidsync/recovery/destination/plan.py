@@ -15,10 +15,10 @@ from fidsync.errors import CorruptDataError
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     UNKNOWN_FID,
+    DestinationIndex,
     Disposal,
-    Index,
     Origin,
-    Tree,
+    SubtreeVersion,
 )
 from fidsync.recovery.tree import (
     BATCH_ROW_COUNT,
@@ -35,19 +35,19 @@ from fidsync.repository.query.view import View
 _ROWS_PER_STATEMENT = 199  # SQLite before 3.32 allows 999 variables.
 
 
-def plan_single_entry(index: Index, name: bytes, inode: Inode) -> None:
+def plan_single_entry(index: DestinationIndex, name: bytes, inode: Inode) -> None:
     """Plan the restore of a path that is not a directory."""
     row = {**inode._asdict(), "parent_fid": SYNTHETIC_ROOT_FID, "name": name}
     _insert_pending(index, pl.DataFrame([row]))
 
 
-def plan_copy(index: Index, view: View, target: Tree) -> None:
+def plan_copy(index: DestinationIndex, view: View, target: SubtreeVersion) -> None:
     """Plan the update of an empty destination."""
     for rows in walk_directories(view, BitMap64([target.root_fid])):
         _insert_pending(index, rows)
 
 
-def plan_difference(index: Index, view: View, base: Tree) -> None:
+def plan_difference(index: DestinationIndex, view: View, base: SubtreeVersion) -> None:
     """Plan from the rows written since `base`, which must be retained and have the same root."""
     connection = index.connection
 
@@ -85,7 +85,9 @@ def plan_difference(index: Index, view: View, base: Tree) -> None:
     _add_changed_inodes(index, view, changed_fids)
 
 
-def plan_comparison(index: Index, view: View, base: Tree, target: Tree) -> None:
+def plan_comparison(
+    index: DestinationIndex, view: View, base: SubtreeVersion, target: SubtreeVersion
+) -> None:
     """Plan by comparing the whole index with the target. Unchanged files are still left alone."""
     # FIDs mean nothing across epochs, and a new root changes the meaning of `parent_fid`.
     if (base.epoch, base.root_fid) != (target.epoch, target.root_fid):
@@ -109,7 +111,7 @@ def plan_comparison(index: Index, view: View, base: Tree, target: Tree) -> None:
     _add_changed_inodes(index, view, changed_fids)
 
 
-def complete_plan(index: Index) -> None:
+def complete_plan(index: DestinationIndex) -> None:
     """Make the index describe the target tree, with no remaining work."""
     index.connection.execute(
         "INSERT INTO unchanged SELECT fid, parent_fid, name, is_directory FROM pending"
@@ -118,7 +120,7 @@ def complete_plan(index: Index) -> None:
     index.connection.execute("DELETE FROM removed")
 
 
-def abandon_pending_files(index: Index) -> None:
+def abandon_pending_files(index: DestinationIndex) -> None:
     """Accept the target's directories, and have the next update delete the pending files."""
     index.connection.execute("DELETE FROM removed")
     index.connection.execute(
@@ -132,7 +134,7 @@ def abandon_pending_files(index: Index) -> None:
     index.connection.execute("DELETE FROM pending")
 
 
-def _insert_pending(index: Index, rows: pl.DataFrame) -> None:
+def _insert_pending(index: DestinationIndex, rows: pl.DataFrame) -> None:
     rows = rows.select("fid", "parent_fid", "name", has_file_type(stat.S_IFDIR).cast(int), "size")
     # This is the serial part of a restore, and `executemany` takes half as long again.
     for batch in rows.sort("fid").iter_slices(_ROWS_PER_STATEMENT):
@@ -141,7 +143,9 @@ def _insert_pending(index: Index, rows: pl.DataFrame) -> None:
         index.connection.execute(f"INSERT INTO pending VALUES {placeholders}", list(values))
 
 
-def _move_to_removed(index: Index, condition: str, parameters: list[int | bytes]) -> None:
+def _move_to_removed(
+    index: DestinationIndex, condition: str, parameters: list[int | bytes]
+) -> None:
     index.connection.execute(
         f"INSERT INTO removed SELECT *, {Disposal.DELETE} FROM unchanged WHERE {condition}",
         parameters,
@@ -149,13 +153,13 @@ def _move_to_removed(index: Index, condition: str, parameters: list[int | bytes]
     index.connection.execute(f"DELETE FROM unchanged WHERE {condition}", parameters)
 
 
-def _is_in_base(index: Index, base: Tree, fid: int) -> bool:
+def _is_in_base(index: DestinationIndex, base: SubtreeVersion, fid: int) -> bool:
     return fid == base.root_fid or any(
         index.list_links(table, fid) for table in ("unchanged", "removed")
     )
 
 
-def _remove_unreachable(index: Index) -> None:
+def _remove_unreachable(index: DestinationIndex) -> None:
     """Remove the content of directories that moved out of the subtree."""
     stack = list(
         index.select_fids(
@@ -174,7 +178,7 @@ def _remove_unreachable(index: Index) -> None:
     index.connection.execute("DROP INDEX pending_by_parent")
 
 
-def _check_directories(index: Index, base: Tree) -> None:
+def _check_directories(index: DestinationIndex, base: SubtreeVersion) -> None:
     """Reject rows that link a directory twice or form a cycle; workers would never finish."""
     connected_fids = {base.root_fid}
     for fid in index.select_fids("SELECT fid FROM pending WHERE is_directory"):
@@ -188,7 +192,7 @@ def _check_directories(index: Index, base: Tree) -> None:
         connected_fids |= chain
 
 
-def _match_moved_inodes(index: Index) -> None:
+def _match_moved_inodes(index: DestinationIndex) -> None:
     index.connection.execute(f"""
         UPDATE pending SET origin = {Origin.OTHER_NAME}
         WHERE EXISTS (SELECT 1 FROM removed WHERE fid = pending.fid)
@@ -200,7 +204,7 @@ def _match_moved_inodes(index: Index) -> None:
     """)
 
 
-def _choose_direct_renames(index: Index, base: Tree) -> None:
+def _choose_direct_renames(index: DestinationIndex, base: SubtreeVersion) -> None:
     """Skip the staging directory where neither name is reused and the old parent stays put."""
     candidates = index.connection.execute("""
         SELECT fid, old.parent_fid FROM removed AS old JOIN pending AS new USING (fid)
@@ -218,7 +222,7 @@ def _choose_direct_renames(index: Index, base: Tree) -> None:
             index.connection.execute(statement, [fid])
 
 
-def _add_changed_inodes(index: Index, view: View, changed_fids: BitMap64) -> None:
+def _add_changed_inodes(index: DestinationIndex, view: View, changed_fids: BitMap64) -> None:
     linked_fids = index.select_fids(f"SELECT fid FROM pending WHERE origin != {Origin.ABSENT}")
     _move_to_pending(index, view, changed_fids | linked_fids)
     # Replacing a file changes the modification time of its directory, unlike at the source.
@@ -228,7 +232,7 @@ def _add_changed_inodes(index: Index, view: View, changed_fids: BitMap64) -> Non
     _move_to_pending(index, view, parent_fids)
 
 
-def _move_to_pending(index: Index, view: View, fids: BitMap64) -> None:
+def _move_to_pending(index: DestinationIndex, view: View, fids: BitMap64) -> None:
     indexed_fids = to_series(BitMap64(fid for fid in fids if index.list_links("unchanged", fid)))
     for batch in indexed_fids.to_frame().iter_slices(BATCH_ROW_COUNT):
         inodes = read_valid_inodes(view, to_bitmap(batch["fid"]))

@@ -15,14 +15,14 @@ from pyroaring import BitMap64
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.directories import closing_descriptor, get_staged_name
 from fidsync.recovery.destination.files import open_file, write_files, write_range
-from fidsync.recovery.destination.index import Disposal, Index, Key, Origin
+from fidsync.recovery.destination.index import DestinationIndex, Disposal, Origin, ResumeKey
 from fidsync.recovery.destination.tasks import (
     ENTRY_COST,
     TASK_BYTES,
     EntryTask,
     FailureCounts,
     RangeTask,
-    Update,
+    UpdateContext,
     open_destination,
     split_entries,
     split_large_file,
@@ -42,12 +42,12 @@ class Step(NamedTuple):
     rows: str  # SQL: a table and a condition.
     cost: str = str(ENTRY_COST)  # SQL: the cost of one row.
 
-    def measure_cost(self, index: Index, start_key: Key) -> float:
+    def measure_cost(self, index: DestinationIndex, start_key: ResumeKey) -> float:
         query = f"SELECT total({self.cost}) FROM {self.rows} AND fid >= {start_key[0]}"
         return float(index.connection.execute(query).fetchone()[0])
 
     def list_tasks(
-        self, update: Update, index: Index, start_key: Key
+        self, update: UpdateContext, index: DestinationIndex, start_key: ResumeKey
     ) -> Iterator[EntryTask | RangeTask]:
         rows = f"{self.rows} AND fid >= {start_key[0]}"
         if self.run_task is write_range:
@@ -101,7 +101,7 @@ def write_deferred_attributes(task: EntryTask) -> FailureCounts:
     return attributes.failure_counts
 
 
-def _select_task_fids(index: Index, rows: str, task: EntryTask) -> BitMap64:
+def _select_task_fids(index: DestinationIndex, rows: str, task: EntryTask) -> BitMap64:
     query = f"SELECT fid FROM {rows} AND fid BETWEEN ? AND ?"
     return index.select_fids(query, [task.first_fid, task.last_fid])
 

@@ -19,10 +19,10 @@ from fidsync.recovery.destination.directories import (
 )
 from fidsync.recovery.destination.index import (
     DestinationError,
-    Index,
-    Key,
+    DestinationIndex,
     Origin,
-    Tree,
+    ResumeKey,
+    SubtreeVersion,
     open_index,
 )
 from fidsync.recovery.handle import ViewHandle, open_cached_view
@@ -34,32 +34,32 @@ TASK_BYTES = 64 << 20
 ENTRY_COST = 8 << 10
 
 
-class Update(NamedTuple):
+class UpdateContext(NamedTuple):
     view: ViewHandle
     destination: Path
     staging_name: str
     index_path: Path
-    base: Tree | None
-    target: Tree
+    base: SubtreeVersion | None
+    target: SubtreeVersion
 
 
 class EntryTask(NamedTuple):
     """The rows of a step with `first_fid <= fid <= last_fid`."""
 
-    update: Update
+    update: UpdateContext
     first_fid: int
     last_fid: int
     cost: int
 
     @property
-    def end_key(self) -> Key:
+    def end_key(self) -> ResumeKey:
         return self.last_fid + 1, 0
 
 
 class RangeTask(NamedTuple):
     """Bytes `start` to `end` of a large file."""
 
-    update: Update
+    update: UpdateContext
     fid: int
     is_new: bool
     start: int
@@ -67,14 +67,14 @@ class RangeTask(NamedTuple):
     cost: int
 
     @property
-    def end_key(self) -> Key:
+    def end_key(self) -> ResumeKey:
         return self.fid, self.end
 
 
 FailureCounts = Counter[str]
 
 
-def split_entries(update: Update, rows: Iterator[tuple[int, int]]) -> Iterator[EntryTask]:
+def split_entries(update: UpdateContext, rows: Iterator[tuple[int, int]]) -> Iterator[EntryTask]:
     """Group `rows` of FID and cost, in FID order. The links of an inode stay together."""
     first_fid = last_fid = task_cost = 0
     for fid, cost in rows:
@@ -89,7 +89,9 @@ def split_entries(update: Update, rows: Iterator[tuple[int, int]]) -> Iterator[E
         yield EntryTask(update, first_fid, last_fid, task_cost)
 
 
-def split_large_file(update: Update, index: Index, fid: int) -> Iterator[RangeTask]:
+def split_large_file(
+    update: UpdateContext, index: DestinationIndex, fid: int
+) -> Iterator[RangeTask]:
     """Cover the file with ranges of bounded chunk count, so that holes cost nothing."""
     query = "SELECT max(size), max(origin) FROM pending WHERE fid = ?"
     size, origin = index.connection.execute(query, [fid]).fetchone()
@@ -99,13 +101,15 @@ def split_large_file(update: Update, index: Index, fid: int) -> Iterator[RangeTa
         yield RangeTask(update, fid, is_new, start, end, end - start)
 
 
-def is_in_base(update: Update) -> pl.Expr:
+def is_in_base(update: UpdateContext) -> pl.Expr:
     """Match the chunks that a file of the base tree already has."""
     return pl.col("point_id") <= (update.base.point_id if update.base else -1)
 
 
 @contextmanager
-def open_destination(update: Update, tree: Tree) -> Iterator[tuple[Index, Directories]]:
+def open_destination(
+    update: UpdateContext, tree: SubtreeVersion
+) -> Iterator[tuple[DestinationIndex, Directories]]:
     """Open the index, and the directories of `tree`: the base or the target of `update`."""
     with ExitStack() as stack:
         index = stack.enter_context(open_index(update.index_path))
@@ -122,7 +126,7 @@ def open_destination(update: Update, tree: Tree) -> Iterator[tuple[Index, Direct
             raise DestinationError(f"cannot update directory {path}: {error}") from error
 
 
-def _list_range_offsets(update: Update, fid: int, size: int, is_new: bool) -> Iterator[int]:
+def _list_range_offsets(update: UpdateContext, fid: int, size: int, is_new: bool) -> Iterator[int]:
     for page in open_cached_view(update.view).scan_table(CHUNKS, (fid, 0), (fid, size)):
         missing = page if is_new else page.filter(~is_in_base(update))
         task_indexes = missing["length"].cum_sum() // TASK_BYTES

@@ -19,9 +19,14 @@ from fidsync.recovery.destination.directories import (
     closing_descriptor,
     make_writable,
 )
-from fidsync.recovery.destination.index import FIRST_KEY, DestinationError, Index, State
+from fidsync.recovery.destination.index import (
+    FIRST_KEY,
+    DestinationError,
+    DestinationIndex,
+    DestinationState,
+)
 from fidsync.recovery.destination.steps import Step
-from fidsync.recovery.destination.tasks import FailureCounts, Update
+from fidsync.recovery.destination.tasks import FailureCounts, UpdateContext
 from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.syscalls import sync_file_system
@@ -109,8 +114,8 @@ class Destination:
     def run_steps(
         self,
         steps: list[Step],
-        index: Index,
-        state: State,
+        index: DestinationIndex,
+        state: DestinationState,
         view: ViewHandle,
         pool: WorkerPool,
         report_progress: ReportProgress,
@@ -118,7 +123,7 @@ class Destination:
         """Continue the update of `state` from its checkpoint."""
         assert state.target is not None
         self.create_staging()
-        update = Update(
+        update = UpdateContext(
             view, self.path, self.staging_path.name, index.path, state.base, state.target
         )
         for step in steps[state.step_index :]:
@@ -148,7 +153,7 @@ class Destination:
         os.fsync(self._descriptor)
         return attributes.failure_counts
 
-    def _commit_checkpoint(self, index: Index, state: State) -> None:
+    def _commit_checkpoint(self, index: DestinationIndex, state: DestinationState) -> None:
         sync_file_system(self._descriptor)
         index.commit_state(state)
 
@@ -168,7 +173,7 @@ def lock_destination(path: Path) -> Iterator[Destination]:
         yield Destination(path, descriptor)
 
 
-def create_report(index: Index, state: State, point: Point) -> Report:
+def create_report(index: DestinationIndex, state: DestinationState, point: Point) -> Report:
     def count_rows(table: str) -> int:
         return int(index.connection.execute(f"SELECT count(*) FROM {table}").fetchone()[0])
 
