@@ -7,7 +7,10 @@ from pathlib import Path
 
 import pyarrow.compute  # noqa: F401  # Polars imports it lazily, which fails without privileges.
 import pytest
+from typer.testing import CliRunner
 
+from fidsync.cli.main import create_app
+from fidsync.recovery import restore
 from fidsync.recovery.destination import steps, update
 from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
@@ -42,6 +45,28 @@ def repository_arguments(model):
 
 
 @pytest.fixture
+def run_command(repository_arguments):
+    """Run a command on the model's repository, in this process."""
+
+    def run_command(*arguments, expected_exit_code=0, **options):
+        arguments = [*map(str, arguments), *repository_arguments]
+        result = CliRunner().invoke(
+            create_app(arguments), arguments, catch_exceptions=False, **options
+        )
+        assert result.exit_code == expected_exit_code, result.output
+        return result
+
+    return run_command
+
+
+@pytest.fixture(autouse=True)
+def skip_syncfs(monkeypatch):
+    """It would write the dirty pages of all concurrent tests. Subprocesses still call it."""
+    for module in (update, restore):
+        monkeypatch.setattr(module, "sync_file_system", lambda _descriptor: None)
+
+
+@pytest.fixture
 def client(cluster):
     with SimulatorClient(cluster.config) as client:
         yield client
@@ -70,7 +95,6 @@ def small_tasks(monkeypatch):
         lambda update, rows: split_entries(update, ((fid, 16 << 20) for fid, _ in rows)),
     )
     monkeypatch.setattr(update, "CHECKPOINT_INTERVAL_SECONDS", 0)
-    monkeypatch.setattr(update, "sync_file_system", lambda _descriptor: None)
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import functools
 import hashlib
 import os
 import random
@@ -14,13 +15,24 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.patterns import Matcher, compile_patterns
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS, PENDING
+from fidsync.repository.store.redundancy import get_copy_key
 from tests.repository.model import Window
 from tests.support.trees import add_first_links
 
 NAMES = [b"a", b"b", b"c", b"new\nline", b"\xff\xfe"]
-_ACL_ENTRIES = [(0x01, 7, -1), (0x02, 6, 1234), (0x04, 5, -1), (0x10, 5, -1), (0x20, 5, -1)]
-ACL_755 = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in _ACL_ENTRIES)
+
+
+def encode_acl(text):
+    """Encode entries such as "u::7 u:1234:6 g::5 m::5 o::5"."""
+    tags, data = {"u": 0x01, "g": 0x04, "m": 0x10, "o": 0x20}, struct.pack("<I", 2)
+    for tag, name, bits in (entry.split(":") for entry in text.split()):
+        data += struct.pack("<HHi", tags[tag] << bool(name), int(bits), int(name or -1))
+    return data
+
+
+ACL_755 = encode_acl("u::7 u:1234:6 g::5 m::5 o::5")
 
 
 @dataclasses.dataclass
@@ -203,8 +215,19 @@ class Model:
     def describe_tree(self, path=""):
         """Return the subtree in the format of `read_tree`."""
         paths = self.list_paths(self.resolve_path(path))
+        paths = {
+            name: fid
+            for name, fid in paths.items()
+            if not self._is_excluded(os.path.join(os.fsencode(path), name), self.nodes[fid])
+        }
         tree = {path: _describe_node(self.nodes[fid]) for path, fid in paths.items()}
         return add_first_links(tree, paths)
+
+    def _is_excluded(self, path, node):
+        *directories, name = path.split(b"/")
+        matcher = compile_patterns(self.exclude_patterns)
+        matcher = functools.reduce(Matcher.enter_directory, directories, matcher)
+        return name != b"." and matcher.matches_name(name, stat.S_ISDIR(node.mode))
 
     def _mutate_once(self):
         choose = self.random.choice
@@ -296,3 +319,21 @@ def corrupt_packs(directory, data):
     assert paths
     for path in paths:
         path.write_bytes(path.read_bytes().replace(data, bytes(len(data))))
+
+
+def delete_run(repository, table, point_id):
+    """Delete both copies of the run that a point wrote."""
+    runs = repository.catalog.list_runs(repository.read_manifest())
+    [run] = [run for run in runs if (run.table, run.min_point_id) == (table.name, point_id)]
+    for key in (run.object_key, get_copy_key(run.object_key)):
+        repository.store.delete(key)
+    return run.object_key
+
+
+def create_failure(error_number):
+    """Return a replacement for a system call that the destination rejects."""
+
+    def raise_error(*_arguments, **_options):
+        raise OSError(error_number, os.strerror(error_number))
+
+    return raise_error

@@ -11,10 +11,12 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
 from fidsync.recovery.tree import PathNotFoundError
 from fidsync.repository.repository import Repository
-from tests.recovery.model import Model
+from tests.recovery.model import Model, create_failure
 from tests.support.cli import run_fidsync, run_fidsync_json, start_fidsync
 from tests.support.trees import assert_trees_equal
 from tests.support.waiting import wait_until
+
+PATTERNS = ["/a", "b/", "**/a/c", "/top/*/b", "/*/c/**", "!/top/a/b"]
 
 
 def update_mirror(model, destination, path=b"/"):
@@ -52,6 +54,8 @@ def test_random_history_with_crashes_and_pruning(
         if (ROOT_FID, b"top") not in model.entries:
             model.add_directory("top")
         model.mutate_randomly(model.random.choice([3, 20, 60]))
+        if model.random.random() < 0.3:
+            model.exclude_patterns = model.random.sample(PATTERNS, model.random.randrange(3))
         point_id = model.publish()
         if (ROOT_FID, b"top") not in model.entries or model["top"].mode & 0o100000:
             continue
@@ -128,11 +132,8 @@ def test_only_changed_chunks_are_written(model, tmp_path, monkeypatch, last_inde
 @pytest.mark.parametrize("start", [0, 100 << 20])
 @pytest.mark.parametrize("can_punch_holes", [True, False])
 def test_extents_are_updated_in_place(model, tmp_path, monkeypatch, start, can_punch_holes):
-    def raise_unsupported(*_arguments):
-        raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP))
-
     if not can_punch_holes:
-        monkeypatch.setattr(content, "punch_hole", raise_unsupported)
+        monkeypatch.setattr(content, "punch_hole", create_failure(errno.ENOTSUP))
     model.add_file("file", b"first")
     file, writes = model["file"], record_calls(monkeypatch, "pwrite")
     for method, offset, *arguments in [
@@ -152,6 +153,78 @@ def test_extents_are_updated_in_place(model, tmp_path, monkeypatch, start, can_p
         assert any(data == b"first" for _, data, _ in writes) == (offset == 100)
         if arguments == [b"appended"]:
             assert [data for _, data, _ in writes] == arguments
+
+
+def test_renames_across_the_boundary_and_rule_changes(model, tmp_path, monkeypatch):
+    for path in ["home", "home/run", "home/run/deep", "scratch", "scratch/job", "work"]:
+        model.add_directory(path)
+        model.add_file(f"{path}/data", path.encode())
+        model.add_file(f"{path}/data.tmp", path.upper().encode())
+    model.link("scratch/data", "linked")
+    writes = record_calls(monkeypatch, "pwrite")
+
+    def check_update(*expected_writes):
+        model.publish()
+        writes.clear()
+        update_mirror(model, tmp_path / "mirror")
+        assert_trees_equal(tmp_path / "mirror", model.describe_tree())
+        assert sorted(data.decode() for _, data, _ in writes) == sorted(expected_writes)
+
+    model.exclude_patterns = ["/scratch", "/home/**/*.tmp"]
+    check_update("home", "home/run", "home/run/deep", "scratch", "work", "WORK")
+    assert sorted(os.listdir(tmp_path / "mirror")) == ["home", "linked", "work"]
+    model.rename("home/run", "work/run")
+    model.rename("scratch/job", "home/job")
+    check_update("HOME/RUN", "HOME/RUN/DEEP", "scratch/job")
+    model.rename("work/run/deep", "scratch/deep")
+    model.rename("work", "home/work")
+    check_update()
+    model.exclude_patterns = ["/home/work/run", "deep/"]
+    check_update("HOME", "SCRATCH", "SCRATCH/JOB", "WORK")
+
+
+@pytest.mark.parametrize("offset", [0, 100 << 20])
+def test_update_repairs_whatever_it_touches(model, tmp_path, offset):
+    for path in ["source", "deleted", "deleted/deep", "replaced", "kept", "moved"]:
+        model.add_directory(path)
+        model.add_file(f"{path}/file", path.encode())
+    names = ["appended", "renamed", "chmod", "unlinked", "now-directory"]
+    for name in names:
+        model.add_file(f"kept/{name}", b"original", size=offset)
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+
+    def overwrite_file(name):
+        with (mirror / "kept" / name).open("r+b") as file:
+            file.write(b"modified")
+        os.utime(mirror / "kept" / name, ns=(0, model[f"kept/{name}"].mtime_ns))
+
+    for name in names[:3]:
+        overwrite_file(name)
+    model["kept/appended"].write_extent(offset + 8, b"more")
+    model.rename("kept/renamed", "kept/new-name")
+    model["kept/chmod"].mode ^= 0o100
+    point_id = model.publish()
+    update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+    assert list(model.repository.read_manifest().holds.values()) == [point_id]
+
+    for name in names[3:]:
+        (mirror / "kept" / name).unlink()
+    for path in ["target/foreign", "kept/now-directory/foreign", "new-file"]:
+        (mirror / path).mkdir(parents=True)
+    for path in ["deleted", "replaced", "moved"]:
+        shutil.rmtree(mirror / path)
+    (mirror / "replaced").mkdir()
+    model.rename("source", "target")
+    model.rename("moved", "kept/moved")
+    for path in ["deleted/deep/new", "replaced/new", "new-file"]:
+        model.add_file(path, b"new")
+    point_id = model.publish()
+    report = update_mirror(model, mirror)
+    assert report.unexpected_files == [b"kept/now-directory", b"new-file", b"target"]
+    assert_trees_equal(mirror, model.describe_tree())
+    assert list(model.repository.read_manifest().holds.values()) == [point_id]
 
 
 def test_new_entries_do_not_inherit_an_acl(model, tmp_path):
@@ -225,8 +298,8 @@ def test_symlink_in_place_of_a_directory_is_not_followed(model, tmp_path):
     (tmp_path / "mirror/directory").symlink_to(tmp_path / "outside")
     model.add_file("directory/file")
     model.publish()
-    with pytest.raises(DestinationError, match="directory"):
-        update_mirror(model, tmp_path / "mirror")
+    update_mirror(model, tmp_path / "mirror")
+    assert_trees_equal(tmp_path / "mirror", model.describe_tree())
     assert not any((tmp_path / "outside").iterdir())
 
 

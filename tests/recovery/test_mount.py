@@ -3,12 +3,20 @@ import errno
 import os
 import shutil
 import subprocess
+from subprocess import PIPE
+from unittest.mock import Mock
 
 import pytest
 
-from tests.recovery.model import corrupt_packs
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.times import format_time
+from fidsync.repository.format.tables import CHUNKS
+from tests.recovery.conftest import NOBODY_UID
+from tests.recovery.model import corrupt_packs, delete_run, encode_acl
+from tests.repository.model import create_maintenance
 from tests.support.cli import run_fidsync, start_fidsync
 from tests.support.trees import assert_trees_equal, read_tree
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(
     not (os.access("/dev/fuse", os.W_OK) and shutil.which("fusermount3")), reason="requires FUSE"
@@ -17,9 +25,11 @@ pytestmark = pytest.mark.skipif(
 
 @contextlib.contextmanager
 def mount_point(mountpoint, *arguments):
-    with start_fidsync("mount", *arguments, mountpoint, stdout=subprocess.PIPE) as process:
-        assert process.stdout.readline().startswith("Mounted point")
+    with start_fidsync("mount", *arguments, mountpoint, stdout=PIPE, stderr=PIPE) as process:
+        assert process.stdout.readline().startswith("Mounted")
         yield process
+        process.terminate()
+        assert "threads" not in process.stderr.read()  # A warning of libfuse.
     assert process.returncode == 0
     assert os.listdir(mountpoint) == []
 
@@ -39,17 +49,75 @@ def test_read_only_mount(model, repository_arguments, tmp_path):
     assert model.repository.store.list_keys("pins/") == []
 
 
-def test_damaged_and_excluded_data_is_an_io_error(model, repository_arguments, tmp_path):
+def test_content_that_the_point_lacks_is_an_io_error(model, repository_arguments, tmp_path):
     model.add_file("damaged", model.random.randbytes(100))
     model.add_file("neighbor", model.random.randbytes(100))
     model.add_file("excluded", size=100, data_version=None)
+    model.add_file("matched.tmp", b"data")
+    model.pending = {model.add_file("pending", b"old"): 3, model.add_directory("unlisted"): 0}
+    model.add_file("unlisted/stale")
+    model.exclude_patterns = ["*.tmp"]
     model.publish()
+    model.add_file("lost-rows", b"data")
+    delete_run(model.repository, CHUNKS, model.publish())
     corrupt_packs(tmp_path, model["damaged"].chunks[0])
-    with mount_point(tmp_path / "mount", *repository_arguments):
-        assert (tmp_path / "mount/neighbor").read_bytes() == model["neighbor"].chunks[0]
-        for name in ("damaged", "excluded"):
+    names = ["damaged", "excluded", "lost-rows", "pending", "unlisted"]
+    with mount_point(mountpoint := tmp_path / "mount", *repository_arguments, "--partial"):
+        assert set(os.listdir(mountpoint)) == {*names, "neighbor"}
+        assert (mountpoint / "neighbor").read_bytes() == model["neighbor"].chunks[0]
+        assert not (mountpoint / "matched.tmp").exists()
+        for name in [*names, "unlisted/stale", "unlisted/absent"]:
             with pytest.raises(OSError, match=os.strerror(errno.EIO)):
-                (tmp_path / "mount" / name).read_bytes()
+                (mountpoint / name).read_bytes()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reads as another user")
+def test_mount_of_all_points_follows_the_repository(model, repository_arguments, tmp_path):
+    def read_as_user(path):
+        options = {"user": NOBODY_UID, "group": 1234, "extra_groups": [], "cwd": mountpoint}
+        return subprocess.run(["cat", path], capture_output=True, **options).stdout
+
+    model.add_file("own", b"yesterday", 0o600, uid=NOBODY_UID)
+    model.add_file("private", b"secret", 0o600)
+    acl = {b"system.posix_acl_access": encode_acl("u::6 u:1:6 g::0 m::6 o::0")}
+    model.add_file("denied", b"secret", 0o660, gid=1234, xattrs=acl)
+    old_id, (old, new) = model.publish(10**18), map(format_time, [10**18, 2 * 10**18])
+    with mount_point(mountpoint := tmp_path / "mount", *repository_arguments, "--all"):
+        assert os.listdir(mountpoint) == [old, "latest"]
+        model["own"].write_chunk(0, b"new data!")
+        model.publish(2 * 10**18)
+        wait_until(lambda: os.listdir(mountpoint) == [old, new, "latest"])
+        paths = [f"{old}/own", "latest/own", f"{old}/private", f"{old}/denied"]
+        assert list(map(read_as_user, paths)) == [b"yesterday", b"new data!", b"", b""]
+        assert not (mountpoint / old / "own").samefile(mountpoint / new / "own")
+        assert model.repository.store.list_keys("pins/") == []
+        model.prune_points(old_id)
+        create_maintenance(model.repository).reclaim_space()
+        assert_trees_equal(mountpoint / new, model.describe_tree())
+        wait_until(lambda: not (mountpoint / old).exists())
+
+
+def test_mount_without_acl_support_grants_no_more_access(model):
+    from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
+
+    acl = {b"system.posix_acl_access": encode_acl("u::6 u:1:6 g::0 m::6 o::0")}
+    model.add_file("file", mode=0o660, xattrs=acl)
+    with model.repository.open_point(model.publish()) as view:
+        file_system = PointFileSystem(model.repository, view, lambda: None)
+        file_system.init_with_config(Mock(enable_capability=lambda _: False), None)
+        assert file_system.getattr("/file")["st_mode"] & 0o777 == 0o600
+
+
+def test_mountpoint_must_not_overlap_the_repository(model, repository_arguments, tmp_path):
+    from fidsync.recovery.mount import prepare_mountpoint
+
+    model.publish()
+    result = run_fidsync("mount", *repository_arguments, tmp_path, expected_exit_code=2, timeout=60)
+    assert "would hide repository" in result.stderr
+    (tmp_path / "alias").symlink_to("repository")
+    for name in ["alias", "repository/data", "work"]:
+        with pytest.raises(ConfigurationError, match="mountpoint"):
+            prepare_mountpoint(tmp_path / name, model.repository, tmp_path / "work/overlay")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="an overlay requires root")

@@ -1,8 +1,11 @@
 import os
 import stat
 
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.losses import remove_lost_objects
 from fidsync.repository.query import pending
 from fidsync.repository.query.pending import ExactPointFinder, PendingTree, find_exact_point
+from tests.recovery.model import delete_run
 
 
 def is_exact(path, pending_paths):
@@ -60,3 +63,18 @@ def test_search_skips_the_points_in_which_one_file_stays_pending(model, monkeypa
     assert find_exact_point(model.repository, manifest, [b"/run"], exact_id + 1) is None
     assert find_exact_point(model.repository, manifest, [b"/run", b"/other"]) is None
     assert find_exact_point(model.repository, manifest, [b"/"]) is None
+
+
+def test_recorded_damage_is_marked_and_not_exact(model, run_command):
+    for name in ("damaged", "intact"):
+        model.add_directory(name)
+        model.add_file(f"{name}/file", b"data")
+        model.publish()
+    repository, key = model.repository, delete_run(model.repository, CHUNKS, 1)
+    repository.chain.commit(
+        lambda manifest: remove_lost_objects(repository.catalog, manifest, {key})
+    )
+    with repository.open_point(model.publish()) as view:
+        assert list(map(PendingTree(view).is_exact, [b"/damaged", b"/intact"])) == [False, True]
+    assert run_command("points").stdout.count("damaged") == 2
+    assert "file" in run_command("ls", "/damaged", expected_exit_code=3).stderr

@@ -6,9 +6,7 @@ import time
 from datetime import datetime
 
 import pytest
-from typer.testing import CliRunner
 
-from fidsync.cli.main import create_app
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.times import parse_time
 from fidsync.recovery.tree import PathNotFoundError
@@ -16,16 +14,11 @@ from fidsync.repository.format.catalog import PointMissingError
 
 
 @pytest.fixture
-def run_query(repository_arguments):
+def run_query(run_command):
     """Run a command in this process, as text and as JSON. Return the parsed JSON."""
 
     def run_query(*arguments):
-        arguments = [*map(str, arguments), *repository_arguments]
-        text, document = (
-            CliRunner().invoke(create_app(arguments), arguments + extra, catch_exceptions=False)
-            for extra in ([], ["--json"])
-        )
-        assert text.exit_code == 0
+        text, document = run_command(*arguments), run_command(*arguments, "--json")
         assert text.stdout.replace("\n", "").isprintable()
         return json.loads(document.stdout)
 
@@ -110,9 +103,9 @@ def test_history_follows_the_path_through_renames_and_epochs(model, run_query):
 
 
 @pytest.fixture
-def seoul_time_zone(monkeypatch):
+def local_time_zone(request, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setenv("TZ", "KST-9")
+        patch.setenv("TZ", getattr(request, "param", "KST-9"))
         time.tzset()
         yield
     time.tzset()
@@ -129,12 +122,39 @@ def seoul_time_zone(monkeypatch):
         ("90m ago", "2027-01-08T06:30+09:00"),
     ],
 )
-def test_parse_time(seoul_time_zone, text, expected):
+def test_parse_time(local_time_zone, text, expected):
     now = datetime.fromisoformat("2027-01-08T08:00+09:00")
     assert parse_time(text, now) == datetime.fromisoformat(expected)
 
 
-@pytest.mark.parametrize("text", ["", ":", "25:00", "01/02/2027", "ago", "999999999999d ago"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "",
+        ":",
+        "25:00",
+        "01/02/2027",
+        "ago",
+        "999999999999d ago",
+        "14:05.5",
+        "14:05-15:00",
+        "2027-01-09+09:00",
+        "2027-01-09-05:00",
+        "20270109+0900",
+        "2027-01-09Z",
+        "2027-01-09T14.5",
+        "2027-01-09/10",
+    ],
+)
 def test_invalid_time_is_a_usage_error(text):
     with pytest.raises(ConfigurationError):
         parse_time(text, datetime.now().astimezone())
+
+
+@pytest.mark.parametrize("local_time_zone", ["CET-1CEST,M3.5.0,M10.5.0/3"], indirect=True)
+@pytest.mark.parametrize("text", ["2026-10-25T02:30", "2026-03-29T02:30", "2:30"])
+def test_repeated_or_skipped_local_time_is_refused(local_time_zone, text):
+    now = datetime.fromisoformat("2026-10-25T12:00Z")
+    with pytest.raises(ConfigurationError, match="add an offset"):
+        parse_time(text, now)
+    assert parse_time(f"{text}+01:00", now) < now

@@ -4,18 +4,22 @@ import functools
 import itertools
 import os
 import stat
+import time
+from unittest.mock import Mock
 
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.errors import CorruptDataError
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.tree import PathNotFoundError
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
-from tests.recovery.model import ACL_755, Model, Node
+from fidsync.repository.store.base import StoreError
+from fidsync.repository.store.directory import DirectoryStore
+from tests.recovery.model import ACL_755, Model, Node, create_failure
 from tests.support.cli import run_fidsync, run_fidsync_json
 from tests.support.trees import assert_trees_equal, read_tree
 
@@ -71,6 +75,7 @@ def test_interrupted_restore_resumes_its_own_point(model, tmp_path, small_tasks,
     with crash_after(61):
         restore_point(model.repository, output, worker_count=1)
     assert not (output / "file-39").exists()
+    assert list(model.repository.read_manifest().holds.values()) == [point_id]
     ctime_ns = (output / "file-0").stat().st_ctime_ns
     model.unlink("file-39")
     newer_id = model.publish()
@@ -78,6 +83,7 @@ def test_interrupted_restore_resumes_its_own_point(model, tmp_path, small_tasks,
         restore_point(model.repository, output, newer_id)
     assert restore_point(model.repository, output, worker_count=1).point_id == point_id
     assert (output / "file-0").stat().st_ctime_ns == ctime_ns
+    assert model.repository.read_manifest().holds == {}
     assert_trees_equal(output, expected)
 
 
@@ -121,14 +127,11 @@ def test_emptied_destination_is_restored_despite_its_marker(model, tmp_path, mon
 
 
 def test_destination_need_not_support_extended_attributes(model, tmp_path, monkeypatch):
-    def raise_unsupported(*_arguments, **_options):
-        raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP))
-
     model.add_file("file", b"data")
     model.publish()
     with monkeypatch.context() as patch:
         for verb in ("get", "set", "list", "remove"):
-            patch.setattr(os, f"{verb}xattr", raise_unsupported)
+            patch.setattr(os, f"{verb}xattr", create_failure(errno.ENOTSUP))
         assert restore_point(model.repository, tmp_path / "output").failure_counts == {}
     assert_trees_equal(tmp_path / "output", model.describe_tree())
 
@@ -140,6 +143,50 @@ def test_non_empty_destination_is_refused(model, tmp_path):
     with pytest.raises(DestinationError, match="not empty"):
         restore_point(model.repository, tmp_path / "output")
     assert_trees_equal(tmp_path / "output", expected)
+
+
+def test_new_file_system_counts_as_empty(model, run_command, tmp_path):
+    model.add_file("file", b"data")
+    model.publish()
+    for command, *options in (["restore"], ["mirror", "--once"]):
+        (tmp_path / command / "lost+found").mkdir(parents=True)
+        run_command(command, *options, tmp_path / command)
+        assert sorted(os.listdir(tmp_path / command)) == ["file", "lost+found"]
+
+
+def test_restore_at_a_relative_time_resumes(model, run_command, tmp_path, monkeypatch):
+    model.add_file("file", b"data")
+    model.publish(time_ns=time.time_ns() - 60 * 10**9)
+    expected, arguments = model.describe_tree(), ["restore", "--at", "1s ago", tmp_path / "output"]
+    with monkeypatch.context() as patch, pytest.raises(DestinationError, match="No space"):
+        patch.setattr(os, "pwrite", create_failure(errno.ENOSPC))
+        run_command(*arguments)
+    model.unlink("file")
+    model.publish(time_ns=time.time_ns() - 30 * 10**9)
+    with pytest.raises(DestinationError, match="interrupted restore"):
+        run_command("restore", "--at", "2s ago", tmp_path / "output")
+    run_command(*arguments)
+    assert_trees_equal(tmp_path / "output", expected)
+
+
+def test_repository_that_refuses_writes_is_restored(model, run_command, tmp_path, monkeypatch):
+    model.add_file("file", b"data")
+    model.publish()
+    for method in ("put", "create", "delete"):
+        monkeypatch.setattr(DirectoryStore, method, Mock(side_effect=StoreError("read-only")))
+    for command, *options in (["restore"], ["mirror", "--once"]):
+        assert "without a hold" in run_command(command, *options, tmp_path / command).stderr
+        assert_trees_equal(tmp_path / command, model.describe_tree())
+
+
+@pytest.mark.parametrize("command", ["restore", "mirror"])
+def test_symlink_loop_and_nul_are_operating_errors(model, run_command, tmp_path, command):
+    model.publish()
+    (tmp_path / "loop").symlink_to("loop")
+    with pytest.raises(FidsyncError, match="symbolic links"):
+        run_command(command, tmp_path / "loop")
+    with pytest.raises(FidsyncError, match="NUL"):
+        run_command(command, "--path", "a\0b", tmp_path / "output")
 
 
 def test_missing_path_is_an_error(model, tmp_path):
@@ -216,15 +263,6 @@ def test_invalid_inode_is_rejected(model, tmp_path, node):
     model.add_node((ROOT_FID, b"entry"), node)
     model.publish()
     with pytest.raises(CorruptDataError, match="invalid attributes"):
-        restore_point(model.repository, tmp_path / "output")
-
-
-def test_damaged_pack_stops_the_restore(model, tmp_path):
-    model.add_file("file", model.random.randbytes(1000))
-    model.publish()
-    [pack] = tmp_path.rglob("*.pack")
-    pack.write_bytes(pack.read_bytes()[:-4] + b"flip")
-    with pytest.raises(CorruptDataError, match="is damaged"):
         restore_point(model.repository, tmp_path / "output")
 
 

@@ -6,16 +6,16 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line
+from fidsync.cli.output import print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     PathOption,
     RepositoryOption,
     open_repository,
-    select_point,
 )
 from fidsync.recovery.diff import list_changes
-from fidsync.repository.repository import Repository
+from fidsync.recovery.point import is_damaged
+from fidsync.recovery.selector import PointSelector
 
 
 def run_command(
@@ -32,10 +32,16 @@ def run_command(
 ) -> None:
     """List what was added, deleted, renamed or modified between two recovery points."""
     repository = open_repository(config_path, url)
-    point_ids = [_parse_point(repository, text) for text in (old_point, new_point)]
+    selectors, source_path = map(_parse_point, (old_point, new_point)), os.fsencode(path)
     with repository.pin_manifest() as manifest:
-        old, new = (repository.open_view(manifest, point_id) for point_id in point_ids)
-        changes = list_changes(old, new, os.fsencode(path))
+        old, new = (
+            selector.open_view(repository, manifest, [source_path], print_warning)
+            for selector in selectors
+        )
+        for view in (old, new):
+            if is_damaged(manifest, view.point):
+                print_warning(f"point {view.point_id} is damaged, so changes may be missing")
+        changes = list_changes(old, new, source_path)
     if as_json:
         print_json(changes)
         return
@@ -44,5 +50,6 @@ def run_command(
         print_line(f"{change.change:10} {os.fsdecode(paths)}{'/' if change.is_directory else ''}")
 
 
-def _parse_point(repository: Repository, text: str | None) -> int | None:
-    return int(text) if text and text.isdecimal() else select_point(repository, None, text)
+def _parse_point(text: str | None) -> PointSelector:
+    is_point_id = text and text.isdecimal() and len(text) < 19
+    return PointSelector(int(text)) if text and is_point_id else PointSelector(time_text=text)

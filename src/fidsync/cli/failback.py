@@ -3,6 +3,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_line, print_warning
@@ -10,7 +11,7 @@ from fidsync.cli.recovery_options import PointOption, TimeOption, select_point, 
 from fidsync.config import Config, SimulatorConfig, load_config
 from fidsync.errors import ConfigurationError
 from fidsync.processes import reduce_garbage_collection
-from fidsync.recovery.export import read_directory, read_point
+from fidsync.recovery.export import check_point, count_included_entries, read_directory, read_point
 from fidsync.recovery.failback import check_entry_count, check_filled, fill_source, needs_failback
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -61,7 +62,8 @@ def run_command(
         if needs_failback(repository.read_manifest(), identity):
             with repository.open_point(select_point(repository, point_id, time_text)) as view:
                 if directory and not allow_smaller:
-                    check_entry_count(read_directory(directory), view.point)
+                    point = replace(view.point, entry_count=count_included_entries(view))
+                    check_entry_count(read_directory(directory), point)
                 if is_filled:
                     check_filled(source, view)
                 else:
@@ -85,6 +87,8 @@ def _copy_tree(
             "fill a Lustre file system through a client mount, with `fidsync restore` or rsync, "
             "and then pass --no-copy"
         )
+    if directory is None:
+        check_point(view)
     if directory is None and (excluded_count := len(view.point.excluded_fids)):
         print_warning(f"excluded files are empty and have mode 000 (count: {excluded_count:,})")
     entries = read_directory(directory) if directory else read_point(repository.store, view)

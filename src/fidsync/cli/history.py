@@ -8,7 +8,7 @@ import typer
 
 from fidsync.changelog.fid import format_fid
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_table
+from fidsync.cli.output import print_json, print_table, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     RepositoryOption,
@@ -29,7 +29,7 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """List the versions of PATH, oldest first, with the recovery points that contain each."""
-    versions = list_versions(open_repository(config_path, url), os.fsencode(path))
+    versions = list_versions(open_repository(config_path, url), os.fsencode(path), print_warning)
     if not versions:
         raise PathNotFoundError(f"{path} does not exist in any retained recovery point")
     if as_json:

@@ -4,13 +4,13 @@ import json
 import os
 import stat
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Annotated
 
 import typer
+from pyroaring import BitMap64
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_line
+from fidsync.cli.output import ExitCode, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     PointOption,
@@ -18,10 +18,12 @@ from fidsync.cli.recovery_options import (
     TimeOption,
     describe_inode,
     open_repository,
-    select_point,
+    warn_of_paths,
 )
+from fidsync.recovery.point import Entry, Omission, PointTree
+from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.times import to_datetime
-from fidsync.recovery.tree import Inode, list_directory, resolve_path
+from fidsync.recovery.tree import Inode
 
 
 def run_command(
@@ -34,15 +36,29 @@ def run_command(
     time_text: TimeOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List a directory, or one file, of a recovery point."""
-    repository = open_repository(config_path, url)
-    with repository.open_point(select_point(repository, point_id, time_text)) as view:
-        inode = resolve_path(view, os.fsencode(path))
-        if stat.S_ISDIR(inode.mode):
-            entries = list_directory(view, inode.fid)
-        else:
-            entries = iter([(os.fsencode(Path(path).name), inode)])
+    """List a directory, or one file, of the newest point in which it is exact."""
+    repository, source_path = open_repository(config_path, url), os.fsencode(path)
+    damaged_names = []
+
+    def list_inodes(tree: PointTree, root: Entry) -> Iterator[tuple[bytes, Inode]]:
+        is_directory = root.inode and stat.S_ISDIR(root.inode.mode)
+        if is_directory and tree.find_damaged_listings(BitMap64([root.fid])):
+            damaged_names.append(b".")
+        for entry in tree.list_directory(root.fid) if is_directory else [root]:
+            if entry.omission:
+                damaged_names.append(entry.name)
+            if entry.inode:
+                yield entry.name, entry.inode
+
+    with repository.pin_manifest() as manifest:
+        selector = PointSelector(point_id, time_text)
+        view = selector.open_view(repository, manifest, [source_path], print_warning)
+        tree = PointTree(view, applies_rules=False)
+        entries = list_inodes(tree, tree.resolve_path(source_path))
         (_print_json_array if as_json else _print_lines)(entries)
+    warn_of_paths(Omission.DAMAGED, damaged_names)
+    if damaged_names:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _print_json_array(entries: Iterator[tuple[bytes, Inode]]) -> None:

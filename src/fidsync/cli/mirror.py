@@ -1,5 +1,6 @@
 """`fidsync mirror`."""
 
+import functools
 import os
 import time
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import ExitCode, print_json, print_line
+from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     DestinationArgument,
     OptionalConfigOption,
@@ -20,8 +21,13 @@ from fidsync.cli.recovery_options import (
     warn_of_omissions,
 )
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.destination.update import Report
-from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
+from fidsync.recovery.mirror import (
+    DamagedPointError,
+    Mirror,
+    get_default_index_path,
+    open_mirror,
+    read_mirror_status,
+)
 
 _POLL_INTERVAL_SECONDS = 0.5
 
@@ -60,23 +66,30 @@ def run_command(
     if as_json and not is_once:
         raise ConfigurationError("--json requires --once or --status")
     repository = open_repository(config_path, url)
+    warn_once = functools.lru_cache(1)(print_warning)
     with open_mirror(
-        repository, destination, index_path, os.fsencode(path), worker_count
+        repository, destination, index_path, os.fsencode(path), worker_count, warn_once
     ) as mirror:
         while True:
-            if not mirror.is_current():
-                with show_progress() as report_progress:
-                    report = mirror.update_tree(report_progress)
-                warn_of_omissions(report)
-                if not as_json:
-                    _print_update(report)
+            try:
+                if not mirror.is_current():
+                    _update_mirror(mirror, as_json)
+            except DamagedPointError as error:
+                warn_once(str(error))
+                if is_once:
+                    raise typer.Exit(ExitCode.PROBLEM_FOUND) from error
             if is_once:
                 break
             time.sleep(_POLL_INTERVAL_SECONDS)
     _print_status(index_path, as_json)
 
 
-def _print_update(report: Report) -> None:
+def _update_mirror(mirror: Mirror, as_json: bool) -> None:
+    with show_progress() as report_progress:
+        report = mirror.update_tree(report_progress)
+    warn_of_omissions(report)
+    if as_json:
+        return
     print(
         f"Applied point {report.point_id} (entries written: {report.written_entry_count:,}, "
         f"removed: {report.removed_entry_count:,}).",
@@ -90,6 +103,10 @@ def _print_status(index_path: Path, as_json: bool) -> None:
         print_json(status)
     elif status.point_id is not None:
         print_line(f"The mirror equals point {status.point_id}.")
+    elif status.lost_file_count and status.target_point_id is None:
+        print_line(
+            f"The mirror lacks {status.lost_file_count:,} entries of point {status.base_point_id}."
+        )
     else:
         base = "an empty tree" if status.base_point_id is None else f"point {status.base_point_id}"
         target = "the next" if status.target_point_id is None else f"point {status.target_point_id}"

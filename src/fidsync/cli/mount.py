@@ -5,16 +5,17 @@ from typing import Annotated
 
 import typer
 
+from fidsync.cli.output import print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     PointOption,
     RepositoryOption,
     TimeOption,
     open_repository,
-    select_point,
 )
-from fidsync.errors import FidsyncError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.monitoring.logs import configure_logging
+from fidsync.recovery.selector import PointSelector
 from fidsync.text import escape_text
 
 
@@ -30,31 +31,57 @@ def run_command(
         Path | None,
         typer.Option("--writable", metavar="DIR", help="Accept writes and keep them in DIR."),
     ] = None,
+    allows_pending: Annotated[
+        bool,
+        typer.Option("--partial", help="Use the newest point of any kind. Pending files give EIO."),
+    ] = False,
+    shows_all: Annotated[
+        bool,
+        typer.Option("--all", help="Show each recovery point as a directory, and follow new ones."),
+    ] = False,
 ) -> None:
     """Mount a recovery point, and stay in the foreground until it is unmounted.
 
     The repository is never modified by writes to the mount.
     """
     try:
-        from fidsync.recovery.mount import prepare_overlay, serve_overlay, serve_point
+        from fidsync.recovery.mount import (
+            prepare_mountpoint,
+            prepare_overlay,
+            serve_file_system,
+            serve_overlay,
+            serve_point,
+        )
+        from fidsync.recovery.timeline import TimelineFileSystem
     except OSError as error:
         raise FidsyncError(f"{error}; install the system package fuse3") from error
 
     configure_logging("mount")
+    selector = PointSelector(point_id, time_text, allows_pending)
+    if shows_all and (overlay_directory or selector != PointSelector()):
+        raise ConfigurationError(
+            "--all cannot be combined with --point, --at, --partial or --writable"
+        )
     repository = open_repository(config_path, url)
-    point_id = select_point(repository, point_id, time_text)
-    note = ""
-    if overlay_directory:
-        base = prepare_overlay(repository, overlay_directory, point_id)
-        point_id = base.point_id
-        note = f" Writes go to {overlay_directory}; the hold {base.hold_label} retains the point."
-    with repository.open_point(point_id) as view:
+    prepare_mountpoint(mountpoint, repository, overlay_directory)
+    subject, note = "all recovery points", ""
 
-        def print_message() -> None:
-            print(escape_text(f"Mounted point {view.point_id} at {mountpoint}.{note}"), flush=True)
+    def print_message() -> None:
+        print(escape_text(f"Mounted {subject} at {mountpoint}.{note}"), flush=True)
 
-        mountpoint.mkdir(parents=True, exist_ok=True)
+    if shows_all:
+        serve_file_system(TimelineFileSystem(repository, print_message), mountpoint)
+        return
+    with repository.pin_manifest() as manifest:
         if overlay_directory:
-            serve_overlay(repository.store, view, overlay_directory, mountpoint, print_message)
+            base = prepare_overlay(repository, manifest, overlay_directory, selector)
+            selector = PointSelector(base.point_id, allows_pending=True)
+            note = (
+                f" Writes go to {overlay_directory}; the hold {base.hold_label} retains the point."
+            )
+        view = selector.open_view(repository, manifest, [b"/"], print_warning)
+        subject = f"point {view.point_id}"
+        if overlay_directory:
+            serve_overlay(repository, view, overlay_directory, mountpoint, print_message)
         else:
-            serve_point(repository.store, view, mountpoint, print_message)
+            serve_point(repository, view, mountpoint, print_message)

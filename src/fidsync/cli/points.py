@@ -5,9 +5,13 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_table
+from fidsync.cli.output import print_json, print_table, print_warning
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
+from fidsync.recovery.point import is_damaged
+from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.times import format_time, to_datetime
+from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 
 def run_command(
@@ -20,7 +24,13 @@ def run_command(
 ) -> None:
     """List the retained recovery points, oldest first."""
     repository = open_repository(config_path, url)
-    manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    catalog = repository.catalog
+    try:
+        manifest, points = repository.chain.apply_to_newest(catalog.list_points)
+    except LOSS_ERRORS as error:
+        manifest = repository.chain.read_newest()
+        points = call_despite_losses(catalog, manifest, catalog.list_points)
+        print_warning(f"some points are lost: {error}")
     points = [point for point in points if point.is_complete or includes_partial]
     labels: dict[int, list[str]] = {point.point_id: [] for point in points}
     for label, point_id in sorted(manifest.holds.items()):
@@ -39,6 +49,10 @@ def run_command(
                     "excluded_file_count": len(point.excluded_fids),
                     "is_complete": point.is_complete,
                     "pending_file_count": point.pending_file_count,
+                    "pending_bytes": point.pending_bytes,
+                    "unavailable_servers": point.unavailable_servers,
+                    "exclude_patterns": point.exclude_patterns,
+                    "is_damaged": is_damaged(manifest, point),
                     "holds": labels[point.point_id],
                 }
                 for point in points
@@ -46,7 +60,7 @@ def run_command(
         )
         return
     print_table(
-        ["POINT", "CUT TIME", "EPOCH", "ENTRIES", "ADDED", "REMOVED", "HOLDS"],
+        ["POINT", "CUT TIME", "EPOCH", "ENTRIES", "ADDED", "REMOVED", "STATE", "HOLDS"],
         (
             [
                 point.point_id,
@@ -55,8 +69,17 @@ def run_command(
                 f"{point.entry_count:,}",
                 f"{point.stats.inserted_entry_count:,}",
                 f"{point.stats.deleted_entry_count:,}",
+                _describe_state(manifest, point),
                 ", ".join(labels[point.point_id]) or None,
             ]
             for point in points
         ),
     )
+
+
+def _describe_state(manifest: Manifest, point: Point) -> str:
+    parts = ["damaged"] if is_damaged(manifest, point) else []
+    if not point.is_complete:
+        parts.append(f"partial ({point.pending_file_count:,} pending)")
+    parts += [f"without {name}" for name in point.unavailable_servers]
+    return ", ".join(parts) or "complete"

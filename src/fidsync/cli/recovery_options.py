@@ -2,9 +2,9 @@
 
 import os
 import stat
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -16,9 +16,9 @@ from fidsync.changelog.fid import format_fid
 from fidsync.cli.output import print_warning
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.destination.update import Report
+from fidsync.recovery.destination.report import PendingFile, Report
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.times import find_point_at, parse_time
+from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.tree import Inode
 from fidsync.repository.repository import Repository
 
@@ -73,13 +73,14 @@ def open_repository(config_path: Path | None, url: str | None) -> Repository:
 
 
 def select_point(repository: Repository, point_id: int | None, time_text: str | None) -> int | None:
-    """Return the point ID that --point or --at selects, or None if neither is given."""
+    """Return the point ID of --point, the complete point that --at selects, or None."""
     if time_text is None:
         return point_id
-    if point_id is not None:
-        raise ConfigurationError("--point and --at cannot be combined")
-    moment = parse_time(time_text, datetime.now(UTC))
-    return find_point_at(repository.list_points(), moment).point_id
+    selector = PointSelector(point_id, time_text)
+    _, view = repository.chain.apply_to_newest(
+        lambda manifest: selector.open_view(repository, manifest, [b"/"], print_warning)
+    )
+    return view.point_id
 
 
 @contextmanager
@@ -128,5 +129,20 @@ def warn_of_paths(reason: str, paths: list[bytes]) -> None:
 
 def warn_of_omissions(report: Report) -> None:
     warn_of_paths("excluded from replication, so empty and with mode 000", report.excluded_files)
+    warn_of_paths("not in the backup, so removed", report.unexpected_files)
+    rejected_paths, omitted_paths = defaultdict(list), defaultdict(list)
+    for problem in report.rejected_attributes:
+        rejected_paths[problem.reason].append(problem.path)
     for cause, count in report.failure_counts.items():
         print_warning(f"{cause} (count: {count:,})")
+        warn_of_paths(cause, rejected_paths[cause])
+    for problem in report.lost_files:
+        omitted_paths[problem.reason].append(problem.path)
+    for reason, paths in omitted_paths.items():
+        warn_of_paths(reason, paths)
+    warn_of_paths("pending, so omitted", list(map(_describe_pending_file, report.pending_files)))
+
+
+def _describe_pending_file(file: PendingFile) -> bytes:
+    point = b"point %d" % file.exact_point_id if file.exact_point_id else b"no point"
+    return b"%s (its directory is exact in %s)" % (file.path, point)

@@ -1,24 +1,36 @@
 """`fidsync restore`."""
 
+import functools
 import os
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line
+from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     DestinationArgument,
     OptionalConfigOption,
-    PathOption,
     PointOption,
     RepositoryOption,
     TimeOption,
     WorkersOption,
     open_repository,
-    select_point,
     show_progress,
     warn_of_omissions,
     warn_of_paths,
 )
-from fidsync.recovery.restore import restore_point
+from fidsync.errors import ConfigurationError
+from fidsync.patterns import compile_patterns
+from fidsync.recovery.deleted import restore_deleted_files
+from fidsync.recovery.destination.report import Report
+from fidsync.recovery.destination.selection import Selection
+from fidsync.recovery.restore import Restore
+from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.query.resolution import normalize_path
 
 
 def run_command(
@@ -27,25 +39,93 @@ def run_command(
     url: RepositoryOption = None,
     point_id: PointOption = None,
     time_text: TimeOption = None,
-    path: PathOption = "/",
+    path_texts: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--path", metavar="PATH", help="A path within the source. Repeatable.", show_default="/"
+        ),
+    ] = None,
+    list_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--files-from",
+            metavar="FILE",
+            help="More paths, one per line or NUL; - is standard input.",
+        ),
+    ] = None,
+    patterns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--include", metavar="PATTERN", help="Only what matches, as in '*.nc'. Repeatable."
+        ),
+    ] = None,
+    skips_existing: Annotated[
+        bool, typer.Option("--skip-existing", help="Add only the names that DESTINATION lacks.")
+    ] = False,
+    deletion_time: Annotated[
+        str | None,
+        typer.Option(
+            "--deleted-since", metavar="TIME", help="Add only the files deleted since TIME."
+        ),
+    ] = None,
+    allows_pending: Annotated[
+        bool,
+        typer.Option("--partial", help="Use the newest point of any kind. Omit pending files."),
+    ] = False,
     worker_count: WorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy a recovery point, or one --path of it, to DESTINATION.
+    """Copy a recovery point, or parts of it, to DESTINATION.
 
-    DESTINATION becomes a copy of the directory; a file is restored into it under its own name.
-    To resume an interrupted restore, repeat the command.
+    DESTINATION becomes a copy of the directory --path; a file is restored into it under its own
+    name. With several paths, each is restored at DESTINATION/PATH. To resume an interrupted
+    restore, repeat the command. The exit code is 3 if any content is missing.
     """
+    paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
+    compile_patterns(patterns := patterns or [])
+    if list_path and deletion_time is not None:
+        raise ConfigurationError("--files-from and --deleted-since cannot be combined")
+    if len(paths) == 1 and not list_path:
+        selection = Selection(paths[0], (), tuple(patterns))
+    else:
+        listed_paths = _read_path_list(list_path) if list_path else ()
+        selection = Selection(b"/", paths + listed_paths, tuple(patterns))
+    selector = PointSelector(point_id, time_text, allows_pending)
     repository = open_repository(config_path, url)
-    point_id = select_point(repository, point_id, time_text)
-    with show_progress() as report_progress:
-        report = restore_point(
-            repository, destination, point_id, os.fsencode(path), worker_count, report_progress
+
+    def run_restore(restore: Restore) -> Report:
+        if deletion_time is not None:
+            return restore_deleted_files(restore, deletion_time, destination)
+        if skips_existing:
+            return restore.add_missing_entries(destination)
+        return restore.fill_directory(destination)
+
+    with (
+        repository.pin_manifest() as manifest,
+        WorkerPool(worker_count) as pool,
+        show_progress() as report_progress,
+    ):
+        warn = functools.cache(print_warning)
+        restore = Restore(
+            repository, manifest, pool, selector, selection, report_progress, warn, paths
         )
+        report = restore.run_despite_losses(run_restore)
     warn_of_paths("open for writing at the cut", report.open_files)
     warn_of_omissions(report)
     if as_json:
         print_json(report)
     else:
-        count = report.written_entry_count
-        print_line(f"Restored point {report.point_id} to {destination} (entries: {count:,}).")
+        subject = "deleted files" if deletion_time else f"point {report.point_id}"
+        omitted = f", omitted: {report.omitted_count:,}" if report.omitted_count else ""
+        counts = f"entries: {report.written_entry_count:,}{omitted}"
+        print_line(f"Restored {subject} to {destination} ({counts}).")
+    if report.omitted_count:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
+    data = sys.stdin.buffer.read() if list_path == Path("-") else list_path.read_bytes()
+    lines = data.split(b"\0" if data.endswith(b"\0") else b"\n")
+    if not any(lines):
+        raise ConfigurationError(f"--files-from {list_path} lists no path")
+    return tuple(map(normalize_path, filter(None, lines)))

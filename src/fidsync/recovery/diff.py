@@ -9,8 +9,9 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.paths import PathFinder
-from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes, resolve_path
+from fidsync.recovery.paths import find_paths
+from fidsync.recovery.point import PointTree
+from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.view import View
 from fidsync.text import escape_text
@@ -33,10 +34,7 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
     fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
     if not _has_directory(old, path) and not _has_directory(new, path):
         raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
-    find_paths = PathFinder().find_paths
-    old_paths, new_paths = (
-        find_paths(view, fids, path) if _has_directory(view, path) else {} for view in (old, new)
-    )
+    old_paths, new_paths = (find_paths(view, fids, path) for view in (old, new))
     changes: list[Change] = []
     old_inodes, new_inodes = (
         {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
@@ -52,7 +50,8 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
 
 def _has_directory(view: View, path: bytes) -> bool:
     try:
-        return stat.S_ISDIR(resolve_path(view, path).mode)
+        entry = PointTree(view, applies_rules=False).resolve_path(path)
+        return stat.S_ISDIR(entry.get_inode().mode)
     except PathNotFoundError:
         return False
 

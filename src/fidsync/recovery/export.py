@@ -15,8 +15,9 @@ from fidsync.errors import FidsyncError
 from fidsync.recovery.destination.content import read_nonzero_data
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.point import OmittedError, PointTree, is_damaged
 from fidsync.recovery.reader import read_extents, read_file_rows
-from fidsync.recovery.tree import Inode, iterate_inodes, read_inode, walk_directories
+from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.source.tree import TreeEntry
@@ -27,10 +28,28 @@ _BATCH_ENTRY_COUNT = 20_000
 Chunks = Iterator[tuple[int, bytes]]
 
 
+def check_point(view: View) -> None:
+    """Raise an error unless `read_point` can return the whole tree of the cut."""
+    if not view.point.is_complete or is_damaged(view.manifest, view.point):
+        raise OmittedError(
+            f"point {view.point_id} is {'damaged' if view.point.is_complete else 'partial'}; "
+            "select another, or copy what it has with `fidsync restore --partial` and pass --from"
+        )
+
+
+def count_included_entries(view: View) -> int:
+    if not view.point.exclude_patterns:
+        return view.point.entry_count
+    return sum(rows.height for rows in PointTree(view).walk_directories(BitMap64([ROOT_FID])))
+
+
 def read_point(store: Store, view: View) -> Iterator[TreeEntry]:
+    """Yield all entries but those that the point's path rules exclude."""
+    check_point(view)
     directory_paths = {ROOT_FID: b""}
-    yield _convert_inode(b"", read_inode(view, ROOT_FID), iter(()))
-    for level in walk_directories(view, BitMap64([ROOT_FID])):
+    tree = PointTree(view)
+    yield _convert_inode(b"", tree.resolve_path(b"/").get_inode(), iter(()))
+    for level in tree.walk_directories(BitMap64([ROOT_FID])):
         # In FID order, the chunks of consecutive files are consecutive too.
         for rows in level.sort("fid").iter_slices(_BATCH_ENTRY_COUNT):
             chunk_rows = read_file_rows(view, rows.filter(has_file_type(stat.S_IFREG)))

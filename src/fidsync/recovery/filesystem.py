@@ -1,45 +1,41 @@
-"""A recovery point as a read-only FUSE file system. Nothing is read before it is requested."""
+"""Points as a read-only FUSE file system. Nothing is read before it is requested."""
 
+import abc
 import errno
 import itertools
 import logging
 import os
-import threading
+import stat
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, TypeVar
 
-import cachetools
 import mfusepy
-import polars as pl
 
-from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.errors import FidsyncError
-from fidsync.recovery.reader import assemble_block, read_extents
-from fidsync.recovery.tree import Inode, list_directory, read_inode
-from fidsync.repository.format.packs import SHARED_FRAME_BYTES
-from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.recovery.access import ACCESS_ACL, DEFAULT_ACL, limit_mode_without_acls
+from fidsync.recovery.cache import PointCache
+from fidsync.recovery.point import Entry, OmittedError, PointTree
+from fidsync.recovery.salvage import call_despite_losses
+from fidsync.recovery.tree import Inode
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store
+from fidsync.text import escape_text
 
-_CACHED_ENTRY_COUNT = 200_000
-_CHUNK_CACHE_BYTES = 256 << 20
-_CACHE_ITEM_OVERHEAD_BYTES = 512
-_READAHEAD_BYTES = 8 * BLOCK_BYTES
-_READAHEAD_FILE_COUNT = 64
-_BLOCK_BYTES = 512
+_SECTOR_BYTES = 512
 _MAX_NAME_BYTES = 255
 
 logger = logging.getLogger(__name__)
 
-ChunkKey = tuple[int, int]  # FID and offset.
+T = TypeVar("T")
 DirectoryEntry = tuple[str, dict[str, int], int]  # Name, attributes, and the next entry's offset.
 
 
 @contextmanager
 def _translate_errors() -> Iterator[None]:
-    """A damaged repository must read as an I/O error, never as an absent file or as zeros."""
+    """Pending or damaged content must read as an I/O error, never as absent or as zeros."""
     try:
         yield
     except FidsyncError as error:
@@ -65,62 +61,67 @@ class _Listing:
         self._offset = offset
         while entry := self._current:
             yield entry
-            self._offset = -1  # After an error, a retry must not find the iterator exhausted.
-            self._current = next(self._entries, None)
-            self._offset = entry[2]
+            try:
+                self._current, self._offset = next(self._entries, None), entry[2]
+            except OSError:  # Deliver the entries so far. The next request repeats the error.
+                self._offset = -1
+                return
 
 
-class PointFileSystem:
-    """The method names and signatures are those of mfusepy."""
+class FileSystem(abc.ABC):
+    """The public method names and signatures are those of mfusepy."""
 
     use_ns = True
+    mount_options: dict[str, object]
 
-    def __init__(self, store: Store, view: View, on_mounted: Callable[[], None]) -> None:
+    def __init__(self, store: Store, on_mounted: Callable[[], None]) -> None:
         self.is_initialized = False
-        self._store = store
-        self._view = view
+        self._cache = PointCache(store)
         self._on_mounted = on_mounted
-        self._inodes = cachetools.LRUCache[str, Inode](_CACHED_ENTRY_COUNT)  # By path.
-        self._root = read_inode(view, ROOT_FID)
-        self._lock = threading.Lock()
+        self._enforces_acls = False
         self._listings: dict[int, _Listing] = {}
         self._handles = itertools.count(1)
-        self._chunks = cachetools.LRUCache[ChunkKey, bytes](
-            _CHUNK_CACHE_BYTES, lambda data: len(data) + _CACHE_ITEM_OVERHEAD_BYTES
-        )
 
     def init_with_config(self, connection: Any, _config: Any) -> None:
-        connection.enable_capability(mfusepy.FuseCapability.POSIX_ACL)
+        self._enforces_acls = connection.enable_capability(mfusepy.FuseCapability.POSIX_ACL)
         self.is_initialized = True
         self._on_mounted()
 
     def statfs(self, path: str) -> dict[str, int]:
-        return {"f_files": self._view.point.entry_count + 1, "f_namemax": _MAX_NAME_BYTES}
+        return {"f_namemax": _MAX_NAME_BYTES}
 
+    @_translate_errors()
     def getattr(self, path: str, fh: int | None = None) -> dict[str, int]:
-        inode = self._resolve_path(path)
+        inode = self._resolve_path(path).get_inode()
+        unenforced = inode.decode_xattrs()
+        unenforced.pop(DEFAULT_ACL, None)  # It applies only to new files.
+        if self._enforces_acls:
+            unenforced.pop(ACCESS_ACL, None)
         return {
-            "st_ino": inode.fid,
-            "st_mode": inode.mode,
+            "st_ino": self._get_inode_number(path, inode.fid),
+            "st_mode": limit_mode_without_acls(inode.mode, unenforced),
             "st_nlink": inode.link_count,
             "st_uid": inode.uid,
             "st_gid": inode.gid,
             "st_rdev": inode.device,
             "st_size": inode.size,
-            "st_blocks": -(-inode.size // _BLOCK_BYTES),
+            "st_blocks": -(-inode.size // _SECTOR_BYTES),
             "st_atime": inode.atime_ns,
             "st_mtime": inode.mtime_ns,
             "st_ctime": inode.ctime_ns,
         }
 
+    @_translate_errors()
     def readlink(self, path: str) -> str:
-        return os.fsdecode(self._resolve_path(path).symlink_target or b"")
+        return os.fsdecode(self._resolve_path(path).get_inode().symlink_target or b"")
 
+    @_translate_errors()
     def listxattr(self, path: str) -> list[str]:
-        return list(map(os.fsdecode, self._resolve_path(path).decode_xattrs()))
+        return list(map(os.fsdecode, self._resolve_path(path).get_inode().decode_xattrs()))
 
+    @_translate_errors()
     def getxattr(self, path: str, name: str, position: int = 0) -> bytes:
-        value = self._resolve_path(path).decode_xattrs().get(os.fsencode(name))
+        value = self._resolve_path(path).get_inode().decode_xattrs().get(os.fsencode(name))
         if value is None:
             raise OSError(errno.ENODATA, name)
         return value
@@ -138,83 +139,82 @@ class PointFileSystem:
         return 0
 
     @_translate_errors()
+    def open(self, path: str, flags: int) -> int:
+        self._resolve_readable_file(path)  # The kernel sends no `read` for an empty file.
+        return 0
+
+    @_translate_errors()
     def read(self, path: str, size: int, offset: int, fh: int) -> bytes:
         inode = self._resolve_readable_file(path)
         end = min(offset + size, inode.size)
-        parts = []
-        while offset < end:
-            start = offset % BLOCK_BYTES
-            length = min(BLOCK_BYTES - start, end - offset)
-            chunk = self._read_chunk(inode.fid, offset - start)
-            parts.append(chunk[start : start + length].ljust(length, b"\0"))
-            offset += length
-        return b"".join(parts)
+        return self._query_point(
+            path, lambda tree, _: self._cache.read_data(tree, inode.fid, offset, end)
+        )
+
+    @abc.abstractmethod
+    def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
+        """Call `query` with the point that contains `path`, and the path within that point."""
+
+    def _get_inode_number(self, path: str, fid: int) -> int:
+        return fid
+
+    def _resolve_path(self, path: str) -> Entry:
+        if entry := self._query_point(path, self._cache.resolve_path):
+            return entry
+        raise OSError(errno.ENOENT, path)
 
     def _resolve_readable_file(self, path: str) -> Inode:
-        inode = self._resolve_path(path)
-        if inode.is_excluded:
-            raise FidsyncError(f"the data of FID {format_fid(inode.fid)} was excluded")
-        return inode
+        entry = self._resolve_path(path)
+        if entry.omission or entry.get_inode().is_excluded:
+            raise OmittedError(f"the data of {escape_text(path)} is {entry.omission or 'excluded'}")
+        return entry.get_inode()
 
-    def _resolve_path(self, path: str) -> Inode:
-        names = []
-        path = path.rstrip("/")
-        with self._lock:
-            while path and path not in self._inodes:
-                path, _, name = path.rpartition("/")
-                names.append(name)
-            inode = self._inodes[path] if path else self._root
-        for name in reversed(names):
-            path = f"{path}/{name}"
-            with _translate_errors():
-                fid = self._view.lookup_entry(inode.fid, os.fsencode(name))
-                if fid is None:
-                    raise OSError(errno.ENOENT, path)
-                inode = read_inode(self._view, fid)
-            with self._lock:
-                self._inodes[path] = inode
-        return inode
+    def _list_children(self, path: str) -> Iterator[Entry]:
+        fid, start = self._resolve_path(path).get_inode().fid, b""
+        listing: tuple[PointTree, Iterator[Entry]] | None = None
+
+        def read_next(tree: PointTree, point_path: str) -> Entry | None:
+            nonlocal listing
+            if listing is None or listing[0] is not tree:
+                listing = tree, self._cache.list_directory(tree, point_path, fid, start)
+            return next(listing[1], None)
+
+        while entry := self._query_point(path, read_next):
+            yield entry
+            start = entry.name + b"\0"
 
     def _list_directory(self, path: str) -> Iterator[DirectoryEntry]:
-        directory = self._resolve_path(path)
-        dots = [(".", directory), ("..", self._resolve_path(os.path.dirname(path)))]
-        entries = itertools.chain(dots, self._list_children(path.rstrip("/"), directory.fid))
-        for offset, (name, inode) in enumerate(entries, 1):
-            yield name, {"st_ino": inode.fid, "st_mode": inode.mode}, offset
-
-    def _list_children(self, path: str, fid: int) -> Iterator[tuple[str, Inode]]:
-        """Cache the inodes too: a batch costs little more than one, and a `stat` often follows."""
         with _translate_errors():
-            for name, inode in list_directory(self._view, fid):
-                with self._lock:
-                    self._inodes[f"{path}/{os.fsdecode(name)}"] = inode
-                yield os.fsdecode(name), inode
+            dots = {".": path, "..": os.path.dirname(path)}
+            for offset, (name, dot_path) in enumerate(dots.items(), 1):
+                number = self._get_inode_number(dot_path, self._resolve_path(dot_path).fid)
+                yield name, {"st_ino": number, "st_mode": stat.S_IFDIR}, offset
+            for offset, entry in enumerate(self._list_children(path), len(dots) + 1):
+                name, mode = os.fsdecode(entry.name), entry.inode.mode if entry.inode else 0
+                number = self._get_inode_number(os.path.join(path, name), entry.fid)
+                yield name, {"st_ino": number, "st_mode": mode}, offset
 
-    def _read_chunk(self, fid: int, offset: int) -> bytes:
-        with self._lock:
-            data = self._chunks.get((fid, offset))
-            is_sequential = (fid, offset - BLOCK_BYTES) in self._chunks
-        if data is None:
-            chunks = self._load_chunks(fid, offset, is_sequential)
-            with self._lock:
-                self._chunks.update(chunks)
-            data = chunks[fid, offset]
-        return data
 
-    def _load_chunks(self, fid: int, offset: int, is_sequential: bool) -> dict[ChunkKey, bytes]:
-        """Read one chunk and those likely to follow; a query costs milliseconds at any size."""
-        ranges = [(fid, offset, _READAHEAD_BYTES if is_sequential else BLOCK_BYTES)]
-        if offset == 0:  # The files of one job have consecutive FIDs.
-            first_fid = fid - fid % _READAHEAD_FILE_COUNT
-            ranges = [(first_fid + index, 0, BLOCK_BYTES) for index in range(_READAHEAD_FILE_COUNT)]
-        rows = self._view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
-        is_small = pl.col("length").sum().over("fid") < SHARED_FRAME_BYTES
-        extents = read_extents(self._store, rows.filter((pl.col("fid") == fid) | is_small))
-        blocks = {(fid, offset): b""}
-        for key, group in itertools.groupby(
-            extents, lambda extent: (extent.fid, extent.offset - extent.offset % BLOCK_BYTES)
-        ):
-            block = list(group)
-            if key == (fid, offset) or all(extent.data is not None for extent in block):
-                blocks[key] = assemble_block(block)
-        return blocks
+class PointFileSystem(FileSystem):
+    """One point of a pinned manifest."""
+
+    def __init__(self, repository: Repository, view: View, on_mounted: Callable[[], None]) -> None:
+        super().__init__(repository.store, on_mounted)
+        self._repository = repository
+        self._tree = PointTree(view)
+        self._resolve_path("/").get_inode()
+        timeouts = ["attr_timeout", "entry_timeout", "negative_timeout"]
+        self.mount_options = dict.fromkeys(timeouts, 86400)  # A point never changes.
+        self.mount_options["fsname"] = f"fidsync-point-{view.point_id}"
+
+    def statfs(self, path: str) -> dict[str, int]:
+        return super().statfs(path) | {"f_files": self._tree.point.entry_count + 1}
+
+    def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
+        def run_query(manifest: Manifest) -> T:
+            if not manifest.lost_keys <= self._tree.view.manifest.lost_keys:
+                self._tree = PointTree(self._repository.open_view(manifest, view.point_id))
+            return query(self._tree, path)
+
+        view = self._tree.view
+        return call_despite_losses(self._repository.catalog, view.manifest, run_query)

@@ -3,6 +3,8 @@
 import functools
 from typing import NamedTuple
 
+from fidsync.recovery.point import PointTree
+from fidsync.repository.query.damage import omit_lost_objects
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
@@ -13,6 +15,7 @@ class ViewHandle(NamedTuple):
     url: str
     sequence: int
     point_id: int
+    lost_keys: frozenset[str] = frozenset()
 
 
 @functools.lru_cache(maxsize=1)
@@ -23,4 +26,11 @@ def open_cached_repository(url: str) -> Repository:
 @functools.lru_cache(maxsize=1)
 def open_cached_view(handle: ViewHandle) -> View:
     repository = open_cached_repository(handle.url)
-    return repository.open_view(repository.chain.read_manifest(handle.sequence), handle.point_id)
+    manifest = repository.chain.read_manifest(handle.sequence, allow_loss=True)
+    manifest = omit_lost_objects(repository.catalog, manifest, handle.lost_keys)
+    return repository.open_view(manifest, handle.point_id)
+
+
+@functools.lru_cache(maxsize=1)
+def open_cached_tree(handle: ViewHandle) -> PointTree:
+    return PointTree(open_cached_view(handle))

@@ -9,9 +9,12 @@ from typing import NamedTuple, TypeVar
 import polars as pl
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.tree import Inode, iterate_inodes, split_path
+from fidsync.recovery.point import is_damaged
+from fidsync.recovery.progress import ReportWarning, ignore_warning
+from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
@@ -26,25 +29,32 @@ class Version(NamedTuple):
     inode: Inode | None  # None if the path does not exist.
 
 
-def list_versions(repository: Repository, path: bytes) -> list[Version]:
+def list_versions(
+    repository: Repository, path: bytes, warn: ReportWarning = ignore_warning
+) -> list[Version]:
     """Return the versions, oldest first, starting with the first in which `path` exists."""
     versions = []
     with repository.pin_manifest() as manifest:
         all_points = [
             point for point in repository.catalog.list_points(manifest) if point.is_complete
         ]
+        if damaged_ids := [point.point_id for point in all_points if is_damaged(manifest, point)]:
+            warn(
+                f"points {damaged_ids[0]} to {damaged_ids[-1]} are damaged, "
+                "so their versions may be wrong; `fidsync verify` names the affected paths"
+            )
         for _, group in itertools.groupby(all_points, lambda point: point.epoch):
             points = list(group)
             view = repository.open_view(manifest, points[-1].point_id)
-            states = zip(points, _resolve_at_points(view, path, points), strict=True)
+            states = zip(points, resolve_at_points(view, path, points), strict=True)
             for inode, equal_states in itertools.groupby(states, lambda state: state[1]):
                 equal_points = [point for point, _ in equal_states]
                 versions.append(Version(equal_points[0], equal_points[-1], inode))
     return list(itertools.dropwhile(lambda version: version.inode is None, versions))
 
 
-def _resolve_at_points(view: View, path: bytes, points: list[Point]) -> Iterator[Inode | None]:
-    """Read each key once, however many points there are."""
+def resolve_at_points(view: View, path: bytes, points: list[Point]) -> Iterator[Inode | None]:
+    """Yield the inode at `path` in each of `points`, up to `view`. Each key is read once."""
 
     @functools.cache
     def read_entry_versions(parent_fid: int, name: bytes) -> list[tuple[int, int | None]]:

@@ -3,45 +3,65 @@
 The index is outside the destination, so that between updates the tree is exactly the point.
 """
 
+import functools
+import os
 import stat
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from pyroaring import BitMap64
 
-from fidsync.errors import ConfigurationError
+from fidsync.changelog.columns import to_bitmap, to_series
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination import plan
+from fidsync.recovery.destination.attributes import restrict_access
+from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.drift import Drift, compare_directories, find_modified_directories
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
     DestinationState,
+    Origin,
+    ProblemKind,
     SubtreeVersion,
+    compute_signature,
     open_index,
     read_saved_state,
 )
+from fidsync.recovery.destination.report import Report, create_report
 from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS, Step
 from fidsync.recovery.destination.update import (
+    LOST_AND_FOUND,
     Destination,
-    Report,
-    create_report,
     lock_destination,
+    resolve_local_path,
 )
 from fidsync.recovery.handle import ViewHandle
-from fidsync.recovery.progress import ReportProgress, ignore_progress
-from fidsync.recovery.tree import normalize_path, read_inode, resolve_path
+from fidsync.recovery.holds import create_hold_label, hold_point
+from fidsync.recovery.point import IS_AVAILABLE, PointTree
+from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
+from fidsync.recovery.salvage import call_despite_losses
+from fidsync.recovery.tree import BATCH_ROW_COUNT, Link, iterate_inodes
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.query.view import View
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.query.resolution import normalize_path
 from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
 
 
+class DamagedPointError(FidsyncError):
+    """The newest point is damaged, so the mirror may have the only copy of some files."""
+
+
 class MirrorStatus(msgspec.Struct, frozen=True):
-    point_id: int | None  # The point that the tree equals; None while it is between two.
+    point_id: int | None  # The point that the tree equals; None if it equals none.
     base_point_id: int | None
     target_point_id: int | None
+    lost_file_count: int  # Entries of the base point that the tree lacks.
 
 
 class Mirror:
@@ -52,32 +72,47 @@ class Mirror:
         index: DestinationIndex,
         state: DestinationState,
         pool: WorkerPool,
+        warn: ReportWarning,
     ) -> None:
         self._repository = repository
         self._destination = destination
         self._index = index
         self._state = state
         self._pool = pool
+        self._warn = warn
+        self._retries_lost_files = state.omitted_count > 0
 
     def is_current(self) -> bool:
-        newest = self._repository.read_manifest().newest_point
-        return newest is not None and _get_status(self._state).point_id == newest.point_id
+        state, newest = self._state, self._repository.chain.read_newest().newest_point
+        if state.target or state.is_base_incomplete or self._retries_lost_files:
+            return False
+        return bool(newest and state.base and state.base.point_id == newest.point_id)
 
     def update_tree(self, report_progress: ReportProgress = ignore_progress) -> Report:
         """Finish an interrupted update, if there is one, and update to the newest point."""
         with self._repository.pin_manifest() as manifest:
-            newest = self._repository.open_view(manifest, None)
-            self._check_rollback(manifest)
-            target = self._state.target
-            if target and target.point_id not in get_point_ids(manifest):
-                self._abandon_update(manifest, report_progress)
-            elif target and target.point_id != newest.point_id:
-                view = self._repository.open_view(manifest, target.point_id)
-                self._run_update(view, report_progress)
-            if self._state.target is None:
-                report_progress("Listing changes", 0, None)
-                self._plan_update(newest)
-            return self._run_update(newest, report_progress)
+            update = functools.partial(self._update_from_manifest, report_progress=report_progress)
+            return call_despite_losses(self._repository.catalog, manifest, update)
+
+    def _update_from_manifest(self, manifest: Manifest, report_progress: ReportProgress) -> Report:
+        newest = PointTree(self._repository.open_view(manifest, None))
+        self._check_rollback(manifest)
+        self._retries_lost_files, target = False, self._state.target
+        if target and target.point_id not in get_point_ids(manifest):
+            self._abandon_update(manifest, report_progress)
+        elif target:
+            view = self._repository.open_view(manifest, target.point_id)
+            report = self._run_update(PointTree(view), report_progress, is_resumed=True)
+            if target.point_id == newest.point.point_id:
+                return report
+        if self._state.base and newest.damage:
+            raise DamagedPointError(
+                f"point {newest.point.point_id} is damaged, so the mirror stays as it is until "
+                "a later point is complete; `fidsync restore` copies all that is intact"
+            )
+        report_progress("Listing changes", 0, None)
+        self._plan_update(newest)
+        return self._run_update(newest, report_progress)
 
     def _check_rollback(self, manifest: Manifest) -> None:
         for tree in filter(None, (self._state.base, self._state.target)):
@@ -88,35 +123,103 @@ class Mirror:
                     "to an earlier point; start a new mirror in an empty directory"
                 )
 
-    def _plan_update(self, view: View) -> None:
-        state, base = self._state, self._state.base
-        root = resolve_path(view, state.path)
+    def _plan_update(self, tree: PointTree) -> None:
+        state, index, point = self._state, self._index, tree.point
+        index.connection.rollback()  # An earlier call may have failed.
+        root = tree.resolve_path(state.path).get_inode()
         if not stat.S_ISDIR(root.mode):
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
-        target = SubtreeVersion(view.point_id, view.point.epoch, root.fid)
-        if base is None:
-            plan.plan_copy(self._index, view, target)
-        elif (
-            (base.epoch, base.root_fid) == (target.epoch, target.root_fid)
-            and base.point_id in get_point_ids(view.manifest)
-            and not state.is_base_incomplete
-        ):
-            plan.plan_difference(self._index, view, base)
+        target = SubtreeVersion(point.point_id, point.epoch, root.fid, point.exclude_patterns)
+        state.hold_label = state.hold_label or create_hold_label("mirror", self._destination.path)
+        hold_point(
+            self._repository, tree.view.manifest, state.hold_label, point.point_id, self._warn
+        )
+        if state.base is None:
+            plan.plan_copy(index, tree, target)
         else:
-            plan.plan_comparison(self._index, view, base, target)
+            drift = self._plan_changes(tree, state.base, target, BitMap64())
+            with self._open_directories(state.base) as directories:
+                fids = find_modified_directories(index, directories, state.base.root_fid)
+            if fids - drift.modified_fids:
+                index.connection.rollback()
+                self._plan_changes(tree, state.base, target, fids)
         state.target = target
-        self._index.commit_state(state)
+        index.commit_state(state)
 
-    def _run_update(self, view: View, report_progress: ReportProgress) -> Report:
-        assert self._state.target is not None
-        report = create_report(self._index, self._state, view.point)
-        if report.written_entry_count or report.removed_entry_count:
-            self._run_steps(STEPS, view.manifest, report_progress)
-        root = read_inode(view, self._state.target.root_fid)
-        self._destination.write_root_attributes(root, report.failure_counts)
-        plan.complete_plan(self._index)
-        self._commit_base(is_incomplete=False)
+    def _plan_changes(
+        self, tree: PointTree, base: SubtreeVersion, target: SubtreeVersion, listed_fids: BitMap64
+    ) -> Drift:
+        """Plan the update, with the repair of lost entries and of the directories `listed_fids`."""
+        index, manifest, drift = self._index, tree.view.manifest, Drift()
+        has_all_changes = (
+            (base.epoch, base.root_fid) == (target.epoch, target.root_fid)
+            and base.point_id in get_point_ids(manifest)
+            and not self._state.is_base_incomplete
+            and not index.list_problems(ProblemKind.INCOMPLETE)
+            and not any(
+                damage.max_point_id > base.point_id and damage.table == ENTRIES.name
+                for damage in manifest.damage
+            )
+        )
+        for link, _ in index.list_problems(ProblemKind.LOST):
+            drift.add_missing_link(index, link)
+        index.connection.execute("DELETE FROM problems")
+        listed_fids = BitMap64(
+            fid
+            for fid in listed_fids | BitMap64(link.parent_fid for link in drift.missing_links)
+            if fid == base.root_fid or index.list_base_links(fid)
+        )
+        names = LOST_AND_FOUND, self._destination.staging_path.name
+        ignored_links = {Link(base.root_fid, name.encode()) for name in names}
+        with self._open_directories(base) as directories:
+            compare_directories(index, directories, listed_fids, ignored_links, drift)
+        index.connection.execute(  # Files of an abandoned update, in a directory that is missing.
+            "DELETE FROM removed WHERE parent_fid != ? "
+            "AND NOT EXISTS (SELECT 1 FROM unchanged WHERE fid = removed.parent_fid)",
+            [base.root_fid],
+        )
+        if has_all_changes:
+            plan.plan_difference(index, tree, base, self._state.path, drift)
+        else:
+            plan.plan_comparison(index, tree, base, target, drift)
+        return drift
+
+    def _run_update(
+        self, tree: PointTree, report_progress: ReportProgress, *, is_resumed: bool = False
+    ) -> Report:
+        index, state, descriptor = self._index, self._state, self._destination.descriptor
+        root = tree.resolve_path(state.path).get_inode()
+        has_work = "SELECT 1 FROM pending UNION ALL SELECT 1 FROM removed LIMIT 1"
+        if index.connection.execute(has_work).fetchall():
+            restrict_access(descriptor, root)
+            if state.base and state.step_index == 0:
+                self._restrict_directories(tree, state.base)
+            self._run_steps(STEPS, tree.view.manifest, report_progress)
+        report = create_report(index, state, tree.point)
+        self._destination.write_root_attributes(root, report)
+        index.set_signatures({root.fid: compute_signature(os.fstat(descriptor))})
+        if is_resumed:  # Their listings may have changed during the interruption.
+            index.connection.execute(
+                "DELETE FROM signatures WHERE fid IN "
+                "(SELECT fid FROM pending WHERE is_directory UNION SELECT ?)",
+                [root.fid],
+            )
+        plan.complete_plan(index)
+        self._commit_base(omitted_count=report.omitted_count)
         return report
+
+    def _restrict_directories(self, tree: PointTree, base: SubtreeVersion) -> None:
+        query = f"SELECT fid FROM pending WHERE is_directory AND origin != {Origin.ABSENT}"
+        fids = to_series(self._index.select_fids(query)).to_frame()
+        with self._open_directories(base) as directories:
+            for batch in fids.iter_slices(BATCH_ROW_COUNT):
+                inodes = tree.read_inodes(to_bitmap(batch["fid"])).filter(IS_AVAILABLE)
+                for inode in iterate_inodes(inodes):
+                    with suppress(OSError):  # An interrupted update restricted and moved it.
+                        restrict_access(directories.open_directory(inode.fid), inode)
+
+    def _open_directories(self, base: SubtreeVersion) -> closing[Directories]:
+        return closing(Directories(self._index, base.root_fid, self._destination.descriptor))
 
     def _abandon_update(self, manifest: Manifest, report_progress: ReportProgress) -> None:
         """The target was pruned. Bring the tree to a state that the index can describe."""
@@ -129,19 +232,27 @@ class Mirror:
     ) -> None:
         assert self._state.target is not None
         url, point_id = self._repository.store.url, self._state.target.point_id
-        handle = ViewHandle(url, manifest.sequence, point_id)
+        handle = ViewHandle(url, manifest.sequence, point_id, manifest.lost_keys)
         self._destination.run_steps(
-            steps, self._index, self._state, handle, self._pool, report_progress
+            steps,
+            self._index,
+            self._state,
+            handle,
+            self._pool,
+            report_progress,
+            records_signatures=True,
         )
         self._destination.remove_staging()
 
-    def _commit_base(self, *, is_incomplete: bool) -> None:
+    def _commit_base(self, *, is_incomplete: bool = False, omitted_count: int = 0) -> None:
         self._state = DestinationState(
             repository_id=self._state.repository_id,
             path=self._state.path,
             inode_number=self._state.inode_number,
             base=self._state.target,
             is_base_incomplete=is_incomplete,
+            omitted_count=omitted_count,
+            hold_label=self._state.hold_label,
         )
         self._index.commit_state(self._state)
 
@@ -153,11 +264,13 @@ def open_mirror(
     index_path: Path,
     path: bytes = b"/",
     worker_count: int | None = None,
+    warn: ReportWarning = ignore_warning,
 ) -> Iterator[Mirror]:
     path = normalize_path(path)
-    repository_id = repository.read_manifest().repository_id
-    if index_path.resolve().is_relative_to(destination_path.resolve()):
+    repository_id = repository.chain.read_newest().repository_id
+    if resolve_local_path(index_path).is_relative_to(resolve_local_path(destination_path)):
         raise ConfigurationError(f"--index {index_path} is inside the destination")
+    destination_path = resolve_local_path(destination_path)
     with lock_destination(destination_path) as destination, WorkerPool(worker_count) as pool:
         state = read_saved_state(index_path)
         if state and (state.repository_id, state.path) != (repository_id, path):
@@ -181,11 +294,11 @@ def open_mirror(
             )
         with open_index(index_path) as index:
             index.create_tables()
-            yield Mirror(repository, destination, index, state, pool)
+            yield Mirror(repository, destination, index, state, pool, warn)
 
 
 def get_default_index_path(destination_path: Path) -> Path:
-    return Path(f"{destination_path.resolve()}.fidsync-index")
+    return Path(f"{resolve_local_path(destination_path)}.fidsync-index")
 
 
 def read_mirror_status(index_path: Path) -> MirrorStatus:
@@ -198,5 +311,5 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
 def _get_status(state: DestinationState) -> MirrorStatus:
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
-    is_complete = state.target is None and not state.is_base_incomplete
-    return MirrorStatus(base_id if is_complete else None, base_id, target_id)
+    is_equal = not (state.target or state.is_base_incomplete or state.omitted_count)
+    return MirrorStatus(base_id if is_equal else None, base_id, target_id, state.omitted_count)

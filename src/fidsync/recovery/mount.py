@@ -10,22 +10,27 @@ import sys
 import threading
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import mfusepy
 import msgspec
 
-from fidsync.changelog.fid import ROOT_FID
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.attributes import AttributeWriter
-from fidsync.recovery.filesystem import PointFileSystem
-from fidsync.recovery.tree import read_inode
+from fidsync.recovery.destination.update import resolve_local_path
+from fidsync.recovery.filesystem import FileSystem, PointFileSystem
+from fidsync.recovery.point import PointTree
+from fidsync.recovery.progress import ignore_warning
+from fidsync.recovery.selector import PointSelector
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import Store, StoreError
+from fidsync.repository.store.base import StoreError
 
-_CACHE_SECONDS = 86400  # A point never changes.
+# This is the documented default. Unless it is given, libfuse 3.12 to 3.14 print a warning.
+_THREAD_OPTIONS = {"max_idle_threads": 10} if mfusepy.fuse_version_major >= 3 else {}
 _BASE_FILE_NAME = "base.json"
 # The overlay stores the FUSE file handle of each file that it copies. After a remount the handle
 # names another file, which causes ESTALE. The kernel ignores stored handles if two lower layers
@@ -50,14 +55,42 @@ class OverlayBase(msgspec.Struct, frozen=True):
     hold_label: str
 
 
-def serve_point(store: Store, view: View, mountpoint: Path, on_mounted: Callable[[], None]) -> None:
+def prepare_mountpoint(
+    mountpoint: Path, repository: Repository, overlay_directory: Path | None
+) -> None:
+    """Create `mountpoint`. The server would deadlock on a hidden directory that it reads."""
+    resolved_mountpoint, url = resolve_local_path(mountpoint), repository.store.url
+    directories = {
+        "repository": None if "://" in url else Path(url),
+        "--writable": overlay_directory,
+    }
+    for description, path in directories.items():
+        # A path can also pass through the mountpoint, and leave it by a symlink.
+        prefixes = [path, *path.absolute().parents] if path else []
+        if any(
+            resolve_local_path(prefix).is_relative_to(resolved_mountpoint) for prefix in prefixes
+        ):
+            raise ConfigurationError(
+                f"mountpoint {mountpoint} would hide {description} {path}; choose another directory"
+            )
+        if path and resolved_mountpoint.is_relative_to(resolve_local_path(path)):
+            raise ConfigurationError(f"mountpoint {mountpoint} is inside {description} {path}")
+    mountpoint.mkdir(parents=True, exist_ok=True)
+
+
+def serve_point(
+    repository: Repository, view: View, mountpoint: Path, on_mounted: Callable[[], None]
+) -> None:
+    serve_file_system(PointFileSystem(repository, view, on_mounted), mountpoint)
+
+
+def serve_file_system(file_system: FileSystem, mountpoint: Path) -> None:
     """Return once `mountpoint` is unmounted, or on SIGINT or SIGTERM."""
-    file_system = PointFileSystem(store, view, on_mounted)
+    options: dict[str, Any] = file_system.mount_options | _THREAD_OPTIONS
     try:
         mfusepy.FUSE(
             file_system,
             str(mountpoint.absolute()),
-            fsname=f"fidsync-point-{view.point_id}",
             encoding=sys.getfilesystemencoding(),
             foreground=True,
             ro=True,
@@ -65,31 +98,36 @@ def serve_point(store: Store, view: View, mountpoint: Path, on_mounted: Callable
             default_permissions=True,
             allow_other=os.geteuid() == 0,
             kernel_cache=True,
-            attr_timeout=_CACHE_SECONDS,
-            entry_timeout=_CACHE_SECONDS,
-            negative_timeout=_CACHE_SECONDS,
+            **options,
         )
     except RuntimeError as error:
         if not file_system.is_initialized:  # libfuse also reports a signal as an error.
             raise MountError(f"cannot mount {mountpoint}: libfuse returned {error}") from error
 
 
-def prepare_overlay(repository: Repository, directory: Path, point_id: int | None) -> OverlayBase:
+def prepare_overlay(
+    repository: Repository, manifest: Manifest, directory: Path, selector: PointSelector
+) -> OverlayBase:
     """Create or reopen an overlay directory, and exempt its point from retention."""
     if os.geteuid() != 0:
         raise ConfigurationError(
             "--writable mounts the kernel's overlay file system; run it as root"
         )
-    repository_id, base_path = repository.read_manifest().repository_id, directory / _BASE_FILE_NAME
+    repository_id, base_path = manifest.repository_id, directory / _BASE_FILE_NAME
+
+    def select_point_id() -> int:
+        return selector.open_view(repository, manifest, [b"/"], ignore_warning).point_id
+
     if not base_path.exists():
-        point = repository.catalog.find_point(repository.read_manifest(), point_id)
+        base = OverlayBase(repository_id, select_point_id(), f"overlay-{secrets.token_hex(4)}")
+        selector = PointSelector()
         directory.mkdir(0o700, parents=True, exist_ok=True)
         if any(directory.iterdir()):
             raise ConfigurationError(f"--writable {directory} is neither empty nor an overlay")
-        base = OverlayBase(repository_id, point.point_id, f"overlay-{secrets.token_hex(4)}")
         write_file_atomically(base_path, encode_json(base))
     base = decode_json(base_path.read_bytes(), OverlayBase, str(base_path))
-    if base.repository_id != repository_id or point_id not in (None, base.point_id):
+    is_selected = selector.point_id is not None or selector.time_text is not None
+    if base.repository_id != repository_id or (is_selected and select_point_id() != base.point_id):
         raise ConfigurationError(
             f"--writable {directory} holds changes to point {base.point_id} of repository "
             f"{base.repository_id}; select that point, or choose an empty directory"
@@ -102,7 +140,11 @@ def prepare_overlay(repository: Repository, directory: Path, point_id: int | Non
 
 
 def serve_overlay(
-    store: Store, view: View, directory: Path, mountpoint: Path, on_mounted: Callable[[], None]
+    repository: Repository,
+    view: View,
+    directory: Path,
+    mountpoint: Path,
+    on_mounted: Callable[[], None],
 ) -> None:
     """Like `serve_point`, with all changes written to `directory`."""
     _create_layers(view, directory)
@@ -131,7 +173,7 @@ def serve_overlay(
 
     thread = threading.Thread(target=mount_overlay)
     try:
-        serve_point(store, view, directory / "lower", thread.start)
+        serve_point(repository, view, directory / "lower", thread.start)
     finally:
         if thread.is_alive():
             thread.join()
@@ -147,6 +189,6 @@ def _create_layers(view: View, directory: Path) -> None:
         for name in ("empty", "lower", "upper"):
             (directory / name).mkdir(exist_ok=True)
         # The root of an overlay has the attributes of its upper layer.
-        attributes = AttributeWriter(removes_xattrs=True)
-        attributes.write_attributes(bytes(directory / "upper"), read_inode(view, ROOT_FID))
+        root = PointTree(view).resolve_path(b"/").get_inode()
+        AttributeWriter([], removes_xattrs=True).write_attributes(bytes(directory / "upper"), root)
         (directory / "work").mkdir()

@@ -1,13 +1,20 @@
 """Restore: one update of an empty destination, with its index in the staging directory."""
 
+import dataclasses
+import os
 import posixpath
-import stat
+import shutil
+from collections.abc import Callable
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import msgspec
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.attributes import restrict_access
+from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     DestinationError,
@@ -17,21 +24,25 @@ from fidsync.recovery.destination.index import (
     open_index,
     read_saved_state,
 )
-from fidsync.recovery.destination.plan import plan_copy, plan_single_entry
+from fidsync.recovery.destination.merge import merge_directory
+from fidsync.recovery.destination.report import PathProblem, Report, create_report
+from fidsync.recovery.destination.selection import Selection, get_root_fid, plan_selection
 from fidsync.recovery.destination.steps import STEPS
-from fidsync.recovery.destination.update import (
-    Destination,
-    Report,
-    create_report,
-    lock_destination,
-)
+from fidsync.recovery.destination.update import Destination, lock_destination, resolve_local_path
 from fidsync.recovery.handle import ViewHandle
-from fidsync.recovery.paths import PathFinder
-from fidsync.recovery.progress import ReportProgress, ignore_progress
-from fidsync.recovery.tree import Inode, normalize_path, resolve_path
+from fidsync.recovery.holds import create_hold_label, hold_point, release_point
+from fidsync.recovery.paths import find_paths
+from fidsync.recovery.point import Entry, PointTree
+from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
+from fidsync.recovery.salvage import call_despite_losses
+from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.syscalls import sync_file_system
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.query.view import View
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.query.pending import ExactPointFinder
+from fidsync.repository.query.resolution import normalize_path
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import compute_checksum
 from fidsync.text import escape_text
 
 
@@ -50,66 +61,200 @@ def restore_point(
     worker_count: int | None = None,
     report_progress: ReportProgress = ignore_progress,
 ) -> Report:
-    """Make an empty directory equal to the directory `path`, or contain the file `path`.
+    """Make an empty directory equal to the directory `path`, or contain the file `path`."""
+    selector, selection = PointSelector(point_id), Selection(normalize_path(path))
+    with repository.pin_manifest() as manifest, WorkerPool(worker_count) as pool:
+        restore = Restore(repository, manifest, pool, selector, selection, report_progress)
+        return restore.run_despite_losses(lambda attempt: attempt.fill_directory(destination_path))
 
-    An interrupted restore resumes. A `point_id` of None selects its point, or else the newest.
-    """
-    path = normalize_path(path)
-    if not destination_path.exists():  # A wrong selection must not create it.
-        with repository.open_point(point_id) as view:
-            resolve_path(view, path)
-    with (
-        repository.pin_manifest() as manifest,
-        lock_destination(destination_path) as destination,
-        WorkerPool(worker_count) as pool,
-    ):
+
+@dataclasses.dataclass(frozen=True)
+class Restore:
+    """One `restore` command. An interrupted one resumes, with its own point, if it is repeated."""
+
+    repository: Repository
+    manifest: Manifest  # Pinned.
+    pool: WorkerPool
+    selector: PointSelector
+    selection: Selection
+    report_progress: ReportProgress = ignore_progress
+    warn: ReportWarning = ignore_warning
+    required_paths: tuple[bytes, ...] = ()  # Other absent paths of `selection` are only reported.
+
+    def run_despite_losses(self, run: Callable[["Restore"], Report]) -> Report:
+        return call_despite_losses(
+            self.repository.catalog,
+            self.manifest,
+            lambda manifest: run(dataclasses.replace(self, manifest=manifest)),
+        )
+
+    def fill_directory(self, path: Path) -> Report:
+        """Restore into the absent or empty directory `path`."""
+        tree = self._open_tree_for_new_directory(path)
+        with lock_destination(resolve_local_path(path)) as destination:
+            return self._restore_tree(destination, tree, None)
+
+    def add_missing_entries(self, path: Path, *, discards_other_restore: bool = False) -> Report:
+        """Restore the names that the directory `path` lacks. Modify no inode that it has."""
+        tree = self._open_tree_for_new_directory(path)
+        with lock_destination(resolve_local_path(path)) as existing:
+            with (
+                existing.open_private_staging() as staging_path,
+                lock_destination(staging_path / "tree") as destination,
+            ):
+                if discards_other_restore:
+                    _remove_entries(destination)
+                report = self._restore_tree(destination, tree, existing)
+                report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
+            sync_file_system(existing.descriptor)
+            existing.remove_staging()
+            return report
+
+    def _open_tree_for_new_directory(self, path: Path) -> PointTree | None:
+        """A wrong selection must not create the destination."""
+        return None if resolve_local_path(path).exists() else self._open_tree(self.selector)
+
+    def _open_tree(self, selector: PointSelector) -> PointTree:
+        root_path, paths, patterns = self.selection
+        view = selector.open_view(self.repository, self.manifest, paths or [root_path], self.warn)
+        tree = PointTree(view)
+        root, *_ = map(tree.resolve_path, [root_path, *self.required_paths])
+        if root_path == b"/":
+            root.get_inode()
+        if patterns and get_root_fid(root) == SYNTHETIC_ROOT_FID and root.inode:
+            raise ConfigurationError(
+                f"--include needs a directory, not --path {escape_text(root_path)}"
+            )
+        return tree
+
+    def _restore_tree(
+        self, destination: Destination, tree: PointTree | None, existing: Destination | None
+    ) -> Report:
         index_path = destination.staging_path / "index.sqlite"
         marker = _load_marker(destination)
         if state := marker.state if marker else read_saved_state(index_path):
-            point_id = _check_resumption(state, manifest.repository_id, point_id, path)
+            tree = self._open_tree(
+                PointSelector(self._check_resumption(state), allows_pending=True)
+            )
+        elif existing:
+            _remove_entries(destination)  # Left by an interrupted merge.
         else:
-            destination.check_empty()
-        view = repository.open_view(manifest, point_id)
-        root = resolve_path(view, path)
+            destination.check_empty("choose a new or empty directory, or pass --skip-existing")
+        tree = tree or self._open_tree(self.selector)
+        root = tree.resolve_path(self.selection.root)
+        label = create_hold_label("restore", (existing or destination).path)
+        label = (state and state.hold_label) or label
         if marker:
-            report = _recreate_report(marker, view, root)
+            report = _recreate_report(marker, tree, root)
         else:
             destination.create_staging()
             with open_index(index_path) as index:
-                if state is None:
-                    report_progress("Listing files", 0, None)
-                    state = _plan_restore(destination, index, view, path, root)
-                handle = ViewHandle(repository.store.url, manifest.sequence, view.point_id)
-                destination.run_steps(STEPS, index, state, handle, pool, report_progress)
-                report = create_report(index, state, view.point)
+                hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
+                try:
+                    state = state or self._plan_restore(
+                        destination, existing, index, tree, root, label
+                    )
+                finally:
+                    if state is None:  # Nothing can be resumed.
+                        release_point(self.repository, label, self.warn)
+                report = self._run_steps(destination, index, state, tree)
+            state.omitted_count = report.omitted_count
             destination.write_marker(encode_msgpack(_Marker(state, report.written_entry_count)))
         destination.remove_staging()
-        if stat.S_ISDIR(root.mode):
-            destination.write_root_attributes(root, report.failure_counts)
-        else:
+        if existing or get_root_fid(root) == SYNTHETIC_ROOT_FID:
             destination.remove_marker()
+        else:
+            destination.write_root_attributes(root.get_inode(), report)
+        release_point(self.repository, label, self.warn)
         return report
 
+    def _plan_restore(
+        self,
+        destination: Destination,
+        existing: Destination | None,
+        index: DestinationIndex,
+        tree: PointTree,
+        root: Entry,
+        hold_label: str,
+    ) -> DestinationState:
+        self.report_progress("Listing files", 0, None)
+        index.create_tables()
+        target = SubtreeVersion(tree.point.point_id, tree.point.epoch, get_root_fid(root))
+        directories = Directories(index, target.root_fid, existing.descriptor) if existing else None
+        with closing(directories) if directories else nullcontext():
+            plan_selection(index, tree, root, self.selection, directories)
+        if target.root_fid != SYNTHETIC_ROOT_FID:
+            destination.remove_default_acl()
+            restrict_access(destination.descriptor, root.get_inode())
+        state = DestinationState(
+            repository_id=self.manifest.repository_id,
+            path=self.selection.root,
+            inode_number=destination.inode_number,
+            target=target,
+            hold_label=hold_label,
+            time_text=self.selector.time_text,
+            selection_digest=self._digest_selection(),
+        )
+        index.commit_state(state)
+        return state
 
-def _plan_restore(
-    destination: Destination, index: DestinationIndex, view: View, path: bytes, root: Inode
-) -> DestinationState:
-    index.create_tables()
-    if stat.S_ISDIR(root.mode):
-        destination.remove_default_acl()
-        target = SubtreeVersion(view.point_id, view.point.epoch, root.fid)
-        plan_copy(index, view, target)
-    else:
-        target = SubtreeVersion(view.point_id, view.point.epoch, SYNTHETIC_ROOT_FID)
-        plan_single_entry(index, posixpath.basename(path), root)
-    state = DestinationState(
-        repository_id=view.manifest.repository_id,
-        path=path,
-        inode_number=destination.inode_number,
-        target=target,
-    )
-    index.commit_state(state)
-    return state
+    def _run_steps(
+        self,
+        destination: Destination,
+        index: DestinationIndex,
+        state: DestinationState,
+        tree: PointTree,
+    ) -> Report:
+        assert state.target is not None
+        url, manifest = self.repository.store.url, self.manifest
+        handle = ViewHandle(url, manifest.sequence, tree.point.point_id, manifest.lost_keys)
+        destination.run_steps(STEPS, index, state, handle, self.pool, self.report_progress)
+        report = create_report(index, state, tree.point)
+        finder, points = ExactPointFinder(self.repository, self.manifest), {}
+        is_single_entry = state.target.root_fid == SYNTHETIC_ROOT_FID
+        for file in report.pending_files:
+            path = posixpath.dirname(
+                state.path if is_single_entry else state.path + b"/" + file.path
+            )
+            if path not in points:
+                point = finder.find_point([path])
+                points[path] = point.point_id if point else None
+            file.exact_point_id = points[path]
+        return report
+
+    def _digest_selection(self) -> str:
+        _, paths, patterns = self.selection
+        return (
+            compute_checksum(encode_msgpack([sorted(paths), patterns])) if paths or patterns else ""
+        )
+
+    def _check_resumption(self, state: DestinationState) -> int:
+        """Return the point of the interrupted restore, if this command selects the same tree."""
+        assert state.target is not None
+        selector, point_id = self.selector, state.target.point_id
+        selected = self.manifest.repository_id, self.selection.root, self._digest_selection()
+        is_same_point = selector.point_id in (None, point_id)
+        if selector.time_text not in (None, state.time_text):
+            paths = self.selection.paths or [self.selection.root]
+            view = selector.open_view(self.repository, self.manifest, paths, ignore_warning)
+            is_same_point = view.point_id == point_id
+        if (
+            selected != (state.repository_id, state.path, state.selection_digest)
+            or not is_same_point
+        ):
+            scope = "selected paths below" if state.selection_digest else "--path"
+            raise DestinationError(
+                f"the destination holds an interrupted restore of --point {point_id} "
+                f"{scope} {escape_text(state.path)} of repository {state.repository_id}; "
+                "repeat that command, or choose an empty directory"
+            )
+        return point_id
+
+
+def _remove_entries(destination: Destination) -> None:
+    for entry in list(os.scandir(destination.descriptor)):
+        remove = shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink
+        remove(entry.name, dir_fd=destination.descriptor)
 
 
 def _load_marker(destination: Destination) -> _Marker | None:
@@ -119,39 +264,27 @@ def _load_marker(destination: Destination) -> _Marker | None:
     return decode_msgpack(data, _Marker, f"restore marker of {destination.path}") if data else None
 
 
-def _recreate_report(marker: _Marker, view: View, root: Inode) -> Report:
-    """Return what `create_report` returned while the index existed."""
-    path, finder = marker.state.path, PathFinder()
+def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
+    """Return what `create_report` returned while the index existed, as far as that is known."""
+    path, point = marker.state.path, tree.point
 
     def list_paths(fids: BitMap64) -> list[bytes]:
-        if not stat.S_ISDIR(root.mode):
+        if get_root_fid(root) == SYNTHETIC_ROOT_FID:
             return [posixpath.basename(path)] if root.fid in fids else []
         return sorted(
             posixpath.relpath(file_path, path)
-            for links in finder.find_paths(view, fids, path).values()
+            for links in find_paths(tree.view, fids, path).values()
             for file_path in links.values()
         )
 
+    reason = f"lacks {marker.state.omitted_count:,} entries; --skip-existing lists them again"
     return Report(
-        point_id=view.point_id,
+        point_id=point.point_id,
+        is_complete=point.is_complete,
+        unavailable_servers=point.unavailable_servers,
         written_entry_count=marker.entry_count,
-        removed_entry_count=0,
-        open_files=list_paths(view.point.open_fids),
-        excluded_files=list_paths(view.point.excluded_fids),
+        open_files=list_paths(point.open_fids),
+        excluded_files=list_paths(point.excluded_fids),
+        lost_files=[PathProblem(b".", reason)] if marker.state.omitted_count else [],
         failure_counts=marker.state.failure_counts,
     )
-
-
-def _check_resumption(
-    state: DestinationState, repository_id: str, point_id: int | None, path: bytes
-) -> int:
-    """Return the point of the interrupted restore, if the arguments select the same tree."""
-    assert state.target is not None
-    is_same_path = (state.repository_id, state.path) == (repository_id, path)
-    if not is_same_path or point_id not in (None, state.target.point_id):
-        raise DestinationError(
-            f"the destination holds an interrupted restore of --point {state.target.point_id} "
-            f"--path {escape_text(state.path)} of repository {state.repository_id}; "
-            "repeat that command, or choose an empty directory"
-        )
-    return state.target.point_id

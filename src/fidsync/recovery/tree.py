@@ -1,23 +1,21 @@
-"""Path resolution and traversal of one recovery point.
+"""The inodes and entries of one recovery point.
 
 Everything read here is validated, because a repository may have been tampered with: a name is
-one path component, each entry has an inode, and a traversal reaches a directory only once.
+one path component, and each entry has an inode.
 """
 
-import posixpath
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
-from fidsync.changelog.fid import OBJECT_ID_BITS, ROOT_FID, SEQUENCE_BITS, format_fid
+from fidsync.changelog.columns import has_file_type, to_bitmap
+from fidsync.changelog.fid import OBJECT_ID_BITS, SEQUENCE_BITS, format_fid
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.query.view import View
-from fidsync.text import escape_text
 
 # Inode lookups decode whole row groups, so large batches are much cheaper per row.
 BATCH_ROW_COUNT = 500_000
@@ -92,28 +90,6 @@ def read_inode(view: View, fid: int) -> Inode:
     return next(iterate_inodes(read_valid_inodes(view, BitMap64([fid]))))
 
 
-def split_path(path: bytes) -> list[bytes]:
-    return [name for name in posixpath.normpath(b"/" + path).split(b"/") if name]
-
-
-def normalize_path(path: bytes) -> bytes:
-    return b"/" + b"/".join(split_path(path))
-
-
-def resolve_path(view: View, path: bytes) -> Inode:
-    """Return the inode at `path`. Symlinks are not followed."""
-    fid = ROOT_FID
-    for name in split_path(path):
-        child_fid = view.lookup_entry(fid, name)
-        if child_fid is None:
-            raise PathNotFoundError(
-                f"{escape_text(path)} does not exist in point {view.point_id}; "
-                "`fidsync history` lists the points that contain it"
-            )
-        fid = child_fid
-    return read_inode(view, fid)
-
-
 def batch_pages(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
     """Concatenate `pages` into frames of about `BATCH_ROW_COUNT` rows. None is empty."""
     batch: list[pl.DataFrame] = []
@@ -138,21 +114,6 @@ def is_invalid_entry() -> pl.Expr:
     ).fill_null(True)
 
 
-def join_inodes(view: View, entries: pl.DataFrame) -> pl.DataFrame:
-    """Return `parent_fid`, `name` and the inode row of each of `entries`, in order."""
-    entries = entries.select("parent_fid", "name", "fid")
-    _reject_entries(entries.filter(is_invalid_entry()), "has an invalid name or FID")
-    inodes = read_valid_inodes(view, to_bitmap(entries["fid"]))
-    return entries.join(inodes, on="fid", how="left", maintain_order="left")
-
-
-def list_directory(view: View, fid: int) -> Iterator[tuple[bytes, Inode]]:
-    """Yield the name and inode of each entry, sorted by name."""
-    for page in view.list_entries(BitMap64([fid])):
-        rows = join_inodes(view, page)
-        yield from zip(rows["name"], iterate_inodes(rows), strict=True)
-
-
 def get_directory_fids(inodes: pl.DataFrame) -> BitMap64:
     return to_bitmap(inodes.filter(has_file_type(stat.S_IFDIR))["fid"])
 
@@ -161,30 +122,6 @@ def get_excluded_fids(inodes: pl.DataFrame) -> BitMap64:
     return to_bitmap(inodes.filter(pl.col("data_version").is_null())["fid"])
 
 
-def walk_directories(
-    view: View,
-    directory_fids: BitMap64,
-    select_directories: Callable[[BitMap64], BitMap64] = lambda fids: fids,
-) -> Iterator[pl.DataFrame]:
-    """Yield the `join_inodes` rows of everything below `directory_fids`, parents first.
-
-    `select_directories` chooses the subdirectories to descend into.
-    """
-    visited_fids = directory_fids.copy()
-    while directory_fids:
-        next_fids = BitMap64()
-        for entries in batch_pages(view.list_entries(directory_fids)):
-            rows = join_inodes(view, entries)
-            directories = rows.filter(has_file_type(stat.S_IFDIR))
-            fids = to_bitmap(directories["fid"])
-            is_repeated = pl.col("fid").is_duplicated() | is_in_bitmap(fids & visited_fids)
-            _reject_entries(directories.filter(is_repeated), "is a second link to a directory")
-            visited_fids |= fids
-            next_fids |= select_directories(fids)
-            yield rows
-        directory_fids = next_fids
-
-
-def _reject_entries(entries: pl.DataFrame, reason: str) -> None:
+def reject_entries(entries: pl.DataFrame, reason: str) -> None:
     for parent_fid, name in entries.select("parent_fid", "name").head(1).iter_rows():
         raise CorruptDataError(f"entry {name!r} of directory {format_fid(parent_fid)} {reason}")

@@ -3,69 +3,154 @@
 import errno
 import os
 import stat
-from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
 
+from fidsync.recovery.access import (
+    ACCESS_ACL,
+    ACL_NAMES,
+    NON_OWNER_BITS,
+    limit_mode_for_other_group,
+    limit_mode_without_acls,
+)
 from fidsync.recovery.destination.directories import closing_descriptor
+from fidsync.recovery.destination.index import Problem, ProblemKind
 from fidsync.recovery.tree import Inode
 
 # The caller lacks a privilege, or the destination file system lacks a feature.
-_REFUSAL_ERRORS = {errno.EPERM, errno.EACCES, errno.ENOTSUP, errno.EINVAL, errno.E2BIG}
+_REFUSAL_ERRORS = {
+    errno.EPERM,
+    errno.EACCES,
+    errno.ENOTSUP,
+    errno.EINVAL,
+    errno.E2BIG,
+    errno.ENOSYS,
+    errno.EOVERFLOW,
+}
 # Other attributes that only the destination has, such as a Lustre layout, belong to it.
 _REMOVABLE_XATTR_PREFIXES = (b"user.", b"system.posix_acl_", b"security.capability", b"trusted.")
-_LUSTRE_XATTRS = {b"trusted." + name for name in (b"lov", b"lma", b"lmv", b"link", b"som")}
+_LUSTRE_XATTRS = {
+    b"trusted." + name for name in (b"lov", b"lma", b"lmv", b"link", b"som", b"dmv", b"projid")
+}
 
 
 class AttributeWriter:
-    """Counts what the destination refuses, so that one attribute cannot stop a recovery."""
+    """Records what the destination refuses, so that one attribute cannot stop a recovery.
 
-    def __init__(self, *, removes_xattrs: bool) -> None:
-        self.failure_counts: Counter[str] = Counter()
+    After a refusal, the mode is reduced until it grants no more access than the source did.
+    """
+
+    def __init__(self, problems: list[Problem], *, removes_xattrs: bool) -> None:
+        self._problems = problems
         self._removes_xattrs = removes_xattrs
 
     def write_attributes(self, target: int | bytes, inode: Inode) -> None:
         """`target` is a descriptor, or a path whose last component is not followed."""
-        follow = isinstance(target, int)  # The `os` functions require this of a descriptor.
         mode = 0 if inode.is_excluded else stat.S_IMODE(inode.mode)
         if stat.S_ISDIR(inode.mode) and os.geteuid() != 0:
             mode |= stat.S_IRUSR | stat.S_IXUSR  # Other workers still open paths through it.
         # The owner comes first: changing it clears the set-ID bits and the capabilities.
-        try:
-            os.chown(target, inode.uid, inode.gid, follow_symlinks=follow)
-        except OSError as error:
-            self.count_refusal("set the owner", error)
+        has_group = True
+        if not self._try_call("set the owner", os.chown, target, inode, inode.uid, inode.gid):
+            has_group = _set_group(target, inode.gid)
             if not stat.S_ISDIR(inode.mode):
                 mode &= ~(stat.S_ISUID | stat.S_ISGID)
         if inode.xattrs or self._removes_xattrs:
-            self._write_xattrs(target, inode.decode_xattrs(), follow)
-        if isinstance(target, int):
-            os.chmod(target, mode)
-        elif not stat.S_ISLNK(inode.mode):
-            # glibc before 2.32 has no `chmod` that leaves a symlink unfollowed.
-            with closing_descriptor(os.open(target, os.O_PATH | os.O_NOFOLLOW)) as handle:
-                os.chmod(f"/proc/self/fd/{handle}", mode)
-        os.utime(target, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=follow)
+            mode = self._write_xattrs(target, inode, mode, has_group)
+        if not has_group:
+            mode = limit_mode_for_other_group(mode)
+        if not stat.S_ISLNK(inode.mode):
+            self._try_call("set the mode", _change_mode, target, inode, mode)
+        self._try_call("set the times", _change_times, target, inode, inode)
 
-    def count_refusal(self, action: str, error: OSError) -> None:
+    def add_refusal(self, inode: Inode, action: str, error: OSError) -> None:
         """Raise `error` unless it means that the destination does not permit `action`."""
         if error.errno not in _REFUSAL_ERRORS:
             raise error
-        self.failure_counts[f"cannot {action}: {error.strerror}"] += 1
+        reason = f"cannot {action}: {error.strerror}"
+        self._problems.append(Problem(ProblemKind.ATTRIBUTE, inode.fid, b"", reason))
 
-    def _write_xattrs(self, target: int | bytes, xattrs: dict[bytes, bytes], follow: bool) -> None:
-        if self._removes_xattrs:
-            try:
-                names = set(map(os.fsencode, os.listxattr(target, follow_symlinks=follow)))
-                for name in names - xattrs.keys() - _LUSTRE_XATTRS:
-                    if name.startswith(_REMOVABLE_XATTR_PREFIXES):
-                        os.removexattr(target, name, follow_symlinks=follow)
-            except OSError as error:
-                if error.errno != errno.ENOTSUP:
-                    self.count_refusal("remove an extended attribute", error)
+    def _try_call(
+        self,
+        action: str,
+        function: Callable[..., None],
+        target: int | bytes,
+        inode: Inode,
+        *arguments: object,
+    ) -> bool:
+        try:
+            # The `os` functions require `follow_symlinks` for a descriptor.
+            function(target, *arguments, follow_symlinks=isinstance(target, int))
+        except OSError as error:
+            self.add_refusal(inode, action, error)
+            return False
+        return True
+
+    def _write_xattrs(self, target: int | bytes, inode: Inode, mode: int, has_group: bool) -> int:
+        """Return `mode`, limited for the ACLs that do not apply."""
+        xattrs, written_names = inode.decode_xattrs(), set()
+        # An ACL would give the permissions of the source's group to another group.
+        names = xattrs.keys() if has_group else xattrs.keys() - ACL_NAMES
         # An ACL changes the mode, and can revoke the write access that `user.` attributes need.
-        for name in sorted(xattrs, reverse=True):
-            try:
-                os.setxattr(target, name, xattrs[name], follow_symlinks=follow)
-            except OSError as error:
-                if error.errno in (errno.ENOSPC, errno.ERANGE):  # How ext4 refuses a large value.
-                    error.errno = errno.E2BIG
-                self.count_refusal("set an extended attribute", error)
+        for name in sorted(names, reverse=True):
+            action = "set an extended attribute"
+            if self._try_call(action, _set_xattr, target, inode, name, xattrs[name]):
+                written_names.add(name)
+                del xattrs[name]
+        if self._removes_xattrs and not self._try_call(
+            "remove an extended attribute", _remove_xattrs, target, inode, written_names
+        ):
+            mode &= ~NON_OWNER_BITS  # An inherited or older ACL may remain.
+        return limit_mode_without_acls(mode, xattrs)
+
+
+def restrict_access(descriptor: int, inode: Inode) -> None:
+    """Keep the old permissions of an existing inode from applying to the content of `inode`."""
+    status, acl = os.fstat(descriptor), None
+    with suppress(OSError):
+        acl = os.getxattr(descriptor, ACCESS_ACL)
+    expected = inode.mode, inode.uid, inode.gid, inode.decode_xattrs().get(ACCESS_ACL)
+    if (status.st_mode, status.st_uid, status.st_gid, acl) != expected:
+        with suppress(PermissionError):  # `write_attributes` reports it.
+            os.chmod(descriptor, status.st_mode & stat.S_IRWXU)
+
+
+def _set_group(target: int | bytes, gid: int) -> bool:
+    follow = isinstance(target, int)
+    with suppress(OSError):
+        os.chown(target, -1, gid, follow_symlinks=follow)
+    return os.stat(target, follow_symlinks=follow).st_gid == gid
+
+
+def _change_mode(target: int | bytes, mode: int, *, follow_symlinks: bool) -> None:
+    if isinstance(target, int) or follow_symlinks:
+        os.chmod(target, mode)
+        return
+    # glibc before 2.32 has no `chmod` that leaves a symlink unfollowed.
+    with closing_descriptor(os.open(target, os.O_PATH | os.O_NOFOLLOW)) as handle:
+        os.chmod(f"/proc/self/fd/{handle}", mode)
+
+
+def _change_times(target: int | bytes, inode: Inode, *, follow_symlinks: bool) -> None:
+    os.utime(target, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=follow_symlinks)
+
+
+def _set_xattr(target: int | bytes, name: bytes, value: bytes, *, follow_symlinks: bool) -> None:
+    try:
+        os.setxattr(target, name, value, follow_symlinks=follow_symlinks)
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.ERANGE):  # How ext4 refuses a large value.
+            error.errno = errno.E2BIG
+        raise
+
+
+def _remove_xattrs(target: int | bytes, kept_names: set[bytes], *, follow_symlinks: bool) -> None:
+    try:
+        names = set(map(os.fsencode, os.listxattr(target, follow_symlinks=follow_symlinks)))
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return
+    for name in names - kept_names - _LUSTRE_XATTRS:
+        if name.startswith(_REMOVABLE_XATTR_PREFIXES):
+            os.removexattr(target, name, follow_symlinks=follow_symlinks)

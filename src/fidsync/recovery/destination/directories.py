@@ -4,7 +4,6 @@ Every operation on the destination uses a descriptor from here and a single path
 none follows a symlink. So depth is not limited by PATH_MAX, and nothing outside is reachable.
 """
 
-import abc
 import os
 import stat
 from collections import OrderedDict
@@ -35,10 +34,12 @@ def get_staged_name(fid: int) -> str:
     return f"{fid:x}"
 
 
-class Directories(abc.ABC):
-    """A cache of descriptors. A returned descriptor is valid until the next call."""
+class Directories:
+    """The tree before an update. A returned descriptor is cached, and valid until the next call."""
 
-    def __init__(self, index: DestinationIndex, root_fid: int, root: int, staging: int) -> None:
+    def __init__(
+        self, index: DestinationIndex, root_fid: int, root: int, staging: int = -1
+    ) -> None:
         self._index = index
         self._root_fid = self._last_fid = root_fid
         self._root = root
@@ -80,18 +81,15 @@ class Directories(abc.ABC):
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
 
-    @abc.abstractmethod
-    def _find_link(self, fid: int) -> Link: ...
+    def _find_link(self, fid: int) -> Link:
+        return (self._index.list_links("removed", fid) or self._index.list_links("target", fid))[0]
 
-    @abc.abstractmethod
-    def _open_child(self, parent: int, name: bytes, fid: int) -> int: ...
+    def _open_child(self, parent: int, name: bytes, fid: int) -> int:
+        return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
 
 
 class BaseDirectories(Directories):
     """The base tree, while workers move its removed directories to the staging directory."""
-
-    def _find_link(self, fid: int) -> Link:
-        return (self._index.list_links("removed", fid) or self._index.list_links("target", fid))[0]
 
     def _open_child(self, parent: int, name: bytes, fid: int) -> int:
         # Directories only move from the first location to the second, so this order cannot miss.
@@ -107,6 +105,17 @@ class TargetDirectories(Directories):
     A directory therefore moves only below a parent that is in its final location, which cannot
     form a cycle, and workers need no coordination.
     """
+
+    def discard_unattached(self, fid: int) -> bool:
+        """Leave a moved directory in the staging directory, unless it has reached its new name."""
+        query = (
+            f"SELECT parent_fid, name FROM removed WHERE disposal = {Disposal.RENAME} AND fid = ?"
+        )
+        for parent_fid, name in self._index.connection.execute(query, [fid]).fetchall():
+            parent = self.open_writable(parent_fid)
+            if os.access(name, os.F_OK, dir_fd=parent, effective_ids=True):
+                os.rename(name, get_staged_name(fid), src_dir_fd=parent, dst_dir_fd=self.staging)
+        return os.access(get_staged_name(fid), os.F_OK, dir_fd=self.staging, effective_ids=True)
 
     def _find_link(self, fid: int) -> Link:
         return self._index.list_links("target", fid)[0]

@@ -11,7 +11,8 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap
-from fidsync.recovery.destination.attributes import AttributeWriter
+from fidsync.errors import CorruptDataError
+from fidsync.recovery.destination.attributes import AttributeWriter, restrict_access
 from fidsync.recovery.destination.content import (
     Content,
     discard_stale_data,
@@ -20,31 +21,34 @@ from fidsync.recovery.destination.content import (
 )
 from fidsync.recovery.destination.directories import (
     Directories,
+    TargetDirectories,
     closing_descriptor,
     get_staged_name,
     make_writable,
 )
-from fidsync.recovery.destination.index import SYNTHETIC_ROOT_FID, Origin
+from fidsync.recovery.destination.index import Origin, compute_signature
+from fidsync.recovery.destination.result import TaskResult, describe_rejection
 from fidsync.recovery.destination.tasks import (
     TASK_BYTES,
     EntryTask,
-    FailureCounts,
     RangeTask,
+    UpdateContext,
     is_in_base,
     open_destination,
 )
-from fidsync.recovery.handle import open_cached_repository, open_cached_view
+from fidsync.recovery.handle import open_cached_repository, open_cached_tree, open_cached_view
+from fidsync.recovery.point import IS_AVAILABLE, Omission
+from fidsync.recovery.reader import read_file_rows
 from fidsync.recovery.tree import Inode, Link, iterate_inodes
 
 _CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
-def write_files(task: EntryTask) -> FailureCounts:
+def write_files(task: EntryTask) -> TaskResult:
     """Give each inode all its names, and unless it is a large file, its data and attributes."""
-    update = task.update
-    view = open_cached_view(update.view)
-    with open_destination(update, update.target) as (index, directories):
-        links: dict[int, list[Link]] = defaultdict(list)
+    update, tree = task.update, open_cached_tree(task.update.view)
+    with open_destination(update, TargetDirectories) as (index, directories):
+        added_links: dict[int, list[Link]] = defaultdict(list)
         kept_links: dict[int, list[Link]] = defaultdict(list)
         existing_fids = BitMap64()
         for fid, parent_fid, name, origin in index.connection.execute(
@@ -52,56 +56,60 @@ def write_files(task: EntryTask) -> FailureCounts:
             "WHERE fid BETWEEN ? AND ? AND NOT is_directory",
             [task.first_fid, task.last_fid],
         ):
-            (kept_links if origin == Origin.SAME_NAME else links)[fid].append(
-                Link(parent_fid, name)
-            )
+            links = kept_links if origin == Origin.SAME_NAME else added_links
+            links[fid].append(Link(parent_fid, name))
             if origin != Origin.ABSENT:
                 existing_fids.add(fid)
-
-        inodes = view.read_inodes(BitMap64(itertools.chain(links, kept_links)))
-        small_files = inodes.filter(has_file_type(stat.S_IFREG) & (pl.col("size") <= TASK_BYTES))
-        rows = view.read_chunks(
-            small_files.select("fid", offset=pl.lit(0, pl.Int64), length="size")
+        intact_fids = BitMap64(
+            fid
+            for fid in existing_fids
+            if _has_signature(directories, fid, kept_links[fid], index.get_signature(fid))
         )
-        store = open_cached_repository(update.view.url).store
-        chunks = load_contents(store, rows, is_in_bitmap(existing_fids) & is_in_base(update))
 
-        # A file inherits an ACL from a directory that already has its attributes.
-        inherits_xattrs = update.base is not None or update.target.root_fid == SYNTHETIC_ROOT_FID
-        attributes = AttributeWriter(removes_xattrs=inherits_xattrs)
+        writer = FileWriter(update, directories)
+        inodes = tree.read_inodes(BitMap64(itertools.chain(added_links, kept_links)))
+        for fid, omission in inodes.filter(~IS_AVAILABLE)["fid", "omission"].iter_rows():
+            writer.discard_links(added_links[fid] + kept_links[fid], omission)
+        inodes = inodes.filter(IS_AVAILABLE)
+        small_files = inodes.filter(has_file_type(stat.S_IFREG) & (pl.col("size") <= TASK_BYTES))
+        contents = load_contents(
+            open_cached_repository(update.view.url).store,
+            read_file_rows(tree.view, small_files),
+            is_in_bitmap(intact_fids) & is_in_base(update),
+        )
         # Grouped by directory, so that each one is opened once.
         for inode in sorted(
-            iterate_inodes(inodes), key=lambda row: (links[row.fid] or kept_links[row.fid])[0][0]
+            iterate_inodes(inodes),
+            key=lambda row: (added_links[row.fid] or kept_links[row.fid])[0].parent_fid,
         ):
             fid = inode.fid
-            has_current_data = fid in existing_fids and (
-                inode.size > TASK_BYTES or chunks[fid].present_ranges
+            writer.write_inode(
+                inode, contents[fid], kept_links[fid], added_links[fid], fid in intact_fids
             )
-            if has_current_data and not inode.is_excluded:
-                link = _relink_file(directories, fid, kept_links[fid], links[fid])
-                _patch_file(directories, link, inode, chunks[fid], attributes)
-            else:
-                _create_inode(
-                    directories, links[fid] + kept_links[fid], inode, chunks[fid], attributes
-                )
-    return attributes.failure_counts
+    return writer.result
 
 
-def write_range(task: RangeTask) -> FailureCounts:
-    update = task.update
-    ranges = pl.DataFrame(
-        [(task.fid, task.start, task.end - task.start)], RANGE_SCHEMA, orient="row"
-    )
-    rows = open_cached_view(update.view).read_chunks(ranges)
-    store = open_cached_repository(update.view.url).store
-    chunks = load_contents(store, rows, is_in_base(update) & (not task.is_new))[task.fid]
-    with open_destination(update, update.target) as (index, directories):
-        link = index.list_links("pending", task.fid)[0]
-        with closing_descriptor(open_file(directories, link)) as descriptor:
-            if not task.is_new:
-                discard_stale_data(descriptor, task.start, task.end, chunks)
-            write_content(descriptor, task.end, chunks)
-    return FailureCounts()
+def write_range(task: RangeTask) -> TaskResult:
+    """After a failure, the last step removes the file; other tasks may still be writing to it."""
+    update, result = task.update, TaskResult()
+    with open_destination(update, TargetDirectories) as (index, directories):
+        links = [link for link in index.list_links("pending", task.fid) if not index.is_lost(link)]
+        if not links:
+            return result
+        ranges = [(task.fid, task.start, task.end - task.start)]
+        view, store = open_cached_view(update.view), open_cached_repository(update.view.url).store
+        rows = view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
+        content = load_contents(store, rows, is_in_base(update) & (not task.is_new))[task.fid]
+        try:
+            with closing_descriptor(open_file(directories, links[0])) as descriptor:
+                if not task.is_new:
+                    discard_stale_data(descriptor, task.start, task.end, content)
+                write_content(descriptor, task.end, content)
+        except CorruptDataError:
+            result.add_lost_links(links, Omission.DAMAGED)
+        except OSError as error:
+            result.add_lost_links(links, describe_rejection(error))
+    return result
 
 
 def open_file(directories: Directories, link: Link) -> int:
@@ -116,90 +124,154 @@ def open_file(directories: Directories, link: Link) -> int:
         return os.open(path, os.O_RDWR)
 
 
-def _create_inode(
-    directories: Directories,
-    links: list[Link],
-    inode: Inode,
-    chunks: Content,
-    attributes: AttributeWriter,
-) -> None:
-    """Replace whatever has the names: an older version, or the output of an interrupted task."""
-    parent_fid, name = links[0]
-    parent = directories.open_writable(parent_fid)
-    try:
-        is_created = _create_first_link(parent, name, inode, chunks, attributes)
-    except FileExistsError:
-        os.unlink(name, dir_fd=parent)
-        is_created = _create_first_link(parent, name, inode, chunks, attributes)
-    if is_created and len(links) > 1:
-        _add_links(directories, links[0], links[1:])
+class FileWriter:
+    """Writes each inode completely, or else removes it and records why."""
 
-
-def _create_first_link(
-    parent: int, name: bytes, inode: Inode, chunks: Content, attributes: AttributeWriter
-) -> bool:
-    if stat.S_ISREG(inode.mode):
-        descriptor = os.open(name, _CREATE_FLAGS, 0o600, dir_fd=parent)
-        try:
-            if write_content(descriptor, inode.size, chunks) < inode.size and not inode.is_excluded:
-                os.ftruncate(descriptor, inode.size)
-            attributes.write_attributes(descriptor, inode)
-        finally:
-            os.close(descriptor)
-        return True
-    if stat.S_ISLNK(inode.mode):
-        os.symlink(inode.symlink_target or b"", name, dir_fd=parent)
-    else:
-        try:
-            os.mknod(name, stat.S_IFMT(inode.mode) | 0o600, inode.device, dir_fd=parent)
-        except OSError as error:
-            attributes.count_refusal("create a special file", error)
-            return False
-    # Opening a special file has side effects, and the xattr calls take no directory descriptor.
-    attributes.write_attributes(b"/proc/self/fd/%d/%s" % (parent, name), inode)
-    return True
-
-
-def _add_links(directories: Directories, existing: Link, links: list[Link]) -> None:
-    with closing_descriptor(os.dup(directories.open_directory(existing.parent_fid))) as source:
-        for parent_fid, name in links:
-            parent = directories.open_writable(parent_fid)
-            with suppress(FileNotFoundError):
-                os.unlink(name, dir_fd=parent)
-            os.link(
-                existing.name, name, src_dir_fd=source, dst_dir_fd=parent, follow_symlinks=False
-            )
-
-
-def _relink_file(
-    directories: Directories, fid: int, kept_links: list[Link], added_links: list[Link]
-) -> Link:
-    """Add the new names of an existing file. Return one of its links."""
-    if not added_links:
-        return kept_links[0]
-    parent = directories.open_writable(added_links[0].parent_fid)
-    with suppress(FileNotFoundError):  # It lost no name, or an interrupted task moved it.
-        os.rename(
-            get_staged_name(fid),
-            added_links[0].name,
-            src_dir_fd=directories.staging,
-            dst_dir_fd=parent,
+    def __init__(self, update: UpdateContext, directories: Directories) -> None:
+        self.result = TaskResult()
+        self.attributes = AttributeWriter(
+            self.result.problems, removes_xattrs=update.inherits_xattrs
         )
-    existing, *missing = kept_links[:1] + added_links
-    _add_links(directories, existing, missing)
-    return existing
+        self._directories = directories
+        self._records_signatures = update.records_signatures
+
+    def write_inode(
+        self,
+        inode: Inode,
+        content: Content,
+        kept_links: list[Link],
+        added_links: list[Link],
+        is_intact: bool,
+    ) -> None:
+        """`is_intact` means that the destination has the inode as it was in the base."""
+        links, is_large = kept_links + added_links, inode.size > TASK_BYTES
+        self.result.signatures[inode.fid] = None
+        try:
+            is_reusable = (
+                is_intact and not inode.is_excluded and (is_large or content.present_ranges)
+            )
+            if is_reusable and self._patch_file(inode, content, links[0], not kept_links):
+                self._add_links(links[0], links[max(len(kept_links), 1) :])
+            else:
+                links = self._create_inode(inode, content, links)
+                if not links or is_large:  # Without a signature, all its ranges are written.
+                    return
+
+            if self._records_signatures:
+                parent = self._directories.open_directory(links[0].parent_fid)
+                status = os.lstat(links[0].name, dir_fd=parent)
+                self.result.signatures[inode.fid] = compute_signature(status)
+        except CorruptDataError:
+            self.discard_links(links, Omission.DAMAGED)
+        except OSError as error:
+            error.filename = links[0].name
+            raise
+
+    def discard_links(self, links: list[Link], reason: str) -> None:
+        self.result.add_lost_links(links, reason)
+        self.remove_links(links)
+
+    def remove_links(self, links: list[Link]) -> None:
+        for parent_fid, name in links:
+            try:
+                os.unlink(name, dir_fd=self._directories.open_writable(parent_fid))
+            except OSError as error:
+                describe_rejection(error)
+
+    def _patch_file(self, inode: Inode, content: Content, link: Link, is_staged: bool) -> bool:
+        """Return False if the file must be replaced, as a running program must."""
+        try:
+            if is_staged:
+                parent, staging = (
+                    self._directories.open_writable(link.parent_fid),
+                    self._directories.staging,
+                )
+                os.rename(
+                    get_staged_name(inode.fid), link.name, src_dir_fd=staging, dst_dir_fd=parent
+                )
+            with closing_descriptor(open_file(self._directories, link)) as descriptor:
+                restrict_access(descriptor, inode)
+                os.ftruncate(descriptor, inode.size)
+                if inode.size <= TASK_BYTES:
+                    discard_stale_data(descriptor, 0, inode.size, content)
+                    write_content(descriptor, inode.size, content)
+                    self.attributes.write_attributes(descriptor, inode)
+        except OSError as error:
+            if error.errno != errno.ETXTBSY:
+                describe_rejection(error)
+            return False
+        return True
+
+    def _create_inode(self, inode: Inode, content: Content, links: list[Link]) -> list[Link]:
+        """Return `links`, from the first that the destination accepts."""
+        for link_index, link in enumerate(links):
+            try:
+                parent = self._directories.open_writable(link.parent_fid)
+                try:
+                    is_created = self._create_first_link(parent, link.name, inode, content)
+                except FileExistsError:  # An older version, or the output of an interrupted task.
+                    os.unlink(link.name, dir_fd=parent)
+                    is_created = self._create_first_link(parent, link.name, inode, content)
+            except OSError as error:
+                self.discard_links([link], describe_rejection(error))
+                continue
+            if not is_created:
+                break
+            self._add_links(link, links[link_index + 1 :])
+            return links[link_index:]
+        return []
+
+    def _create_first_link(self, parent: int, name: bytes, inode: Inode, content: Content) -> bool:
+        if stat.S_ISREG(inode.mode):
+            descriptor = os.open(name, _CREATE_FLAGS, 0o600, dir_fd=parent)
+            try:
+                if (
+                    not inode.is_excluded
+                    and write_content(descriptor, inode.size, content) < inode.size
+                ):
+                    os.ftruncate(descriptor, inode.size)
+                if inode.size <= TASK_BYTES:
+                    self.attributes.write_attributes(descriptor, inode)
+            finally:
+                os.close(descriptor)
+            return True
+        if stat.S_ISLNK(inode.mode):
+            os.symlink(inode.symlink_target or b"", name, dir_fd=parent)
+        else:
+            try:
+                os.mknod(name, stat.S_IFMT(inode.mode) | 0o600, inode.device, dir_fd=parent)
+            except OSError as error:
+                self.attributes.add_refusal(inode, "create a special file", error)
+                return False
+        # Opening a special file has side effects, and the xattr calls take no directory descriptor.
+        self.attributes.write_attributes(b"/proc/self/fd/%d/%s" % (parent, name), inode)
+        return True
+
+    def _add_links(self, existing: Link, links: list[Link]) -> None:
+        for link in links:
+            source = os.dup(self._directories.open_directory(existing.parent_fid))
+            try:
+                parent = self._directories.open_writable(link.parent_fid)
+                with suppress(FileNotFoundError):
+                    os.unlink(link.name, dir_fd=parent)
+                names = existing.name, link.name
+                os.link(*names, src_dir_fd=source, dst_dir_fd=parent, follow_symlinks=False)
+            except OSError as error:
+                self.result.add_lost_links([link], describe_rejection(error))
+            finally:
+                os.close(source)
 
 
-def _patch_file(
-    directories: Directories,
-    link: Link,
-    inode: Inode,
-    chunks: Content,
-    attributes: AttributeWriter,
-) -> None:
-    with closing_descriptor(open_file(directories, link)) as descriptor:
-        os.ftruncate(descriptor, inode.size)
-        if inode.size <= TASK_BYTES:
-            discard_stale_data(descriptor, 0, inode.size, chunks)
-            write_content(descriptor, inode.size, chunks)
-            attributes.write_attributes(descriptor, inode)
+def _has_signature(
+    directories: Directories, fid: int, kept_links: list[Link], signature: int | None
+) -> bool:
+    """A file that keeps none of its names is in the staging directory."""
+    try:
+        if kept_links:
+            parent_fid, name = kept_links[0]
+            status = os.lstat(name, dir_fd=directories.open_directory(parent_fid))
+        else:
+            status = os.lstat(get_staged_name(fid), dir_fd=directories.staging)
+    except OSError:
+        return False
+    return compute_signature(status) == signature

@@ -5,12 +5,15 @@ That is the order of the inode table, the chunk table and the packs, and it grou
 """
 
 import enum
+import os
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+from blake3 import blake3
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
@@ -49,6 +52,15 @@ CREATE TABLE IF NOT EXISTS removed (
 CREATE VIEW IF NOT EXISTS target AS
     SELECT * FROM unchanged UNION ALL SELECT fid, parent_fid, name, is_directory FROM pending;
 
+-- What the current or last update could not do. An empty name means the inode `parent_fid` itself.
+CREATE TABLE IF NOT EXISTS problems (
+    kind INTEGER, parent_fid INTEGER, name BLOB, reason TEXT,
+    PRIMARY KEY (kind, parent_fid, name, reason)
+) WITHOUT ROWID;
+
+-- The status in which a mirror left each inode. Any other status means that it was modified.
+CREATE TABLE IF NOT EXISTS signatures (fid INTEGER PRIMARY KEY, signature INTEGER);
+
 CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, state BLOB);
 """
 
@@ -73,12 +85,28 @@ class Disposal(enum.IntEnum):
     RENAME = 2  # A directory that can move straight to its new name.
 
 
+class ProblemKind(enum.IntEnum):
+    LOST = 0  # The entry is absent: the backup is damaged, or the destination rejected it.
+    INCOMPLETE = 1  # The directory may lack entries whose names are unknown.
+    PENDING = 2
+    ATTRIBUTE = 3  # The destination rejected only an attribute, or a special file.
+    UNEXPECTED = 4  # Another program created the entry in a mirror, which removed it.
+
+
+class Problem(NamedTuple):
+    kind: ProblemKind
+    parent_fid: int
+    name: bytes
+    reason: str
+
+
 class SubtreeVersion(msgspec.Struct, frozen=True):
     """A subtree of one recovery point."""
 
     point_id: int
     epoch: int
     root_fid: int
+    exclude_patterns: list[str] = []
 
 
 class DestinationState(msgspec.Struct, kw_only=True):
@@ -91,6 +119,11 @@ class DestinationState(msgspec.Struct, kw_only=True):
     resume_key: ResumeKey = FIRST_KEY  # The work of the step below this key is durable.
     is_base_incomplete: bool = False  # An update from `base` was abandoned.
     failure_counts: dict[str, int] = {}  # Attributes that the destination refused, by cause.
+    omitted_count: int = 0  # The lost and pending entries of the last finished update.
+    hold_label: str = ""
+    # What identifies a repeated `restore` command, whose --at may now mean another point.
+    time_text: str | None = None
+    selection_digest: str = ""
 
 
 class DestinationIndex:
@@ -113,15 +146,43 @@ class DestinationIndex:
     def select_fids(self, query: str, parameters: Iterable[int] = ()) -> BitMap64:
         return BitMap64(fid for (fid,) in self.connection.execute(query, list(parameters)))
 
-    def list_paths(self, fid: int) -> list[bytes]:
-        """Return the paths of `fid` in the target tree, relative to its root."""
-        paths = []
-        for link in self.list_links("target", fid):
-            chain = [link]
-            while parents := self.list_links("target", chain[-1].parent_fid):
-                chain.append(parents[0])
-            paths.append(b"/".join(link.name for link in reversed(chain)))
-        return paths
+    def list_base_links(self, fid: int) -> list[Link]:
+        """Return links to `fid` in the base tree. For a directory, that is its only one."""
+        same_name = f"(SELECT * FROM pending WHERE origin = {Origin.SAME_NAME})"
+        tables = ("removed", "unchanged", same_name)
+        return next(filter(None, (self.list_links(table, fid) for table in tables)), [])
+
+    def get_path(self, link: Link) -> bytes:
+        """Return the path of `link` in the target tree, relative to its root."""
+        chain = [link]
+        while parents := self.list_links("target", chain[-1].parent_fid):
+            chain.append(parents[0])
+        return b"/".join(link.name for link in reversed(chain) if link.name) or b"."
+
+    def add_problems(self, problems: Iterable[Problem]) -> None:
+        self.connection.executemany("REPLACE INTO problems VALUES (?, ?, ?, ?)", problems)
+
+    def list_problems(self, kind: ProblemKind) -> list[tuple[Link, str]]:
+        query = "SELECT parent_fid, name, reason FROM problems WHERE kind = ?"
+        return [(Link(*row[:2]), row[2]) for row in self.connection.execute(query, [kind])]
+
+    def is_lost(self, link: Link) -> bool:
+        query = "SELECT 1 FROM problems WHERE kind = ? AND parent_fid = ? AND name = ?"
+        return bool(self.connection.execute(query, [ProblemKind.LOST, *link]).fetchall())
+
+    def get_signature(self, fid: int) -> int | None:
+        query = "SELECT max(signature) FROM signatures WHERE fid = ?"
+        signature: int | None = self.connection.execute(query, [fid]).fetchone()[0]
+        return signature
+
+    def set_signatures(self, signatures: Mapping[int, int | None]) -> None:
+        self.connection.executemany("REPLACE INTO signatures VALUES (?, ?)", signatures.items())
+
+
+def compute_signature(status: os.stat_result) -> int:
+    """No program can set the change time. The other fields help where its resolution is coarse."""
+    fields = status.st_ino, status.st_mode, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+    return int.from_bytes(blake3(b"%d %d %d %d %d" % fields).digest(8), signed=True)
 
 
 @contextmanager

@@ -3,81 +3,89 @@
 The planner reads the repository and the index, never the destination tree. The caller commits.
 """
 
+import functools
 import itertools
 import stat
+from collections.abc import Iterable
 
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap, to_series
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    to_bitmap,
+    to_series,
+)
 from fidsync.changelog.fid import format_fid
 from fidsync.errors import CorruptDataError
+from fidsync.patterns import Matcher, compile_patterns
+from fidsync.recovery.destination.drift import Drift
 from fidsync.recovery.destination.index import (
-    SYNTHETIC_ROOT_FID,
     UNKNOWN_FID,
     DestinationIndex,
     Disposal,
     Origin,
+    Problem,
+    ProblemKind,
     SubtreeVersion,
 )
+from fidsync.recovery.point import IS_AVAILABLE, Omission, PointTree
+from fidsync.recovery.rules import PathRules
 from fidsync.recovery.tree import (
     BATCH_ROW_COUNT,
-    Inode,
     batch_pages,
     get_directory_fids,
-    join_inodes,
     read_valid_inodes,
-    walk_directories,
 )
 from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 
 _ROWS_PER_STATEMENT = 199  # SQLite before 3.32 allows 999 variables.
 
 
-def plan_single_entry(index: DestinationIndex, name: bytes, inode: Inode) -> None:
-    """Plan the restore of a path that is not a directory."""
-    row = {**inode._asdict(), "parent_fid": SYNTHETIC_ROOT_FID, "name": name}
-    _insert_pending(index, pl.DataFrame([row]))
+def add_entries(index: DestinationIndex, rows: pl.DataFrame) -> None:
+    """Plan the creation of `PointTree.read_entries` rows, and record those that are omitted."""
+    omitted = rows.filter(~IS_AVAILABLE)["parent_fid", "name", "omission"]
+    index.add_problems(
+        Problem(ProblemKind.PENDING if row[2] == Omission.PENDING else ProblemKind.LOST, *row)
+        for row in omitted.iter_rows()
+    )
+    _insert_pending(index, rows.filter(IS_AVAILABLE))
 
 
-def plan_copy(index: DestinationIndex, view: View, target: SubtreeVersion) -> None:
+def record_damaged_listings(index: DestinationIndex, tree: PointTree, fids: BitMap64) -> None:
+    reason = "may lack entries, because its listing is damaged in the backup"
+    damaged_fids = tree.find_damaged_listings(fids)
+    index.add_problems(Problem(ProblemKind.INCOMPLETE, fid, b"", reason) for fid in damaged_fids)
+
+
+def plan_copy(index: DestinationIndex, tree: PointTree, target: SubtreeVersion) -> None:
     """Plan the update of an empty destination."""
-    for rows in walk_directories(view, BitMap64([target.root_fid])):
-        _insert_pending(index, rows)
+    record_damaged_listings(index, tree, BitMap64([target.root_fid]))
+    for rows in tree.walk_directories(BitMap64([target.root_fid])):
+        add_entries(index, rows)
+        record_damaged_listings(index, tree, get_directory_fids(rows))
 
 
-def plan_difference(index: DestinationIndex, view: View, base: SubtreeVersion) -> None:
-    """Plan from the rows written since `base`, which must be retained and have the same root."""
-    connection = index.connection
-
-    def select_unknown(fids: BitMap64) -> BitMap64:
-        return BitMap64(fid for fid in fids if not _is_in_base(index, base, fid))
-
-    new_directories = BitMap64()
-    for changes in batch_pages(view.scan_changes(ENTRIES, base.point_id)):
-        # A row can repeat the base's entry, if a name was removed and added again.
-        is_added = []
-        rows = changes.select("parent_fid", "name", "fid", "deleted").iter_rows()
-        for parent_fid, name, fid, is_deleted in rows:
-            key = "parent_fid = ? AND name = ?"
-            old = connection.execute(f"SELECT fid FROM unchanged WHERE {key}", [parent_fid, name])
-            old_fid = next(old, [None])[0]
-            if old_fid is not None and (is_deleted or old_fid != fid):
-                _move_to_removed(index, key, [parent_fid, name])
-            is_added.append(not is_deleted and old_fid != fid and fid != base.root_fid)
-        added = changes.filter(is_added)
-        parent_fids = to_bitmap(added["parent_fid"])
-        # The walk below finds the entries of directories that the destination lacks.
-        added = added.filter(~is_in_bitmap(select_unknown(parent_fids), "parent_fid"))
-        added = join_inodes(view, added)
-        _insert_pending(index, added)
-        new_directories |= select_unknown(get_directory_fids(added))
-    for added in walk_directories(view, new_directories, select_unknown):
-        _insert_pending(index, added.filter(pl.col("fid") != base.root_fid))
+def plan_difference(
+    index: DestinationIndex, tree: PointTree, base: SubtreeVersion, path: bytes, drift: Drift
+) -> None:
+    """Plan from the rows written since `base`, which must be retained and have the root `path`."""
+    view, planner = tree.view, _EntryPlanner(index, tree, base)
+    planner.apply_changes(view.scan_changes(ENTRIES, base.point_id))
+    if drift.missing_links:
+        schema = {name: ENTRIES.schema[name] for name in ENTRIES.key_columns}
+        keys = pl.DataFrame(drift.missing_links, schema, orient="row")
+        planner.apply_changes([view.lookup_entries(keys)])
+    planner.add_new_subtrees()
+    if base.exclude_patterns or tree.point.exclude_patterns:
+        planner.compare_rules(path)
     _remove_unreachable(index)
     _check_directories(index, base)
-    changed_fids = BitMap64()
+    changed_fids = drift.modified_fids.copy()
     for changes in view.scan_changes(INODES, base.point_id):
         changed_fids |= to_bitmap(changes.filter(~pl.col("deleted"))["fid"])
     _match_moved_inodes(index)
@@ -85,19 +93,89 @@ def plan_difference(index: DestinationIndex, view: View, base: SubtreeVersion) -
     _add_changed_inodes(index, view, changed_fids)
 
 
+class _EntryPlanner:
+    """Applies rows of the entry table to the index of the base tree."""
+
+    def __init__(self, index: DestinationIndex, tree: PointTree, base: SubtreeVersion) -> None:
+        self._index = index
+        self._tree = tree
+        self._base = base
+        self._new_directory_fids = BitMap64()
+
+    def apply_changes(self, pages: Iterable[pl.DataFrame]) -> BitMap64:
+        """Return the included directories among the rows, which may repeat entries of the base."""
+        directory_fids, key = BitMap64(), "parent_fid = ? AND name = ?"
+        for changes in batch_pages(pages):
+            # `add_new_subtrees` finds the entries of directories that the destination lacks.
+            unknown_fids = self._select_unknown(to_bitmap(changes["parent_fid"]))
+            changes = changes.filter(~is_in_bitmap(unknown_fids, "parent_fid"))
+            is_live = ~pl.col("deleted") & (pl.col("fid") != self._base.root_fid)
+            rows = self._tree.read_entries(changes.filter(is_live))
+            entries = rows["parent_fid", "name", "fid"].rows()
+            added_entries = set(entries)
+            for link in changes["parent_fid", "name"].iter_rows():
+                query = f"SELECT parent_fid, name, fid FROM unchanged WHERE {key}"
+                old_entry = self._index.connection.execute(query, link).fetchone()
+                if old_entry in added_entries:
+                    added_entries.remove(old_entry)
+                elif old_entry:
+                    _move_to_removed(self._index, key, list(link))
+            is_added = pl.Series([entry in added_entries for entry in entries], dtype=pl.Boolean)
+            add_entries(self._index, added := rows.filter(is_added))
+            self._new_directory_fids |= self._select_unknown(get_directory_fids(added))
+            directory_fids |= get_directory_fids(rows)
+        return directory_fids
+
+    def add_new_subtrees(self) -> None:
+        for rows in self._tree.walk_directories(self._new_directory_fids, self._select_unknown):
+            add_entries(self._index, rows.filter(pl.col("fid") != self._base.root_fid))
+        self._new_directory_fids = BitMap64()
+
+    def compare_rules(self, root_path: bytes) -> None:
+        """List the directories in which a rename or a change of the rules can match other paths."""
+        matcher = compile_patterns(self._base.exclude_patterns)
+        matcher = functools.reduce(Matcher.enter_directory, split_path(root_path), matcher)
+        old_rules = PathRules(self._base.root_fid, matcher, self._read_base_links)
+        fids, compared_fids = BitMap64([self._base.root_fid]), BitMap64()
+        moved = "SELECT fid FROM removed WHERE is_directory AND fid IN (SELECT fid FROM pending)"
+        while fids := (fids | self._index.select_fids(moved)) - compared_fids:
+            compared_fids |= fids
+            fids -= self._select_unknown(fids)
+            old, new = old_rules.find_matchers(fids), self._tree.rules.find_matchers(fids)
+            affected_fids = BitMap64(
+                fid
+                for fid in fids
+                if not (old[fid].includes_matches(new[fid]) and new[fid].includes_matches(old[fid]))
+            )
+            fids = self.apply_changes(self._tree.view.list_entries(affected_fids))
+            self.add_new_subtrees()
+
+    def _read_base_links(self, fids: BitMap64) -> pl.DataFrame:
+        rows = [(*link, fid) for fid in fids for link in self._index.list_base_links(fid)]
+        return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
+
+    def _select_unknown(self, fids: BitMap64) -> BitMap64:
+        fids = fids - BitMap64([self._base.root_fid])
+        return BitMap64(fid for fid in fids if not self._index.list_base_links(fid))
+
+
 def plan_comparison(
-    index: DestinationIndex, view: View, base: SubtreeVersion, target: SubtreeVersion
+    index: DestinationIndex,
+    tree: PointTree,
+    base: SubtreeVersion,
+    target: SubtreeVersion,
+    drift: Drift,
 ) -> None:
     """Plan by comparing the whole index with the target. Unchanged files are still left alone."""
     # FIDs mean nothing across epochs, and a new root changes the meaning of `parent_fid`.
     if (base.epoch, base.root_fid) != (target.epoch, target.root_fid):
         _move_to_removed(index, "TRUE", [])
-        plan_copy(index, view, target)
+        plan_copy(index, tree, target)
         return
-    changed_fids = BitMap64()
+    view, changed_fids = tree.view, drift.modified_fids.copy()
     is_changed = (pl.col("point_id") > base.point_id) | has_file_type(stat.S_IFDIR)
-    for rows in walk_directories(view, BitMap64([target.root_fid])):
-        _insert_pending(index, rows)
+    for rows in tree.walk_directories(BitMap64([target.root_fid])):
+        add_entries(index, rows)
         changed_fids |= to_bitmap(rows.filter(is_changed)["fid"])
     is_same_entry = """
         pending.fid = unchanged.fid AND pending.parent_fid = unchanged.parent_fid
@@ -117,6 +195,10 @@ def complete_plan(index: DestinationIndex) -> None:
         "INSERT INTO unchanged SELECT fid, parent_fid, name, is_directory FROM pending"
     )
     index.connection.execute("DELETE FROM pending")
+    index.connection.execute("""
+        DELETE FROM signatures WHERE fid IN (SELECT fid FROM removed)
+            AND NOT EXISTS (SELECT 1 FROM unchanged WHERE fid = signatures.fid)
+    """)
     index.connection.execute("DELETE FROM removed")
 
 
@@ -140,7 +222,9 @@ def _insert_pending(index: DestinationIndex, rows: pl.DataFrame) -> None:
     for batch in rows.sort("fid").iter_slices(_ROWS_PER_STATEMENT):
         placeholders = ", ".join([f"(?, ?, ?, ?, ?, {Origin.ABSENT})"] * batch.height)
         values = itertools.chain(*zip(*(column.to_list() for column in batch), strict=True))
-        index.connection.execute(f"INSERT INTO pending VALUES {placeholders}", list(values))
+        index.connection.execute(
+            f"INSERT OR IGNORE INTO pending VALUES {placeholders}", list(values)
+        )
 
 
 def _move_to_removed(
@@ -151,12 +235,6 @@ def _move_to_removed(
         parameters,
     )
     index.connection.execute(f"DELETE FROM unchanged WHERE {condition}", parameters)
-
-
-def _is_in_base(index: DestinationIndex, base: SubtreeVersion, fid: int) -> bool:
-    return fid == base.root_fid or any(
-        index.list_links(table, fid) for table in ("unchanged", "removed")
-    )
 
 
 def _remove_unreachable(index: DestinationIndex) -> None:

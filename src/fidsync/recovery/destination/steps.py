@@ -5,6 +5,7 @@ one are durable, so an interrupted update continues by repeating tasks of its cu
 """
 
 import os
+import secrets
 import stat
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -12,22 +13,34 @@ from typing import Any, NamedTuple
 
 from pyroaring import BitMap64
 
-from fidsync.recovery.destination.attributes import AttributeWriter
-from fidsync.recovery.destination.directories import closing_descriptor, get_staged_name
-from fidsync.recovery.destination.files import open_file, write_files, write_range
-from fidsync.recovery.destination.index import DestinationIndex, Disposal, Origin, ResumeKey
+from fidsync.recovery.destination.directories import (
+    BaseDirectories,
+    TargetDirectories,
+    closing_descriptor,
+    get_staged_name,
+    make_writable,
+)
+from fidsync.recovery.destination.files import FileWriter, open_file, write_files, write_range
+from fidsync.recovery.destination.index import (
+    UNKNOWN_FID,
+    DestinationIndex,
+    Disposal,
+    Origin,
+    ResumeKey,
+    compute_signature,
+)
+from fidsync.recovery.destination.result import TaskResult, describe_rejection
 from fidsync.recovery.destination.tasks import (
     ENTRY_COST,
     TASK_BYTES,
     EntryTask,
-    FailureCounts,
     RangeTask,
     UpdateContext,
     open_destination,
     split_entries,
     split_large_file,
 )
-from fidsync.recovery.handle import open_cached_view
+from fidsync.recovery.handle import open_cached_tree
 from fidsync.recovery.tree import iterate_inodes
 
 _DETACHED = f"removed WHERE disposal != {Disposal.RENAME}"
@@ -38,7 +51,7 @@ _DEFERRED = f"pending WHERE (is_directory OR size > {TASK_BYTES})"
 
 class Step(NamedTuple):
     description: str
-    run_task: Callable[[Any], FailureCounts]
+    run_task: Callable[[Any], TaskResult]
     rows: str  # SQL: a table and a condition.
     cost: str = str(ENTRY_COST)  # SQL: the cost of one row.
 
@@ -59,46 +72,86 @@ class Step(NamedTuple):
             yield from split_entries(update, index.connection.execute(query))
 
 
-def detach_entries(task: EntryTask) -> FailureCounts:
+def detach_entries(task: EntryTask) -> TaskResult:
     """Free every name that the target tree lacks or gives to another inode."""
-    assert task.update.base is not None
-    with open_destination(task.update, task.update.base) as (index, directories):
+    result = TaskResult()
+    with open_destination(task.update, BaseDirectories) as (index, directories):
         query = f"SELECT * FROM {_DETACHED} AND fid BETWEEN ? AND ? ORDER BY parent_fid"
         rows = index.connection.execute(query, [task.first_fid, task.last_fid]).fetchall()
-        for fid, parent_fid, name, is_directory, disposal in rows:
-            with suppress(FileNotFoundError):  # An interrupted task detached it.
-                if is_directory:
-                    directories.open_writable(fid)
+        for fid, parent_fid, name, _, disposal in rows:
+            # An interrupted task may have detached it.
+            with suppress(FileNotFoundError, NotADirectoryError):
                 parent = directories.open_writable(parent_fid)
-                # A deleted directory is staged too: other workers may still be emptying it.
-                if is_directory or disposal == Disposal.STAGE:
-                    staged_name = get_staged_name(fid)
-                    os.rename(name, staged_name, src_dir_fd=parent, dst_dir_fd=directories.staging)
-                if not is_directory:  # A rename onto a link to the same inode does nothing.
-                    os.unlink(name, dir_fd=parent)
-    return FailureCounts()
+                old, new = _detach_entry(parent, name, fid, disposal, directories.staging)
+                if old == result.signatures.get(fid, index.get_signature(fid)):
+                    result.signatures[fid] = new
+    return result
 
 
-def attach_directories(task: EntryTask) -> FailureCounts:
-    with open_destination(task.update, task.update.target) as (index, directories):
+def _detach_entry(
+    parent: int, name: bytes, fid: int, disposal: int, staging: int
+) -> tuple[int, int]:
+    """Return the inode's signatures before and after."""
+    with closing_descriptor(os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as handle:
+        status = os.fstat(handle)
+        if is_directory := stat.S_ISDIR(status.st_mode):
+            make_writable(f"/proc/self/fd/{handle}")
+        # A deleted directory is staged too: other workers may still be emptying it.
+        if is_directory or disposal == Disposal.STAGE:
+            staged_name = secrets.token_hex(16) if fid == UNKNOWN_FID else get_staged_name(fid)
+            os.rename(name, staged_name, src_dir_fd=parent, dst_dir_fd=staging)
+        if not is_directory:  # A rename onto a link to the same inode does nothing.
+            with suppress(FileNotFoundError):
+                os.unlink(name, dir_fd=parent)
+        is_linked = status.st_nlink > 1 or disposal == Disposal.STAGE
+        return compute_signature(status), compute_signature(
+            os.fstat(handle) if is_linked else status
+        )
+
+
+def attach_directories(task: EntryTask) -> TaskResult:
+    result = TaskResult()
+    with open_destination(task.update, TargetDirectories) as (index, directories):
+        moved_fids = _select_task_fids(index, f"{_ATTACHED} AND origin = {Origin.OTHER_NAME}", task)
         for fid in _select_task_fids(index, _ATTACHED, task):
-            directories.open_directory(fid)
-    return FailureCounts()
+            reason = None
+            try:
+                directories.open_directory(fid)
+            except OSError as error:
+                reason = describe_rejection(error)
+            if fid in moved_fids and directories.discard_unattached(fid):
+                reason = reason or "another program created its name during the update"
+            if reason:
+                result.add_lost_links(index.list_links("pending", fid), reason)
+    return result
 
 
-def write_deferred_attributes(task: EntryTask) -> FailureCounts:
+def write_deferred_attributes(task: EntryTask) -> TaskResult:
     """Finish the inodes that several tasks modify: directories and large files."""
-    attributes = AttributeWriter(removes_xattrs=task.update.base is not None)
-    with open_destination(task.update, task.update.target) as (index, directories):
-        fids = _select_task_fids(index, _DEFERRED, task)
-        for inode in iterate_inodes(open_cached_view(task.update.view).read_inodes(fids)):
-            if stat.S_ISDIR(inode.mode):
-                attributes.write_attributes(directories.open_writable(inode.fid), inode)
+    with open_destination(task.update, TargetDirectories) as (index, directories):
+        writer = FileWriter(task.update, directories)
+        rows = open_cached_tree(task.update.view).read_inodes(
+            _select_task_fids(index, _DEFERRED, task)
+        )
+        for inode, omission in zip(iterate_inodes(rows), rows["omission"], strict=True):
+            links = index.list_links("pending", inode.fid)
+            lost_links = list(filter(index.is_lost, links))
+            writer.remove_links(lost_links)
+            links = [link for link in links if link not in lost_links]
+            if omission or not links:
+                writer.discard_links(links, omission)
                 continue
-            link = index.list_links("pending", inode.fid)[0]
-            with closing_descriptor(open_file(directories, link)) as descriptor:
-                attributes.write_attributes(descriptor, inode)
-    return attributes.failure_counts
+            try:
+                with closing_descriptor(
+                    os.dup(directories.open_writable(inode.fid))
+                    if stat.S_ISDIR(inode.mode)
+                    else open_file(directories, links[0])
+                ) as descriptor:
+                    writer.attributes.write_attributes(descriptor, inode)
+                    writer.result.signatures[inode.fid] = compute_signature(os.fstat(descriptor))
+            except OSError as error:
+                writer.discard_links(links, describe_rejection(error))
+    return writer.result
 
 
 def _select_task_fids(index: DestinationIndex, rows: str, task: EntryTask) -> BitMap64:

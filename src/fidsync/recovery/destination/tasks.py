@@ -2,11 +2,10 @@
 
 import itertools
 import os
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import polars as pl
 
@@ -14,13 +13,12 @@ from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     BaseDirectories,
     Directories,
-    TargetDirectories,
     closing_descriptor,
 )
 from fidsync.recovery.destination.index import (
+    SYNTHETIC_ROOT_FID,
     DestinationError,
     DestinationIndex,
-    Origin,
     ResumeKey,
     SubtreeVersion,
     open_index,
@@ -33,6 +31,8 @@ TASK_BYTES = 64 << 20
 # Creating an entry costs about as much as writing this many bytes.
 ENTRY_COST = 8 << 10
 
+DirectoriesT = TypeVar("DirectoriesT", bound=Directories)
+
 
 class UpdateContext(NamedTuple):
     view: ViewHandle
@@ -41,6 +41,12 @@ class UpdateContext(NamedTuple):
     index_path: Path
     base: SubtreeVersion | None
     target: SubtreeVersion
+    records_signatures: bool
+
+    @property
+    def inherits_xattrs(self) -> bool:
+        """Whether a new inode can inherit an ACL, from a directory that has its attributes."""
+        return self.base is not None or self.target.root_fid == SYNTHETIC_ROOT_FID
 
 
 class EntryTask(NamedTuple):
@@ -71,9 +77,6 @@ class RangeTask(NamedTuple):
         return self.fid, self.end
 
 
-FailureCounts = Counter[str]
-
-
 def split_entries(update: UpdateContext, rows: Iterator[tuple[int, int]]) -> Iterator[EntryTask]:
     """Group `rows` of FID and cost, in FID order. The links of an inode stay together."""
     first_fid = last_fid = task_cost = 0
@@ -93,9 +96,9 @@ def split_large_file(
     update: UpdateContext, index: DestinationIndex, fid: int
 ) -> Iterator[RangeTask]:
     """Cover the file with ranges of bounded chunk count, so that holes cost nothing."""
-    query = "SELECT max(size), max(origin) FROM pending WHERE fid = ?"
-    size, origin = index.connection.execute(query, [fid]).fetchone()
-    is_new = origin == Origin.ABSENT
+    query = "SELECT max(size) FROM pending WHERE fid = ?"
+    [size] = index.connection.execute(query, [fid]).fetchone()
+    is_new = index.get_signature(fid) is None
     offsets = itertools.chain([0], _list_range_offsets(update, fid, size, is_new), [size])
     for start, end in itertools.pairwise(offsets):
         yield RangeTask(update, fid, is_new, start, end, end - start)
@@ -108,15 +111,16 @@ def is_in_base(update: UpdateContext) -> pl.Expr:
 
 @contextmanager
 def open_destination(
-    update: UpdateContext, tree: SubtreeVersion
-) -> Iterator[tuple[DestinationIndex, Directories]]:
-    """Open the index, and the directories of `tree`: the base or the target of `update`."""
+    update: UpdateContext, directories_class: type[DirectoriesT]
+) -> Iterator[tuple[DestinationIndex, DirectoriesT]]:
+    """Open the index, and the directories of the base or the target of `update`."""
+    tree = update.base if directories_class is BaseDirectories else update.target
+    assert tree is not None
     with ExitStack() as stack:
         index = stack.enter_context(open_index(update.index_path))
         root = stack.enter_context(closing_descriptor(os.open(update.destination, DIRECTORY_FLAGS)))
         staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
         stack.callback(os.close, staging)
-        directories_class = TargetDirectories if tree == update.target else BaseDirectories
         directories = directories_class(index, tree.root_fid, root, staging)
         stack.callback(directories.close)
         try:

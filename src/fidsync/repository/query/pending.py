@@ -12,9 +12,10 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
 from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.format.tables import PENDING
+from fidsync.repository.format.tables import CONTENTS, PARENTS, PENDING
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
@@ -33,17 +34,23 @@ class PendingTree:
         self.fids = to_bitmap(self._files["fid"])
         # Those whose attributes, and for a directory whose entries, are pending too.
         self.unread_fids = to_bitmap(self._files.filter("is_unread")["fid"])
+        self._damage = [
+            damage
+            for damage in view.manifest.damage
+            if damage.affects_point(self._point.epoch, view.point_id)
+            and damage.table != CONTENTS.name
+        ]
 
     def is_exact(self, path: bytes) -> bool:
         """Whether `path` and all below it, or its absence, equal the source at the cut.
 
-        The root is exact only in a complete point.
+        The root is exact only in a complete point. In a partial one, damage counts as pending.
         """
         names = split_path(path)
         if self._point.is_complete or not names:
             return self._point.is_complete
         fids = lookup_names(self._view, names)
-        if any(fid in self.unread_fids for fid in fids):
+        if any(fid in self.unread_fids for fid in fids) or self._is_damaged(fids, len(names)):
             return False
         return len(fids) <= len(names) or fids[-1] not in self._inexact_fids
 
@@ -51,12 +58,9 @@ class PendingTree:
         """Return a point ID from which the inexact `path` is inexact in all points up to this."""
         names = split_path(path)
         path_fids = lookup_names(self._view, names)
-        start_ids = dict(self._files.select("fid", "start_point_id").iter_rows())
-        children = defaultdict(list)
-        links = self._view.lookup_entries(self._links)
-        for parent_fid, fid, point_id in links.select("parent_fid", "fid", "point_id").iter_rows():
-            children[parent_fid].append((fid, point_id))
-
+        if self._is_damaged(path_fids, len(names)):
+            return self._view.point_id
+        start_ids, children = self._start_point_ids, self._children
         # A pending file affects `path` only since the last rename on the way from the root to it.
         result, visited_fids = self._view.point_id, set()
         stack = [(path_fids[0], 0, 0)]
@@ -71,9 +75,35 @@ class PendingTree:
             stack += [(child, depth + 1, max(link_point_id, id_)) for child, id_ in children[fid]]
         return result
 
+    def _is_damaged(self, path_fids: list[int], depth: int) -> bool:
+        if any(damage.fids is None or damage.table == PARENTS.name for damage in self._damage):
+            return True
+        if any(damage.select_fids(BitMap64(path_fids)) for damage in self._damage):
+            return True
+        return len(path_fids) > depth and path_fids[-1] in self._damaged_ancestor_fids
+
+    @functools.cached_property
+    def _damaged_ancestor_fids(self) -> BitMap64:
+        fids = union_bitmaps(damage.fids for damage in self._damage if damage.fids)
+        links = read_ancestor_links(functools.partial(read_links, self._view), fids)
+        return to_bitmap(links["parent_fid"])
+
     @functools.cached_property
     def _links(self) -> pl.DataFrame:
         return read_ancestor_links(functools.partial(read_links, self._view), self.fids)
+
+    @functools.cached_property
+    def _children(self) -> dict[int, list[tuple[int, int]]]:
+        """The FID and the point ID of each of `_links`, by parent FID."""
+        children = defaultdict(list)
+        links = self._view.lookup_entries(self._links)
+        for parent_fid, fid, point_id in links["parent_fid", "fid", "point_id"].iter_rows():
+            children[parent_fid].append((fid, point_id))
+        return children
+
+    @functools.cached_property
+    def _start_point_ids(self) -> dict[int, int]:
+        return dict(self._files["fid", "start_point_id"].iter_rows())
 
     @functools.cached_property
     def _inexact_fids(self) -> BitMap64:

@@ -1,0 +1,205 @@
+"""The tree of one point as recovery presents it.
+
+Entries that the point's path rules exclude are absent. Entries that are pending or damaged have
+an `omission`, so that no caller can take old or incomplete content for that of the cut.
+"""
+
+import enum
+import stat
+import threading
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    to_bitmap,
+    to_series,
+)
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import FidsyncError
+from fidsync.recovery.rules import PathRules
+from fidsync.recovery.tree import (
+    Inode,
+    PathNotFoundError,
+    batch_pages,
+    get_directory_fids,
+    is_invalid_entry,
+    iterate_inodes,
+    read_valid_inodes,
+    reject_entries,
+)
+from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.tables import ENTRIES, PARENTS
+from fidsync.repository.query.damage import (
+    drop_damaged_entries,
+    find_damaged_directories,
+    find_damaged_files,
+    find_damaged_inodes,
+    list_damage,
+)
+from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.query.resolution import lookup_names, split_path
+from fidsync.repository.query.view import View
+from fidsync.text import escape_text
+
+IS_AVAILABLE = pl.col("omission").is_null()
+
+
+class OmittedError(FidsyncError):
+    """A point lacks the content of a path."""
+
+
+class Omission(enum.StrEnum):
+    PENDING = "pending"
+    DAMAGED = "damaged in the backup"
+
+
+class Entry(NamedTuple):
+    name: bytes
+    fid: int
+    inode: Inode | None  # None if the attributes are omitted too.
+    omission: str | None
+
+    def get_inode(self) -> Inode:
+        if self.inode is None:
+            raise OmittedError(f"{escape_text(self.name or b'/')} is {self.omission}")
+        return self.inode
+
+
+class PointTree:
+    """Thread-safe."""
+
+    def __init__(self, view: View, *, applies_rules: bool = True) -> None:
+        self.view = view
+        self.point = view.point
+        self.rules = PathRules.from_view(view, self.point.exclude_patterns if applies_rules else [])
+        self.damage = list_damage(view)
+        self._pending = PendingTree(view)
+        self._rules_lock = threading.Lock()
+
+    def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
+        """Return a row for each FID, with `omission`. Omitted attributes are null."""
+        return self._read_inodes(fids, BitMap64())
+
+    def read_entries(self, entries: pl.DataFrame) -> pl.DataFrame:
+        """Return `parent_fid`, `name` and the `read_inodes` row of each included entry."""
+        entries = entries.select(ENTRY_SCHEMA.names())
+        reject_entries(entries.filter(is_invalid_entry()), "has an invalid name or FID")
+        inodes = self._read_inodes(to_bitmap(entries["fid"]), self._find_unconfirmed_fids(entries))
+        rows = entries.join(inodes, on="fid", how="left", maintain_order="left")
+        with self._rules_lock:
+            return rows.filter(~self.rules.match_entries(rows)) if self.rules.may_match else rows
+
+    def find_damaged_listings(self, directory_fids: BitMap64) -> BitMap64:
+        """Return the directories that may have lost entries."""
+        return find_damaged_directories(self.view, directory_fids)
+
+    def lookup_entry(self, parent: Entry, name: bytes) -> Entry | None:
+        if parent.inode is None:
+            return Entry(name, parent.fid, None, parent.omission)
+        if (fid := self.view.lookup_entry(parent.fid, name)) is None:
+            is_lost = self._may_be_lost(parent.fid, name)
+            return Entry(name, parent.fid, None, Omission.DAMAGED) if is_lost else None
+        entries = pl.DataFrame([(parent.fid, name, fid)], ENTRY_SCHEMA, orient="row")
+        return next(_iterate_entries(self.read_entries(entries)), None)
+
+    def resolve_path(self, path: bytes) -> Entry:
+        """Symlinks are not followed."""
+        root = self.read_inodes(BitMap64([ROOT_FID])).with_columns(name=pl.lit(b""))
+        entry, names = next(_iterate_entries(root)), split_path(path)
+        for name in names:
+            if child := self.lookup_entry(entry, name):
+                entry = child
+            elif len(lookup_names(self.view, names)) > len(names):
+                raise PathNotFoundError(
+                    f"{escape_text(path)} is excluded from point {self.point.point_id} by "
+                    f"paths.exclude = {self.point.exclude_patterns}"
+                )
+            else:
+                raise PathNotFoundError(
+                    f"{escape_text(path)} does not exist in point {self.point.point_id}; "
+                    "`fidsync history` lists the points that contain it"
+                )
+        return entry
+
+    def list_directory(self, fid: int, start: bytes = b"") -> Iterator[Entry]:
+        """Yield the entries from the name `start` on, sorted by name."""
+        for page in self.view.list_entries(BitMap64([fid]), (fid, start)):
+            yield from _iterate_entries(self.read_entries(page))
+
+    def walk_directories(
+        self,
+        directory_fids: BitMap64,
+        select_directories: Callable[[BitMap64], BitMap64] = lambda fids: fids,
+    ) -> Iterator[pl.DataFrame]:
+        """Yield the `read_entries` rows of everything below `directory_fids`, parents first.
+
+        After each batch, `select_directories` chooses its subdirectories to descend into.
+        """
+        visited_fids = directory_fids.copy()
+        while directory_fids:
+            next_fids = BitMap64()
+            for entries in batch_pages(self.view.list_entries(directory_fids)):
+                rows = self.read_entries(entries)
+                fids = get_directory_fids(rows)
+                is_repeated = pl.col("fid").is_duplicated() | is_in_bitmap(fids & visited_fids)
+                repeated = rows.filter(has_file_type(stat.S_IFDIR)).filter(is_repeated)
+                reject_entries(repeated, "is a second link to a directory")
+                visited_fids |= fids
+                yield rows
+                next_fids |= select_directories(fids)
+            directory_fids = next_fids
+
+    def _read_inodes(self, fids: BitMap64, unconfirmed_fids: BitMap64) -> pl.DataFrame:
+        view, pending_fids = self.view, self._pending.fids & fids
+        if not self.damage and not pending_fids:
+            return read_valid_inodes(view, fids).with_columns(omission=pl.lit(None, pl.String))
+        damaged_fids = unconfirmed_fids | find_damaged_inodes(view, fids)
+        inodes = read_valid_inodes(view, fids - damaged_fids - self._pending.unread_fids)
+        has_data = has_file_type(stat.S_IFREG) & (pl.col("size") > 0)
+        damaged_fids |= find_damaged_files(view, to_bitmap(inodes.filter(has_data)["fid"]))
+        rows = to_series(fids).to_frame().join(inodes, "fid", "left", maintain_order="left")
+        return rows.with_columns(
+            omission=pl.when(is_in_bitmap(damaged_fids))
+            .then(pl.lit(Omission.DAMAGED.value))
+            .when(is_in_bitmap(pending_fids))
+            .then(pl.lit(Omission.PENDING.value))
+        )
+
+    def _may_be_lost(self, parent_fid: int, name: bytes) -> bool:
+        return any(
+            damage.table == ENTRIES.name
+            and damage.first_row_key <= (parent_fid, name) <= damage.last_row_key
+            for damage in self.damage
+        ) and bool(self.find_damaged_listings(BitMap64([parent_fid])))
+
+    def _find_unconfirmed_fids(self, entries: pl.DataFrame) -> BitMap64:
+        """Return the FIDs of the `entries` that a lost row may have removed or replaced."""
+        if not self.damage:
+            return BitMap64()
+        intact = drop_damaged_entries(self.view, self.view.lookup_entries(entries))
+        entries = entries.join(intact, ENTRIES.key_columns, "anti")
+        fids = to_bitmap(entries["fid"])
+        if not self.view.manifest.has_parent_index or list_damage(self.view, PARENTS):
+            return fids
+        # The parent index has every link. If it has no more than the inode counts, none is stale.
+        hints = self.view.read_rows(PARENTS, fids)
+        link_count = pl.when(has_file_type(stat.S_IFDIR)).then(1).otherwise("link_count")
+        links = hints.join(self.view.read_inodes(fids), "fid")
+        links = links.filter(pl.len().over("fid") == link_count)
+        return to_bitmap(entries.join(links, PARENTS.key_columns, "anti")["fid"])
+
+
+def is_damaged(manifest: Manifest, point: Point) -> bool:
+    return any(damage.affects_point(point.epoch, point.point_id) for damage in manifest.damage)
+
+
+def _iterate_entries(rows: pl.DataFrame) -> Iterator[Entry]:
+    columns = zip(rows["name"], iterate_inodes(rows), rows["omission"], strict=True)
+    for name, inode, omission in columns:
+        yield Entry(name, inode.fid, inode if inode.mode is not None else None, omission)

@@ -1,0 +1,68 @@
+"""Applying path patterns to entries, which have a parent FID but no path."""
+
+import functools
+import stat
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Self
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import LinkReader, read_ancestor_links
+from fidsync.changelog.columns import has_file_type, to_bitmap
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.patterns import Matcher, compile_patterns
+from fidsync.repository.query.links import read_links
+from fidsync.repository.query.view import View
+
+
+class PathRules:
+    """Remembers the matcher of each directory that it has seen. Not thread-safe."""
+
+    def __init__(self, root_fid: int, root_matcher: Matcher, link_reader: LinkReader) -> None:
+        self.may_match = root_matcher.may_match
+        self._root = root_fid, root_matcher
+        self._read_links = link_reader
+        # There are few distinct matchers, so this takes about a byte per directory.
+        self._directory_fids = defaultdict(BitMap64, {root_matcher: BitMap64([root_fid])})
+
+    @classmethod
+    def from_view(cls, view: View, patterns: Sequence[str]) -> Self:
+        return cls(ROOT_FID, compile_patterns(patterns), functools.partial(read_links, view))
+
+    def match_entries(self, rows: pl.DataFrame) -> pl.Series:
+        """Return whether each entry matches. `rows` also has the `mode` of its inode."""
+        if not self.may_match:
+            return pl.repeat(False, rows.height, eager=True)
+        matchers, results = self.find_matchers(to_bitmap(rows["parent_fid"])), []
+        entries = rows.select("parent_fid", "name", "fid", has_file_type(stat.S_IFDIR))
+        for parent_fid, name, fid, is_directory in entries.iter_rows():
+            if is_directory:
+                matcher = matchers[parent_fid].enter_directory(name)
+                self._directory_fids[matcher].add(fid)
+                results.append(matcher.is_matched)
+            else:
+                results.append(matchers[parent_fid].matches_name(name))
+        return pl.Series(results, dtype=pl.Boolean)
+
+    def find_matchers(self, fids: BitMap64) -> dict[int, Matcher]:
+        """Return the matcher of each directory. Nothing matches in one that has no path."""
+        matchers = {
+            fid: matcher
+            for matcher, known_fids in self._directory_fids.items()
+            for fid in known_fids & fids
+        }
+        if unknown_fids := fids - BitMap64(matchers):
+            matchers |= dict.fromkeys(unknown_fids, compile_patterns([]))
+            children = defaultdict(list)
+            for parent_fid, *child in read_ancestor_links(self._read_links, unknown_fids).rows():
+                children[parent_fid].append(child)
+            stack = [self._root]
+            while stack:
+                fid, matcher = stack.pop()
+                matchers[fid] = matcher
+                self._directory_fids[matcher].add(fid)
+                for name, child_fid in children.pop(fid, ()):
+                    stack.append((child_fid, matcher.enter_directory(name)))
+        return matchers

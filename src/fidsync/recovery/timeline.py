@@ -1,0 +1,127 @@
+"""A file system with one directory for each retained recovery point.
+
+It runs for months, so it pins no manifest. A read that garbage collection overtakes is repeated
+on the newest one.
+"""
+
+import errno
+import functools
+import stat
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import FidsyncError
+from fidsync.recovery.filesystem import FileSystem
+from fidsync.recovery.point import Entry, OmittedError, PointTree
+from fidsync.recovery.times import format_time
+from fidsync.recovery.tree import Inode
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.repository import Repository
+
+LATEST_NAME = "latest"
+
+_REFRESH_SECONDS = 1
+_MAX_ATTEMPT_COUNT = 3
+_CACHED_TREE_COUNT = 64
+_INODE_NUMBER_MULTIPLIER = 0x9E3779B97F4A7C15  # Spreads point IDs evenly over 64 bits.
+
+T = TypeVar("T")
+
+_format_name = functools.lru_cache(100_000)(format_time)
+
+
+class _Timeline:
+    """The recovery points of one manifest, by directory name."""
+
+    def __init__(self, repository: Repository, manifest: Manifest) -> None:
+        self.sequence = manifest.sequence
+        self.point_ids: dict[str, int] = {}
+        self.time_ns = 0
+        for point in repository.catalog.list_points(manifest):
+            if point.is_complete:
+                self.time_ns = point.first_cut_time_ns
+                self.point_ids[_format_name(self.time_ns)] = point.point_id
+        self.open_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
+            lambda point_id: PointTree(repository.open_view(manifest, point_id))
+        )
+
+
+class TimelineFileSystem(FileSystem):
+    def __init__(self, repository: Repository, on_mounted: Callable[[], None]) -> None:
+        super().__init__(repository.store, on_mounted)
+        self.mount_options = dict.fromkeys(["attr_timeout", "entry_timeout"], _REFRESH_SECONDS)
+        self.mount_options["fsname"] = "fidsync-points"
+        self._repository = repository
+        self._lock = threading.Lock()
+        _, self._timeline = repository.chain.apply_to_newest(
+            functools.partial(_Timeline, repository)
+        )
+        self._refresh_time = time.monotonic()
+
+    def _get_timeline(self, max_age_seconds: float = _REFRESH_SECONDS) -> _Timeline:
+        def update_timeline(manifest: Manifest) -> None:
+            if manifest.sequence != self._timeline.sequence:
+                self._timeline = _Timeline(self._repository, manifest)
+
+        with self._lock:
+            if time.monotonic() - self._refresh_time >= max_age_seconds:
+                self._repository.chain.apply_to_newest(update_timeline)
+                self._refresh_time = time.monotonic()
+            return self._timeline
+
+    def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
+        name, _, point_path = path[1:].partition("/")
+        timeline, attempt_count = self._get_timeline(), 0
+        while name in timeline.point_ids:
+            try:
+                return query(timeline.open_tree(timeline.point_ids[name]), f"/{point_path}")
+            except FidsyncError as error:
+                attempt_count += 1
+                if isinstance(error, OmittedError) or attempt_count == _MAX_ATTEMPT_COUNT:
+                    raise
+                failed, timeline = timeline, self._get_timeline(max_age_seconds=0)
+                if timeline is failed:
+                    raise
+        raise OSError(errno.ENOENT, path)
+
+    def _get_inode_number(self, path: str, fid: int) -> int:
+        """Versions of a file need distinct numbers, or `diff` and `cp -a` take them for links."""
+        point_id = self._timeline.point_ids.get(path[1:].partition("/")[0], 0)
+        return (fid + point_id * _INODE_NUMBER_MULTIPLIER) % (1 << 64)
+
+    def _resolve_path(self, path: str) -> Entry:
+        if path == "/":
+            return self._create_entry("", 1, stat.S_IFDIR | 0o555, None)
+        if path == f"/{LATEST_NAME}" and (point_ids := self._get_timeline().point_ids):
+            target = next(reversed(point_ids)).encode()
+            return self._create_entry(LATEST_NAME, 2, stat.S_IFLNK | 0o777, target)
+        return super()._resolve_path(path)
+
+    def _list_children(self, path: str) -> Iterator[Entry]:
+        if path != "/":
+            yield from super()._list_children(path)
+        elif names := self._get_timeline().point_ids:
+            yield from (self._create_entry(name, ROOT_FID, stat.S_IFDIR, None) for name in names)
+            yield self._resolve_path(f"/{LATEST_NAME}")
+
+    def _create_entry(self, name: str, fid: int, mode: int, symlink_target: bytes | None) -> Entry:
+        time_ns = self._get_timeline().time_ns
+        inode = Inode(
+            fid=fid,
+            mode=mode,
+            uid=0,
+            gid=0,
+            link_count=1,
+            size=len(symlink_target or b""),
+            device=0,
+            atime_ns=time_ns,
+            mtime_ns=time_ns,
+            ctime_ns=time_ns,
+            data_version=0,
+            symlink_target=symlink_target,
+            xattrs=None,
+        )
+        return Entry(name.encode(), fid, inode, None)
