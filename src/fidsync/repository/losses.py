@@ -42,7 +42,7 @@ def remove_lost_objects(catalog: Catalog, manifest: Manifest, keys: Set[str]) ->
         point_ids = page.min_point_id, manifest.last_point_id
         damage.append(describe_unknown_rows(page.key, table, epoch, *point_ids))
     if lost_pages or any(run.table == PARENTS.name for run in runs):
-        manifest = replace(manifest, has_parent_index=False)
+        manifest = replace(manifest, has_parent_index=False, parent_index_cursor=None)
     return add_damage(catalog, catalog.remove_runs(manifest, keys), damage)
 
 

@@ -14,7 +14,7 @@ from fidsync.repository.format.manifest import Reference, generate_key
 from fidsync.repository.store.base import Store, compute_checksum
 from fidsync.repository.store.redundancy import LOSS_ERRORS, get_redundant, put_redundant
 
-MAX_INLINE_BYTES = 1 << 40  # A manifest has at most about 150 bitmaps of FIDs.
+MAX_INLINE_BYTES = 2048  # A manifest has at most about 150 bitmaps of FIDs.
 
 _CACHED_FID_COUNT = 50_000_000
 _CACHE_SECONDS = 60

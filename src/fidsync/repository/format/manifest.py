@@ -16,6 +16,7 @@ from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.pending import Backfill, PendingState
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run, UInt63
+from fidsync.repository.format.tables import Key
 
 FORMAT_VERSION = 2
 DATA_PREFIX = "data/"
@@ -155,6 +156,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     compactions: list[Compaction] = []
     unmatched_delete_count: int = 0  # Found by compaction since the last full comparison.
     has_parent_index: bool = True  # Otherwise `parents` may lack rows, until it is rebuilt.
+    parent_index_cursor: Key | None = None  # During its rebuild, the next epoch and `entries` key.
     damage: list[Damage] = []
     # The points whose page was lost, until `fidsync verify --repair` acknowledges them.
     lost_point_ids: BitMap64 = msgspec.field(default_factory=BitMap64)
