@@ -1,6 +1,7 @@
 """The TOML configuration that all nodes and commands share."""
 
 import os
+import re
 import tomllib
 from collections import Counter
 from collections.abc import Sequence
@@ -19,6 +20,7 @@ SecondsOrZero = Annotated[float, msgspec.Meta(ge=0, le=_MAX_SECONDS)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
 NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 
+KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 
 # A relative value of these keys starts at the directory of the configuration file.
@@ -33,6 +35,10 @@ class TlsConfig(Section, frozen=True):
     ca_file: str
     certificate_file: str
     key_file: str
+
+
+class EncryptionConfig(Section, frozen=True):
+    key_file: str | None = None
 
 
 class NodeConfig(Section, frozen=True):
@@ -113,6 +119,7 @@ class Config(Section, frozen=True):
     backup_tls: TlsConfig
     senders: list[NodeConfig] = []
     receivers: list[NodeConfig] = []
+    encryption: EncryptionConfig = EncryptionConfig()
     replication: ReplicationConfig = ReplicationConfig()
     paths: PathsConfig = PathsConfig()
     retention: RetentionConfig = RetentionConfig()
@@ -150,19 +157,33 @@ def find_node(nodes: Sequence[NodeT], name: str) -> NodeT:
 
 
 def parse_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
+    match = re.fullmatch(r"\[?([^\s\0\[\]]+)\]?:([0-9]{1,5})", address)
+    if not match or int(match[2]) > 65535:
         raise ConfigurationError(f"address {address!r} is not of the form HOST:PORT")
-    return host.strip("[]"), int(port)
+    try:
+        match[1].encode("idna")  # As the socket module does.
+    except UnicodeError as error:
+        raise ConfigurationError(f"address {address!r} has an invalid host: {error}") from error
+    return match[1], int(match[2])
 
 
 def load_config(path: Path) -> Config:
-    """A host that has only the backup site's key uses it for calls to the primary site too."""
+    """Read the configuration of this process, and export its key file.
+
+    A host that has only the backup site's key uses it for calls to the primary site too.
+    """
     config = parse_config(read_settings(path), path)
+    export_key_file(config)
     has_primary_key = os.path.exists(config.primary_tls.key_file)
     if not has_primary_key and os.path.exists(config.backup_tls.key_file):
         return msgspec.structs.replace(config, primary_tls=config.backup_tls)
     return config
+
+
+def export_key_file(config: Config) -> None:
+    """Make `open_store` use the configured key, in this process and its workers."""
+    if config.encryption.key_file:
+        os.environ[KEY_FILE_VARIABLE] = config.encryption.key_file
 
 
 def read_settings(path: Path) -> dict[str, Any]:
@@ -191,7 +212,9 @@ def _resolve_paths(value: Any, base_directory: Path, key: str = "") -> Any:
     if isinstance(value, dict):
         return {key: _resolve_paths(item, base_directory, key) for key, item in value.items()}
     if isinstance(value, list):
-        return [_resolve_paths(item, base_directory) for item in value]
+        return [_resolve_paths(item, base_directory, key) for item in value]
+    if isinstance(value, str) and "\0" in value:
+        raise ConfigurationError(f"{key} {value!r} contains a NUL character")
     if isinstance(value, str) and key in _PATH_KEYS:
         return resolve_location(value, base_directory)
     return value

@@ -2,9 +2,13 @@
 
 import os
 import signal
+from pathlib import Path
+
+import msgspec
 
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import LustreConfig, find_node, load_config
+from fidsync.deployment.ownership import require_root_ownership
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.logs import configure_logging
 from fidsync.rpc.server import Server
@@ -19,6 +23,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     node = find_node(config.source.agents, name)
     if os.geteuid() != 0:
         raise ConfigurationError("an agent must run as root, to create and mount snapshots")
+    for path in (config_path, *msgspec.structs.astuple(config.primary_tls)):
+        require_root_ownership(Path(path))
     configure_logging(name)
     handlers = create_handlers(config.source.file_system, RUNTIME_DIRECTORY)
     Server(node.listen_address or node.address, config.primary_tls, handlers)

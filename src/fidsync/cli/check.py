@@ -4,7 +4,7 @@ import typer
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import ExitCode, print_json, print_table
-from fidsync.config import parse_config, read_settings
+from fidsync.config import export_key_file, parse_config, read_settings
 from fidsync.deployment.checks import Site, check_deployment, has_error
 
 
@@ -20,6 +20,7 @@ def run_command(
     The exit code is 3 if a test finds an error. Warnings do not change it.
     """
     config = parse_config(read_settings(config_path), config_path)  # Substitutes no key.
+    export_key_file(config)
     findings = check_deployment(config, [site] if site else ["primary", "backup"])
     if as_json:
         print_json(findings)

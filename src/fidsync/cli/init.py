@@ -4,11 +4,13 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.output import print_line
+from fidsync.cli.parsing import require_utf8
 from fidsync.cluster.certificates import create_certificates
 from fidsync.config import resolve_location
-from fidsync.deployment.template import SourceType, render_config
+from fidsync.deployment.template import KEY_FILE_NAME, SourceType, render_config
 from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
+from fidsync.repository.store.keyring import create_key_file
 
 
 def run_command(
@@ -22,14 +24,24 @@ def run_command(
             metavar="URL", help="A directory or s3://BUCKET/PREFIX.", show_default="DIR/repository"
         ),
     ] = None,
+    is_encrypted: Annotated[
+        bool, typer.Option("--encrypt", help=f"Encrypt the repository with DIR/{KEY_FILE_NAME}.")
+    ] = False,
 ) -> None:
     """Write a commented DIR/fidsync.toml, and the certificates of both sites to DIR/tls."""
     config_path, tls_directory = directory / "fidsync.toml", directory / "tls"
-    for path in (config_path, tls_directory):
+    key_path = directory / KEY_FILE_NAME
+    for path in (config_path, tls_directory, key_path):
         if path.exists():
             raise ConfigurationError(f"{path} exists; choose another directory")
     location = resolve_location(repository, Path.cwd()) if repository else "repository"
+    require_utf8("--repository", location)
     create_certificates(tls_directory)
-    write_file_atomically(config_path, render_config(source_type, location).encode())
+    write_file_atomically(config_path, render_config(source_type, location, is_encrypted).encode())
     print_line(f"Wrote {config_path} and the certificates in {tls_directory}.")
+    if is_encrypted:
+        create_key_file(key_path)
+        print_line(
+            f"Wrote {key_path}. Keep a copy outside both sites: no restore works without it."
+        )
     print_line(f"Edit the file, start the nodes, and run: fidsync check -c {config_path}")

@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.output import ExitCode, print_error
+from fidsync.cli.parsing import StrictCommand
 from fidsync.errors import ConfigurationError, FidsyncError
 
 # Help panel to command to summary. A name that prefixes other names is a command group.
@@ -49,6 +50,9 @@ COMMANDS = {
         "hold": "Exempt a recovery point from retention.",
         "release": "Remove a hold.",
         "prune": "Apply the retention policy now.",
+        "key": "Replace the key file of an encrypted repository.",
+        "key add": "Create another key file that opens the repository.",
+        "key revoke-others": "Make the configured key file the only one that opens it.",
     },
     "Simulation": {
         "cluster": "Run both sites as processes on this host.",
@@ -79,11 +83,12 @@ def create_app(arguments: list[str]) -> typer.Typer:
                 app.add_typer(groups[name], name=name, help=summary, rich_help_panel=panel)
                 continue
             register = groups[group_name].command(
-                command_name, short_help=summary, rich_help_panel=panel
+                command_name, cls=StrictCommand, short_help=summary, rich_help_panel=panel
             )
             words = name.split()
             if [word for word in arguments if word != "--"][: len(words)] == words:
-                register(importlib.import_module(f"fidsync.cli.{'_'.join(words)}").run_command)
+                module_name = "_".join(words).replace("-", "_")
+                register(importlib.import_module(f"fidsync.cli.{module_name}").run_command)
             else:
                 register(lambda: None)
     return app

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import shlex
 import stat
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,13 +14,13 @@ from typing import Literal
 import msgspec
 
 from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig, TlsConfig
-from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.receiver.messages import GetManifest
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+from fidsync.receiver.messages import GetManifest, ReplicationState
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.publication import check_source
 from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
-from fidsync.rpc.protocol import Ping, create_tls_context
+from fidsync.rpc.protocol import Ping, ProtocolVersionError, create_tls_context
 from fidsync.rpc.tls import read_expiry_time
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.checks import list_setup_problems
@@ -30,6 +31,7 @@ Result = Literal["ok", "warning", "error"]
 _EXPIRY_WARNING = timedelta(days=60)
 _RENEWAL_REMEDY = "run `fidsync init` in a new directory, and install its tls/ at both sites"
 _CONCURRENT_CALL_COUNT = 64
+_DEADLINE_SECONDS = 30.0
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -84,14 +86,20 @@ def _check_tls(site: Site, tls: TlsConfig) -> Iterator[Finding]:
         yield Finding("warning", subject, description, _RENEWAL_REMEDY)
     else:
         yield Finding("ok", subject, description)
-    if os.stat(tls.key_file).st_mode & stat.S_IRWXO:
+    yield from _check_key_mode(subject, tls.key_file)
+
+
+def _check_key_mode(subject: str, path: str) -> Iterator[Finding]:
+    if os.stat(path).st_mode & stat.S_IRWXO:
         description = "every user can read the key, and with it all files of the backup"
-        yield Finding("error", subject, description, f"run `chmod 600 {tls.key_file}`")
+        yield Finding("error", subject, description, f"run `chmod o= {shlex.quote(path)}`")
 
 
 def _ping_node(tls: TlsConfig, node: NodeConfig | SimulatorNodeConfig) -> Finding:
     try:
-        Client(node.address, tls).call(Ping())
+        Client(node.address, tls).call(Ping(), _DEADLINE_SECONDS)
+    except ProtocolVersionError as error:
+        return Finding("error", node.name, str(error))
     except FidsyncError as error:
         remedy = "start the node, open its port in the firewall, and give it the same ca_file"
         return Finding("error", node.name, str(error), remedy)
@@ -105,17 +113,21 @@ def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterat
     yield from pings
     reachable_names = {ping.subject for ping in pings if ping.result == "ok"}
 
-    manifests: dict[str, Manifest] = {}
+    manifests: dict[str, Manifest | ReplicationState] = {}
     for node in config.receivers:
         if node.name in reachable_names:
             try:
-                manifests[node.name] = Client(node.address, tls).call(GetManifest())
+                manifests[node.name] = Client(node.address, tls).call(
+                    GetManifest(), _DEADLINE_SECONDS
+                )
             except FidsyncError as error:
                 yield _describe_failure(node.name, error, "give it access to the repository")
     if "backup" in sites:
         try:
             manifests["this host"] = _probe_repository(config.repository)
             yield Finding("ok", "repository", f"{config.repository} is readable and writable")
+            if config.encryption.key_file:
+                yield from _check_key_mode("encryption", config.encryption.key_file)
         except FidsyncError as error:
             remedy = "start a receiver, which creates it, and run this command as the same user"
             yield _describe_failure("repository", error, remedy)
@@ -128,6 +140,8 @@ def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterat
 
 
 def _describe_failure(subject: str, error: FidsyncError, access_remedy: str) -> Finding:
+    if isinstance(error, ConfigurationError):  # Its message has the remedy.
+        return Finding("error", subject, str(error))
     is_corrupt = isinstance(error, CorruptDataError)
     remedy = 'follow "Corrupt newest manifest" in the runbook' if is_corrupt else access_remedy
     return Finding("error", subject, str(error), remedy)
@@ -135,14 +149,16 @@ def _describe_failure(subject: str, error: FidsyncError, access_remedy: str) -> 
 
 def _probe_repository(url: str) -> Manifest:
     repository = Repository.open(url)
-    repository.store.initialize()  # Fails unless the store honors create-if-absent.
+    repository.store.initialize()  # Refuses an unsafe S3 server or NFS mount.
     key = f"check-{secrets.token_hex(8)}"
     repository.store.put(key, b"check")
     repository.store.delete(key)
     return repository.read_manifest()
 
 
-def _check_source(config: Config, manifests: list[Manifest]) -> Iterator[Finding]:
+def _check_source(
+    config: Config, manifests: list[Manifest | ReplicationState]
+) -> Iterator[Finding]:
     try:
         if isinstance(config.source, LustreConfig):
             for problem in list_setup_problems(config):

@@ -10,6 +10,8 @@ from fidsync.config import ReplicationConfig
 
 SourceType = Literal["lustre", "simulator"]
 
+KEY_FILE_NAME = "repository.key"
+
 # Lustre's barrier and ZFS snapshots take seconds.
 _LUSTRE_TIMEOUTS = {
     "barrier_timeout_seconds": 10.0,
@@ -18,7 +20,7 @@ _LUSTRE_TIMEOUTS = {
 }
 
 
-def render_config(source_type: SourceType, repository: str) -> str:
+def render_config(source_type: SourceType, repository: str, is_encrypted: bool = False) -> str:
     defaults = ReplicationConfig()
     timeouts = [
         f"{key} = {value}" if source_type == "lustre" else f"# {key} = {getattr(defaults, key)}"
@@ -26,6 +28,7 @@ def render_config(source_type: SourceType, repository: str) -> str:
     ]
     return _load_template("fidsync").substitute(
         repository=json.dumps(repository, ensure_ascii=False),  # Also a TOML string.
+        key_file=f'{"" if is_encrypted else "# "}key_file = "{KEY_FILE_NAME}"',
         source=_load_template(source_type).substitute(identity=uuid.uuid4()),
         timeouts="\n".join(timeouts),
     )

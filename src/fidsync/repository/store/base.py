@@ -2,16 +2,19 @@
 
 import abc
 import itertools
+import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from blake3 import blake3
 
+from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.encoding import Buffer
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.files import TEMPORARY_SUFFIX
 
 HASH_BYTES = 16
+ENCRYPTION_MAGIC = b"FIDSENC1"  # The start of every encrypted object.
 
 ObjectRange = tuple[str, int, int]  # Key, offset and length.
 
@@ -58,6 +61,10 @@ class Store(abc.ABC):
         """Like `get_range` for many small ranges, at a lower cost for each."""
         return list(itertools.starmap(self.get_range, ranges))
 
+    def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
+        """Like `get_ranges`, but a range that starts within its object may pass the end."""
+        return [self.get(key)[offset : offset + length] for key, offset, length in ranges]
+
     @abc.abstractmethod
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
         """Yield the keys above `start_after` that have `prefix`, also those of unfinished writes.
@@ -81,7 +88,19 @@ class Store(abc.ABC):
 
 
 def open_store(url: str) -> Store:
-    """Open a directory path or an `s3://bucket/prefix` URL, without accessing it."""
+    """Open a directory path or an `s3://bucket/prefix` URL, without accessing it.
+
+    Like the S3 credentials, the key file is named in the environment, which workers inherit.
+    """
+    store = _open_backend(url)
+    if key_path := os.environ.get(KEY_FILE_VARIABLE):
+        from fidsync.repository.store.encrypted import EncryptedStore
+
+        return EncryptedStore(store, Path(key_path).absolute())
+    return store
+
+
+def _open_backend(url: str) -> Store:
     # The backends import this module.
     if url.startswith("s3://"):
         from fidsync.repository.store.s3 import S3Store
@@ -93,6 +112,15 @@ def open_store(url: str) -> Store:
     from fidsync.repository.store.directory import DirectoryStore
 
     return DirectoryStore(Path(path).absolute())
+
+
+def require_plaintext(data: Buffer) -> None:
+    """Distinguish an object that was read without its key from a corrupt one."""
+    if data[: len(ENCRYPTION_MAGIC)] == ENCRYPTION_MAGIC:
+        raise ConfigurationError(
+            "the repository is encrypted; name its key file in encryption.key_file of the "
+            f"configuration, or in the environment variable {KEY_FILE_VARIABLE}"
+        )
 
 
 def validate_key(key: str) -> str:

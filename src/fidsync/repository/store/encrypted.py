@@ -1,0 +1,137 @@
+"""Authenticated encryption of every object of another store.
+
+An object is `ENCRYPTION_MAGIC` and a sequence of AES-256-GCM segments: salt, ciphertext and tag.
+
+- The AES key derives from the master key, the salt and the object's key, so objects cannot be
+  exchanged. The salt is random for each write, so no nonce is used twice with one AES key.
+- The nonce is the segment's index, so segments cannot be reordered.
+- Exactly the last segment is shorter than the others, so an object cannot be truncated.
+- Each segment repeats the salt, so reading a range takes one request.
+"""
+
+import hmac
+import secrets
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from fidsync.encoding import Buffer
+from fidsync.errors import CorruptDataError
+from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectRange, Store, validate_range
+from fidsync.repository.store.keyring import Keyring
+from fidsync.repository.store.redundancy import COPY_PREFIX
+from fidsync.repository.store.reserve import RESERVE_PREFIX
+
+_SALT_BYTES = 16
+_NONCE_BYTES = 12
+_OVERHEAD_BYTES = _SALT_BYTES + 16
+_MAX_OBJECT_BYTES = 1 << 40
+
+
+def _get_segment_bytes(key: str) -> int:
+    """Large segments cost less per byte, and small ones less per lookup (journal/encryption.md)."""
+    return 128 << 10 if key.endswith(".pack") else 16 << 10
+
+
+class EncryptedStore(Store):
+    def __init__(self, store: Store, key_path: Path) -> None:
+        self.url = store.url
+        self.keyring = Keyring(store, key_path)
+        self._store = store
+
+    def initialize(self) -> None:
+        self._store.initialize()
+        self.keyring.initialize()
+
+    def put(self, key: str, data: Buffer) -> None:
+        self._store.put(key, self._encrypt_object(key, data))
+
+    def create(self, key: str, data: Buffer) -> bool:
+        return self._store.create(key, self._encrypt_object(key, data))
+
+    def fsync_object(self, key: str) -> None:
+        self._store.fsync_object(key)
+
+    def get(self, key: str) -> bytes:
+        stored = self._store.get(key)
+        if key.startswith(RESERVE_PREFIX):  # The directory store writes these itself.
+            return stored
+        segments = memoryview(stored)[len(ENCRYPTION_MAGIC) :]
+        data = self._decrypt_segments(key, 0, segments)
+        has_last_segment = len(segments) % (_get_segment_bytes(key) + _OVERHEAD_BYTES)
+        if not (stored.startswith(ENCRYPTION_MAGIC) and has_last_segment):
+            raise CorruptDataError(f"object {key} is corrupt: it is truncated or not encrypted")
+        return data
+
+    def get_range(self, key: str, offset: int, length: int) -> bytes:
+        return self.get_ranges([(key, offset, length)])[0]
+
+    def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
+        stored_ranges = [_locate_segments(*object_range) for object_range in ranges]
+        replies = self._store.get_clipped_ranges(stored_ranges)
+        results = []
+        for (key, offset, length), segments in zip(ranges, replies, strict=True):
+            first_index, start = divmod(offset, _get_segment_bytes(key))
+            data = self._decrypt_segments(key, first_index, memoryview(segments))
+            validate_range(key, offset, length, offset - start + len(data))
+            results.append(data[start : start + length])
+        return results
+
+    def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
+        return self._store.scan_keys(prefix, start_after)
+
+    def delete(self, key: str) -> None:
+        self._store.delete(key)
+
+    def delete_objects(self, keys: Sequence[str]) -> None:
+        self._store.delete_objects(keys)
+
+    def _create_cipher(self, key: str, salt: bytes) -> AESGCM:
+        # An operator can replace a damaged object with its second copy.
+        context = salt + key.removeprefix(COPY_PREFIX).encode()
+        return AESGCM(hmac.digest(self.keyring.get_master_key(), context, "sha256"))
+
+    def _encrypt_object(self, key: str, data: Buffer) -> bytearray:
+        salt = secrets.token_bytes(_SALT_BYTES)
+        cipher = self._create_cipher(key, salt)
+        plaintext, segment_bytes = memoryview(data).cast("B"), _get_segment_bytes(key)
+        offsets = range(0, len(plaintext) + 1, segment_bytes)
+        stored = bytearray(len(ENCRYPTION_MAGIC) + len(plaintext) + len(offsets) * _OVERHEAD_BYTES)
+        stored[: len(ENCRYPTION_MAGIC)] = ENCRYPTION_MAGIC
+        remaining = memoryview(stored)[len(ENCRYPTION_MAGIC) :]
+        for index, offset in enumerate(offsets):
+            part = plaintext[offset : offset + segment_bytes]
+            end = len(part) + _OVERHEAD_BYTES
+            remaining[:_SALT_BYTES] = salt
+            cipher.encrypt_into(
+                index.to_bytes(_NONCE_BYTES), part, salt, remaining[_SALT_BYTES:end]
+            )
+            remaining = remaining[end:]
+        return stored
+
+    def _decrypt_segments(self, key: str, first_index: int, segments: memoryview) -> bytes:
+        cipher = self._create_cipher(key, bytes(segments[:_SALT_BYTES]))
+        stored_bytes = _get_segment_bytes(key) + _OVERHEAD_BYTES
+        parts = []
+        for index, offset in enumerate(range(0, len(segments), stored_bytes), first_index):
+            salt = segments[offset : offset + _SALT_BYTES]
+            ciphertext = segments[offset + _SALT_BYTES : offset + stored_bytes]
+            try:
+                parts.append(cipher.decrypt(index.to_bytes(_NONCE_BYTES), ciphertext, salt))
+            except InvalidTag:
+                raise CorruptDataError(
+                    f"object {key} is corrupt: segment {index} fails authentication"
+                ) from None
+        return b"".join(parts)
+
+
+def _locate_segments(key: str, offset: int, length: int) -> ObjectRange:
+    """Return the stored range of the segments that contain a range of the plaintext."""
+    validate_range(key, offset, length, _MAX_OBJECT_BYTES)
+    segment_bytes = _get_segment_bytes(key)
+    stored_bytes = segment_bytes + _OVERHEAD_BYTES
+    first_index, last_index = offset // segment_bytes, (offset + length - 1) // segment_bytes
+    start = len(ENCRYPTION_MAGIC) + first_index * stored_bytes
+    return key, start, (last_index - first_index + 1) * stored_bytes
