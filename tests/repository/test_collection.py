@@ -15,10 +15,10 @@ from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance import collector, ledger, listing
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
-from fidsync.repository.maintenance.repair import repair_packs
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.redundancy import failed_keys
 from tests.repository.model import (
     KEEP_NOTHING,
     History,
@@ -273,19 +273,13 @@ def test_packs_of_a_damaged_run_are_kept_and_the_damage_is_reported(repository):
     assert tasks.collect_garbage().deleted_count == 0
 
 
-def test_damaged_chunk_survives_repacking_until_it_is_repaired(repository):
-    state = delete_files(repository, publish_files(repository, range(6)), range(3))
-    with repository.open_point() as view:
-        expected_hash = read_table(view, CHUNKS)["hash"][-1]
+def test_damaged_chunk_stays_in_its_pack_and_is_reported(repository):
+    delete_files(repository, publish_files(repository, range(6)), range(3))
     [path] = list_packs(repository)
-    path.write_bytes(path.read_bytes()[:-1])
-    pack_keys = [str(path.relative_to(repository.store.url))]
+    os.truncate(path, path.stat().st_size - FILE_BYTES // 2)
+    pack_key = str(path.relative_to(repository.store.url))
     reclaim_space(repository)
-    repair_packs(repository, pack_keys, lambda _: b"other data")
-    with pytest.raises(CorruptDataError, match=pack_keys[0]):
+    assert path.exists()
+    assert pack_key in failed_keys
+    with pytest.raises(CorruptDataError, match=pack_key):
         read_newest_state(repository)
-
-    repair_packs(repository, pack_keys, {expected_hash: state.chunks[5, 0]}.__getitem__)
-    reclaim_space(repository)
-    assert read_newest_state(repository) == state
-    assert not path.exists()

@@ -13,6 +13,7 @@ from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, ErrorReporter
 from fidsync.receiver.node import Receiver
+from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.repository import Repository
 from fidsync.rpc.server import reduce_thread_switch_interval
@@ -28,8 +29,17 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     )
     reduce_thread_switch_interval()
     receiver = Receiver(config, node)
+    threading.Thread(target=_follow_clock, args=[receiver.repository], daemon=True).start()
     start_monitoring(config, node)
     receiver.run(BackupObserver(receiver.repository).handlers, maintenance.supervise_process)
+
+
+def _follow_clock(repository: Repository) -> None:
+    """The repository clock loses the time for which a new manifest stays unread."""
+    while True:
+        time.sleep(MAX_CLOCK_LEAD_NS / 2e9)
+        with contextlib.suppress(FidsyncError):  # The maintenance process reports it.
+            repository.chain.read_newest()
 
 
 def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:

@@ -34,6 +34,7 @@ from fidsync.repository.maintenance.levels import (
 )
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError
@@ -46,6 +47,8 @@ COLLECTOR_TIMEOUT_INTERVALS = 5  # After which another receiver takes over colle
 FULL_DISK_INTERVALS = 30  # For which compactions move no data after one has run out of space.
 
 logger = logging.getLogger(__name__)
+
+_Step = Callable[[bool], object]
 
 
 class Maintenance:
@@ -248,14 +251,16 @@ def run_maintenance(
             report_error(min(errors.values(), default=None))
         return message is not None
 
-    def run_task(name: str, step: Callable[[bool], object], min_intervals: int) -> None:
+    def run_task(
+        name: str, step: _Step, min_intervals: int, max_intervals: int = MAX_IDLE_INTERVALS
+    ) -> None:
         """Repeat `step`, at growing intervals while nothing is committed. It receives `is_idle`."""
         intervals, sequence = min_intervals, None
         while not stop.is_set():
             is_idle, sequence = sequence == chain.last_read_sequence, chain.last_read_sequence
             has_failed = run_step(name, functools.partial(step, is_idle))
             backs_off = is_idle and not has_failed and not has_claims
-            intervals = min(intervals + 1, MAX_IDLE_INTERVALS) if backs_off else min_intervals
+            intervals = min(intervals + 1, max_intervals) if backs_off else min_intervals
             for count in range(1, intervals + 1):
                 stop.wait(POLL_INTERVAL_SECONDS)
                 if count >= min_intervals and sequence != chain.last_read_sequence:
@@ -270,7 +275,10 @@ def run_maintenance(
         nonlocal has_claims
         has_claims = bool(chain.read_newest().compactions)
 
-    tasks: list[tuple[str, Callable[[bool], object], int]] = [
+    scrub = Scrub(repository, node_index, node_count, stop)
+    tasks: list[tuple[str, _Step, int] | tuple[str, _Step, int, int]] = [
+        ("metadata scrub", lambda _: scrub.check_metadata(), 1, 1),  # The scrub paces itself.
+        ("data scrub", lambda _: scrub.check_packs(), 1, 1),
         ("level 0 compaction", lambda _: compact_runs("level 0 compaction", True), 1),
         ("compaction", lambda _: compact_runs("compaction", False), 1),
         ("garbage collection", maintenance.collect_if_due, 1),

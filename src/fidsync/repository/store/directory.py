@@ -5,7 +5,7 @@ import errno
 import functools
 import itertools
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from operator import itemgetter
 from pathlib import Path
@@ -15,6 +15,7 @@ from fidsync.files import sync_directory, write_file_atomically
 from fidsync.repository.store import reserve
 from fidsync.repository.store.base import (
     ObjectMissingError,
+    ObjectRange,
     Store,
     StoreError,
     validate_key,
@@ -78,7 +79,13 @@ class DirectoryStore(Store):
     def get_range(self, key: str, offset: int, length: int) -> bytes:
         return self.get_ranges([(key, offset, length)])[0]
 
-    def get_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
+    def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
+        return self._read_ranges(ranges, is_clipped=False)
+
+    def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
+        return self._read_ranges(ranges, is_clipped=True)
+
+    def _read_ranges(self, ranges: Sequence[ObjectRange], *, is_clipped: bool) -> list[bytes]:
         results = []
         for key, key_ranges in itertools.groupby(ranges, itemgetter(0)):
             with self._translate_errors("read", key):
@@ -87,8 +94,8 @@ class DirectoryStore(Store):
                 try:
                     size = os.fstat(descriptor).st_size
                     for _, offset, length in key_ranges:
-                        validate_range(key, offset, length, size)
-                        results.append(os.pread(descriptor, length, offset))
+                        validate_range(key, offset, 1 if is_clipped else length, size)
+                        results.append(os.pread(descriptor, min(length, size), offset))
                 finally:
                     os.close(descriptor)
         return results
@@ -116,7 +123,7 @@ class DirectoryStore(Store):
             for directory in path.parents[: max(key.count("/") - 1, 0)]:
                 directory.rmdir()
 
-    def delete_objects(self, keys: Iterable[str]) -> None:
+    def delete_objects(self, keys: Sequence[str]) -> None:
         with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
             list(executor.map(self.delete, keys))
 
