@@ -16,8 +16,9 @@ import tempfile
 import traceback
 from pathlib import Path
 
+from tests.faults.checker import check_history
 from tests.faults.disks import can_mount_volumes
-from tests.faults.report import Report, create_report, print_violations
+from tests.faults.report import Report, create_report, print_diagnosis, print_violations
 from tests.faults.s3_cluster import BUCKET, S3Cluster
 from tests.faults.trial import Trial, TrialOptions
 
@@ -34,6 +35,7 @@ def parse_arguments():
     add_argument("--faults", type=int, default=20, help="minimum total over all clusters")
     add_argument("--clusters", type=int, default=1, help="each needs about one core")
     add_argument("--load-rate", type=int, default=0, help="background changes/s on each cluster")
+    add_argument("--load-profile", help="of the background load, such as `lab`")
     add_argument(
         "--spare-source",
         action="store_true",
@@ -73,6 +75,7 @@ def run_trial(directory, options, fault_count):
             violations = trial.finish()
     except Exception:
         violations = {"trial_completes": [traceback.format_exc()]}
+        violations |= check_history(trial.history.read_events(), trial.config)
     signal.alarm(0)
     return violations, create_report(trial.history.read_events()), trial.load_report
 
@@ -107,6 +110,7 @@ def run_campaign(arguments, directory, stack):
             senders=arguments.senders,
             receivers=arguments.receivers,
             load_rate=arguments.load_rate,
+            load_profile=arguments.load_profile,
             repository=repository_url and f"{repository_url}/{directory.name}-seed{seed}",
             spares_source=arguments.spare_source,
             uses_volumes=can_mount_volumes() and not arguments.spare_source,
@@ -128,6 +132,7 @@ def run_campaign(arguments, directory, stack):
         print(f"seed {seeds[future]} {result}: {report.totals['faults']} faults{rate}")
         if violations:
             print_violations(violations)
+            print_diagnosis(trial_directory)
             archive_path = archive_trial(trial_directory, arguments.output_directory or directory)
             print(f"  kept {trial_directory} and {archive_path}")
         else:

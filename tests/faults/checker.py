@@ -11,10 +11,18 @@ from collections import Counter, defaultdict
 from operator import attrgetter
 
 from tests.faults import history
-from tests.faults.consistency import check_consistency
+from tests.faults.consistency import (
+    check_consistency,
+    check_path_rules,
+    list_pending_paths,
+    list_windows,
+    scan_point_trees,
+)
 from tests.faults.disks import DurabilityModel
+from tests.faults.model import Model
 
-RECORD_LOSS_FAULTS = {"deregister_consumer", "clear_unread_records"}
+DAMAGE_DETECTION_SECONDS = 30  # Without another fault, in the small repository of a trial.
+FID_SHARD_SHIFT, FIRST_SHARD_PREFIX = 50, 8  # The high bits of a FID identify its shard.
 SCHEDULING_TOLERANCE_SECONDS = 2
 
 
@@ -31,7 +39,9 @@ def list_missing_observations(event_list, has_directory_repository):
     """Name what a complete trial must have recorded. Without it, a check passes vacuously."""
     events = group_events(event_list)
     steps = {(event.role, event.step) for event in events[history.StepDiscovered]}
-    optional_types = {history.PromiseViolated}
+    optional_types = {history.PromiseViolated, history.ObjectDamaged, history.RulesChanged}
+    if not any(event.exclude_patterns for event in events[history.RulesChanged]):
+        optional_types.add(history.DataRead)
     if ("sender", "log records folded") not in steps:
         optional_types |= {history.FlagStored, history.FlagDeleted}
     if not has_directory_repository:
@@ -64,16 +74,25 @@ def merge_events(events, *event_types):
     )
 
 
-def list_windows(events):
-    """Return the cut and the first confirmation of each published window, by ascending cut."""
-    confirmations = {event.snapshot_name: event for event in events[history.WindowConfirmed][::-1]}
-    cuts = {cut.snapshot_name: cut for cut in events[history.CutTaken]}
-    windows = [(cuts[name], confirmation) for name, confirmation in confirmations.items()]
-    return sorted(windows, key=lambda window: window[0].start_ns)
-
-
 def list_points(events):
-    return [(cut, window) for cut, window in list_windows(events) if window.is_recovery_point]
+    """Return each cut of a complete point, with the first reply that reported it as complete."""
+    confirmations = defaultdict(list)
+    for event in events[history.WindowConfirmed]:
+        confirmations[event.complete_point_id].append(event)
+    points = []
+    for cut, window in list_windows(events):
+        replies = (e for e in confirmations[window.point_id] if e.time_ns >= window.time_ns)
+        if reply := next(replies, None):
+            points.append((cut, reply))
+    return points
+
+
+def count_healthy_seconds(events, start_ns, end_ns):
+    faulty_ns = sum(
+        max(min(end_ns, event.time_ns) - max(start_ns, event.start_ns), 0)
+        for event in events[history.FaultsHealed]
+    )
+    return (end_ns - start_ns - faulty_ns) / 1e9
 
 
 def check_purge_safety(events, _config):
@@ -105,6 +124,49 @@ def check_purge_safety(events, _config):
                     yield f"{event}, but records after {limit} are neither published nor flagged"
 
 
+def check_pending_records(events, _config):
+    """Unless the cap has flagged it, a CLOSE record stays while the data before it is pending."""
+    closes, models = defaultdict(list), defaultdict(Model)
+    for event in events[history.OperationReturned]:
+        operation, model = event.operation, models[event.client_name]
+        if operation.name == "close":
+            closes[model.open_inodes[operation.handle_id].fid].append(event)
+        if operation.name not in ("write", "truncate"):
+            model.apply_operation(operation, event.created_fid)
+
+    released_indexes, clears = Counter(), defaultdict(list)
+    types = history.RecordsCleared, history.RecordsDiscarded, history.FlagStored
+    for event in merge_events(events, *types):
+        if event.end_index > (start_index := released_indexes[event.shard_index]):
+            released_indexes[event.shard_index] = event.end_index
+            if isinstance(event, history.RecordsCleared):
+                clears[event.shard_index].append((start_index, event))
+
+    pending_times = {
+        (fid, point_id): listing.start_ns
+        for listing in events[history.PointsListed]
+        for fid, point_ids in listing.pending_point_ids.items()
+        for point_id in point_ids
+        if fid in closes
+    }
+    pairs = {b[1].point_id: (a, b) for a, b in list(itertools.pairwise(list_windows(events)))[::-1]}
+    for (fid, point_id), pending_ns in pending_times.items():
+        if point_id not in pairs:
+            continue
+        (base_cut, base), (cut, window) = pairs[point_id]
+        shard = (fid >> FID_SHARD_SHIFT) - FIRST_SHARD_PREFIX
+        if base.indexes[shard] < window.indexes[shard] and any(
+            base_cut.time_ns < close.start_ns and close.time_ns < cut.start_ns
+            for close in closes[fid]
+        ):
+            for start_index, clear in clears[shard]:
+                has_record = (
+                    start_index <= base.indexes[shard] and window.indexes[shard] <= clear.end_index
+                )
+                if has_record and clear.time_ns < pending_ns:
+                    yield f"{clear}, while the data of FID {fid} in window {point_id} was pending"
+
+
 def check_durability(events, _config):
     """A power loss at any moment would drop nothing that a receiver has confirmed."""
     model = DurabilityModel()
@@ -133,12 +195,20 @@ def check_monotonicity(events, _config):
         successor = successors.get(event.snapshot_name)
         if successor and successor.time_ns < event.start_ns:
             yield f"the position moved back from {successor} to {event}"
+    advances = []
+    for event in merge_events(events, history.WindowConfirmed, history.PointsListed):
+        index = bisect.bisect_left(advances, event.start_ns, key=attrgetter("time_ns"))
+        if index and event.complete_point_id < (newer := advances[index - 1]).complete_point_id:
+            yield f"the newest complete point moved back to {event.complete_point_id} after {newer}"
+        newest_id = advances[-1].complete_point_id if advances else 0
+        if isinstance(event, history.WindowConfirmed) and event.complete_point_id > newest_id:
+            advances.append(event)
 
 
 def check_retention(events, config):
-    """The newest point, held points and points within `keep_all_seconds` stay listed."""
-    confirmations = {window.point_id: window for _, window in list_points(events)[::-1]}
-    cuts = {window.point_id: cut for cut, window in list_points(events)}
+    """The newest points, held points and points within `keep_all_seconds` stay listed."""
+    confirmations = {window.point_id: window for _, window in list_windows(events)[::-1]}
+    cuts = {window.point_id: cut for cut, window in list_windows(events)}
     for listing in events[history.PointsListed]:
         min_time_ns = listing.time_ns - config.retention.keep_all_seconds * 1e9
         published_ids = [i for i, w in confirmations.items() if w.time_ns < listing.start_ns]
@@ -152,22 +222,28 @@ def check_retention(events, config):
             ),
         }
         if missing_ids := expected_ids.difference(listing.point_ids):
-            yield f"points {sorted(missing_ids)} are missing from {listing}"
+            yield f"points {sorted(missing_ids)} are missing at {listing.time_ns}"
 
 
 def check_no_rescan(events, _config):
-    """The idle subtree is read only by initial sync, and after a fault has destroyed records."""
+    """Only initial sync, `resync` and the repair of a lost object read the idle subtree."""
     points = list_points(events)
     cuts = {cut.snapshot_name: cut for cut in events[history.CutTaken]}
-
-    def find_walk_end(time_ns):
-        return next((w.time_ns for cut, w in points if cut.start_ns > time_ns), math.inf)
-
-    walks = [(0, find_walk_end(0))] + [
-        (event.start_ns, find_walk_end(event.time_ns))
-        for event in events[history.FaultsHealed]
-        if RECORD_LOSS_FAULTS.intersection(event.fault_names)
-    ]
+    syncs = [sync for sync in events[history.SyncReturned] if not sync.path]
+    walks = [(0, points[0][1].time_ns if points else math.inf)]
+    for resync in events[history.IdleResyncRequested]:
+        end_times = (sync.time_ns for sync in syncs if sync.start_ns > resync.time_ns)
+        walks.append((resync.start_ns, next(end_times, math.inf)))
+    for loss in events[history.ObjectDamaged]:
+        if loss.has_idle_files:
+            reads = (read for read in events[history.PointRead] if loss.key in read.lost_keys)
+            point_id = max((read.point_id for read in reads), default=0)
+            end_times = (
+                reply.time_ns
+                for cut, reply in points
+                if reply.complete_point_id > point_id and cut.start_ns > loss.time_ns
+            )
+            walks.append((loss.time_ns, next(end_times, math.inf)))
     for event in events[history.IdleSubtreeRead]:
         cut = cuts[event.snapshot_name]
         if not any(start < event.time_ns and cut.start_ns < end for start, end in walks):
@@ -175,31 +251,78 @@ def check_no_rescan(events, _config):
 
 
 def check_sync(events, _config):
-    """`sync` returns a point that has a cut between the call and its return."""
-    points = list_points(events)
+    """`sync` returns a point that was cut during the call, is exact, and follows every resync."""
+    points, windows = list_points(events), list_windows(events)
     for sync in events[history.SyncReturned]:
         if not any(
-            window.point_id == sync.point_id
+            (reply.point_id if sync.path else reply.complete_point_id) == sync.point_id
             and sync.start_ns < cut.start_ns
-            and window.time_ns < sync.time_ns
-            for cut, window in points
+            and reply.start_ns < sync.time_ns
+            for cut, reply in (windows if sync.path else points)
         ):
             yield f"the point of {sync} was not cut and published during the call"
+        for resync in events[history.IdleResyncRequested]:
+            read_count = sum(
+                read.inode_count
+                for read in events[history.IdleSubtreeRead]
+                if resync.start_ns < read.time_ns < sync.time_ns
+            )
+            if not sync.path and resync.time_ns < sync.start_ns and read_count < resync.inode_count:
+                yield f"{sync} precedes the end of {resync}, which had read {read_count} inodes"
+    path_syncs = [sync for sync in events[history.SyncReturned] if sync.path]
+    for read, tree in scan_point_trees(events):
+        for sync in path_syncs:
+            if sync.point_id == read.point_id and sync.time_ns < read.start_ns:
+                for path in list_pending_paths(tree):
+                    if f"{path}/".startswith(f"{sync.path}/") or sync.path.startswith(f"{path}/"):
+                        yield f"{path!r} is pending in the point of {sync}"
 
 
 def check_no_silent_lag(events, config):
-    """`status` is not ok while the newest point is older than the objective."""
+    """`status` is not ok while the newest complete point is older than the objective."""
     max_age_seconds = config.monitoring.max_point_age_seconds + SCHEDULING_TOLERANCE_SECONDS
     cuts = {cut.snapshot_name: cut for cut in events[history.CutTaken]}
-    cut_time_ns = -math.inf
+    cut_time_ns, cut_times = -math.inf, {}
     # A point is visible before any receiver confirms it, but not before it is submitted.
-    for event in merge_events(events, history.WindowSubmitted, history.StatusReturned):
+    for event in merge_events(events, history.ManifestSubmitted, history.StatusReturned):
         match event:
-            case history.WindowSubmitted(snapshot_name, is_recovery_point=True):
-                cut_time_ns = max(cut_time_ns, cuts[snapshot_name].time_ns)
+            case history.ManifestSubmitted(snapshot_name, point_id, complete_point_id):
+                cut_times[point_id] = max(cut_times.get(point_id, 0), cuts[snapshot_name].time_ns)
+                cut_time_ns = max(cut_time_ns, cut_times.get(complete_point_id, -math.inf))
             case history.StatusReturned(start_ns, state="ok"):
                 if (age_seconds := (start_ns - cut_time_ns) / 1e9) > max_age_seconds:
                     yield f"{event}, although the newest point was {age_seconds:.1f} s old"
+
+
+def check_damage(events, _config):
+    """Only the loss of every copy costs anything, and `status` is not ok while it does."""
+    destroyed_keys, lost_keys = set(), defaultdict(set)
+    for read in events[history.PointRead]:
+        lost_keys[read.point_id].update(read.lost_keys)
+    listing, ok_status, loss_times = None, None, {}
+    types = history.ObjectDamaged, history.PointRead, history.PointsListed, history.StatusReturned
+    for event in merge_events(events, *types):
+        match event:
+            case history.ObjectDamaged(key, is_lost=True):
+                destroyed_keys.add(key)
+            case history.PointRead(point_id):
+                for key in event.lost_keys:
+                    loss_times.setdefault(key, event.time_ns)
+                    if key not in destroyed_keys:
+                        yield f"point {point_id} lacks object {key}, which no fault destroyed"
+            case history.StatusReturned(start_ns, state="ok") if listing:
+                ok_status = event if listing.time_ns < start_ns else ok_status
+            case history.PointsListed():
+                # `status` ran between two listings, so it is judged by what they have in common.
+                if ok_status:
+                    old_id, new_id = listing.complete_point_id, event.complete_point_id
+                    if old_id == new_id and listing.is_damaged and event.is_damaged:
+                        yield f"{ok_status}, although point {new_id} was known to be damaged"
+                    for key in lost_keys[old_id] & lost_keys[new_id] & loss_times.keys():
+                        seconds = count_healthy_seconds(events, loss_times[key], ok_status.start_ns)
+                        if seconds > DAMAGE_DETECTION_SECONDS:
+                            yield f"{ok_status}, {seconds:.0f} s after the loss of {key}"
+                listing, ok_status = event, None
 
 
 def check_primary_protection(events, config):
@@ -210,7 +333,8 @@ def check_primary_protection(events, config):
         if (seconds := (event.time_ns - event.start_ns) / 1e9) > max_seconds:
             yield f"{event} took {seconds:.1f} s"
     for event in events[history.SnapshotsCounted]:
-        if event.snapshot_count > len(config.senders) + 1:
+        # One for each coordinator, one for the job, and one because a count can span two windows.
+        if event.snapshot_count > len(config.senders) + 2:
             yield str(event)
 
 
@@ -228,8 +352,11 @@ def list_operations_on_healthy_source(events):
 
 CHECKS = {
     "purge_safety": check_purge_safety,
+    "pending_records": check_pending_records,
     "durability": check_durability,
     "consistency": check_consistency,
+    "path_rules": check_path_rules,
+    "damage": check_damage,
     "monotonicity": check_monotonicity,
     "retention": check_retention,
     "no_rescan": check_no_rescan,

@@ -13,11 +13,21 @@ from pathlib import Path
 
 import msgspec
 import psutil
+import tomli_w
 
 from fidsync.cluster.launcher import FIDSYNC_COMMAND
 from fidsync.cluster.process import stop_nodes
+from fidsync.config import read_settings
+from fidsync.repository.repository import Repository
 from tests.faults.disks import DurabilityModel, LoopVolume
-from tests.faults.history import History, PathLinked, PathSynced, PathUnlinked, PromiseViolated
+from tests.faults.history import (
+    History,
+    PathLinked,
+    PathSynced,
+    PathUnlinked,
+    PromiseViolated,
+    RulesChanged,
+)
 from tests.faults.node import NodeState, claim_token, get_token_path
 from tests.faults.proxy import ProxyState
 from tests.support.cluster import Cluster
@@ -41,7 +51,7 @@ class FaultCluster(Cluster):
         self.history = History(self.directory / "history", "trial")
         self.nodes = {node.name: self._add_probes(node) for node in super().list_nodes()}
         self.volumes = {}
-        self.repository_lock = threading.Lock()  # A power loss would also end a reader.
+        self.repository_lock = threading.RLock()  # A power loss would also end a reader.
         repository = self.config.repository
         self.repository_directory = None if "://" in repository else repository
         self._node_states = {name: NodeState(self.repository_directory) for name in self.nodes}
@@ -67,6 +77,10 @@ class FaultCluster(Cluster):
 
     def list_names(self, *roles):
         return [node.name for node in self.nodes.values() if node.role in roles]
+
+    def open_repository(self):
+        """Return a new instance, which has no cached rows that could hide a lost object."""
+        return Repository.open(self.config.repository)
 
     def mount_volumes(self):
         for name in self.list_names("mds", "oss"):
@@ -119,6 +133,16 @@ class FaultCluster(Cluster):
     def corrupt_traffic(self, client_names, server_names):
         self._update_proxies(client_names, "corrupted", server_names)
 
+    def set_path_rules(self, **rules):
+        """Change `[paths]`, and kill the senders, which read it only as they start."""
+        self.kill_nodes(self.list_names("sender"))
+        self.update_states(self.list_names("oss"), records_data_reads=True)
+        for path in [self.config_path, *map(self._get_proxied_config_path, self._proxies)]:
+            temporary_path = path.with_suffix(".new")
+            temporary_path.write_text(tomli_w.dumps(read_settings(path) | {"paths": rules}))
+            temporary_path.replace(path)
+        self.history.record_event(RulesChanged(rules.get("exclude", [])))
+
     def cut_backup_power(self, random):
         self.kill_nodes(self.list_names("receiver"))
         events = self.history.read_events(PathLinked, PathUnlinked, PathSynced)
@@ -132,7 +156,9 @@ class FaultCluster(Cluster):
         for name in sorted(self._running_names):
             if not self.nodes[name].get_pid():
                 self.history.record_event(PromiseViolated("no_internal_error", f"{name} exited"))
-        self.update_states(self.nodes, clock_offset_ns=0, disk_errno=0, ignores_lease=False)
+        self.update_states(
+            self.nodes, clock_offset_ns=0, disk_errno=0, is_disk_hung=False, ignores_lease=False
+        )
         for name in self._proxies:
             self._set_proxy_state(name, ProxyState())
         self.signal_nodes(self.nodes, signal.SIGCONT)

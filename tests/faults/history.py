@@ -15,7 +15,7 @@ from tests.faults.model import Entry, Operation
 
 
 class Event(msgspec.Struct, tag=True, kw_only=True):
-    time_ns: int = msgspec.field(default_factory=time.monotonic_ns)
+    time_ns: int = msgspec.field(default_factory=lambda: time.monotonic_ns())  # Can be virtual.
 
 
 # What clients and operators sent and got back.
@@ -32,6 +32,12 @@ class SyncReturned(Event):
     start_ns: int
     point_id: int
     hold_label: str | None
+    path: str | None = None
+
+
+class IdleResyncRequested(Event):
+    start_ns: int
+    inode_count: int
 
 
 class StatusReturned(Event):
@@ -42,11 +48,21 @@ class StatusReturned(Event):
 class PointRead(Event):
     point_id: int
     changes: dict[str, Entry | None]  # Relative to the previous `PointRead`.
+    start_ns: int = 0  # Precedes the read of the manifest.
+    is_complete: bool = True
+    exclude_patterns: list[str] = []
+    lost_keys: list[str] = []  # Objects that the point needs, and that have no intact copy.
 
 
 class PointsListed(Event):
+    """What one manifest says."""
+
     start_ns: int
-    point_ids: list[int]
+    point_ids: list[int]  # Complete and partial.
+    complete_point_id: int = 0  # The newest.
+    is_damaged: bool = False  # The manifest records unrepaired damage to that point.
+    # For each FID with pending data in the last point, the windows that added its pending rows.
+    pending_point_ids: dict[int, set[int]] = {}
 
 
 class SnapshotsCounted(Event):
@@ -61,11 +77,13 @@ class CutTaken(Event):
     start_ns: int
 
 
-class WindowSubmitted(Event):
-    """A receiver got a request to publish."""
+class ManifestSubmitted(Event):
+    """A receiver is about to store a manifest."""
 
     snapshot_name: str
-    is_recovery_point: bool
+    point_id: int
+    indexes: list[int]
+    complete_point_id: int
 
 
 class WindowConfirmed(Event):
@@ -75,7 +93,7 @@ class WindowConfirmed(Event):
     snapshot_name: str
     point_id: int
     indexes: list[int]
-    is_recovery_point: bool
+    complete_point_id: int  # The newest complete point at the time of the reply, or 0.
 
 
 class RecordsCleared(Event):
@@ -104,6 +122,11 @@ class FlagDeleted(Event):
 class IdleSubtreeRead(Event):
     snapshot_name: str
     inode_count: int
+
+
+class DataRead(Event):
+    snapshot_name: str
+    fids: set[int]
 
 
 class ObjectsConfirmed(Event):
@@ -151,11 +174,43 @@ class FaultsHealed(Event):
     node_names: list[str]
 
 
+class ObjectDamaged(Event):
+    key: str
+    is_lost: bool  # No intact copy remains.
+    has_idle_files: bool = False  # Its repair may have to read the idle subtree.
+
+
+class RulesChanged(Event):
+    """Every sender with other rules had ended by `time_ns`."""
+
+    exclude_patterns: list[str]
+
+
 class PromiseViolated(Event):
     """A violation that needs no other event to be recognized."""
 
     promise: str
     message: str
+
+
+def parse_flag_key(key):
+    return [int(index) for index in key.rpartition("/")[2].split("-")]
+
+
+def parse_manifest(data):
+    """Return the fields of `ManifestSubmitted`, or None before the first window."""
+    manifest = msgspec.json.decode(data)["manifest"]
+    if not (position := manifest.get("position")):
+        return None
+    cut, complete_point_id = position["cut"], (manifest["newest_point"] or {}).get("point_id", 0)
+    return cut["snapshot_name"], position["point_id"], cut["indexes"], complete_point_id
+
+
+class MemoryHistory(list):
+    record_event = list.append
+
+    def read_events(self, *event_types):
+        return [event for event in self if isinstance(event, event_types or Event)]
 
 
 class History:

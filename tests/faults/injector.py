@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 
 from fidsync.errors import FidsyncError
 from fidsync.source.factory import open_source
+from tests.faults.data_faults import DataFaults
 from tests.faults.history import FaultInjected, FaultsHealed, RecordsDiscarded, StepDiscovered
 
 ROLE_WEIGHTS = {"sender": 5, "receiver": 3, "mds": 2, "oss": 1}
@@ -37,12 +38,26 @@ FAULTS = {
     "jump_clock": (1, ROLES),
     "fill_backup_disk": (1, ("receiver",)),
     "fail_backup_disk": (1, ("receiver",)),
+    "hang_backup_disk": (2, ("receiver",)),
+    "hang_source_disk": (1, ("mds", "oss")),
+    "stop_storage_server": (3, ("oss",)),
+    "change_path_rules": (3, ("sender",)),
+    "damage_one_copy": (3, ("receiver",)),
+    "destroy_run": (1, ("receiver",)),
+    "destroy_pack": (1, ("receiver",)),
     "cut_backup_power": (2, ("receiver",)),
     "cut_server_power": (2, ("mds", "oss")),
     "cut_primary_power": (1, ("mds",)),
     "deregister_consumer": (0.5, ("mds",)),
     "clear_unread_records": (0.5, ("mds",)),
+    "write_burst": (5, ("link",)),
+    "make_files_unreadable": (2, ("oss",)),
+    "restore_shard_disk": (1, ("mds",)),
 }
+# These send client operations, so they must precede the other faults of a round, in this order.
+CLIENT_FAULTS = ["write_burst", "make_files_unreadable", "restore_shard_disk"]
+# While these are active, points may be partial.
+PARTIAL_POINT_FAULTS = {"write_burst", "make_files_unreadable", "stop_storage_server"}
 DIRECTORY_FAULTS = {"fill_backup_disk", "fail_backup_disk", "cut_backup_power"}
 VOLUME_FAULTS = {"cut_server_power", "cut_primary_power"}
 
@@ -50,13 +65,13 @@ STEP_TIMEOUT_SECONDS = 3
 RECENT_STEP_SECONDS = 15
 
 
-class Injector:
+class Injector(DataFaults):
     """A method named in `FAULTS` injects that fault, and returns the affected nodes."""
 
-    def __init__(self, cluster, options):
+    def __init__(self, trial):
+        cluster, options = trial.cluster, trial.options
+        super().__init__(trial, random.Random(f"{options.seed}/faults"))
         self.fault_count = 0
-        self._cluster = cluster
-        self._random = random.Random(f"{options.seed}/faults")
         self._options = options
         self._role_weights = {
             role: weight
@@ -68,6 +83,9 @@ class Injector:
         self._start_ns = 0
         unavailable_faults = set() if cluster.repository_directory else set(DIRECTORY_FAULTS)
         unavailable_faults |= set() if cluster.volumes else VOLUME_FAULTS
+        if options.load_rate:
+            # The load cannot be paused, and `ViewTables` cannot read past a lost run.
+            unavailable_faults |= {"restore_shard_disk", "destroy_run"}
         if options.spares_source:
             unavailable_faults |= {
                 name for name in FAULTS if SOURCE_ROLES.issuperset(FAULTS[name][1])
@@ -104,6 +122,7 @@ class Injector:
         """Inject the fault while a node of `role` is at `step`, or else after the timeout."""
         cluster = self._cluster
         self._start_ns = self._start_ns or time.monotonic_ns()
+        step = None if fault_name in CLIENT_FAULTS else step
         stopped_name = step and cluster.stop_at_step(role, step, timeout_seconds)
         stopped_names = [stopped_name] if stopped_name else []
         roles = FAULTS[fault_name][1]
@@ -129,17 +148,27 @@ class Injector:
         return event
 
     def allows_failover(self):
-        """Return whether the active faults spare the source, the link, a sender and a receiver."""
+        """Return whether the active faults spare the shards, the link and a node of each role."""
         cluster = self._cluster
         if any(event.fault_name == "corrupt_traffic" for event in self._active_faults):
             return False  # Such a node answers probes, so it is neither dead nor isolated.
         faulty_names = {name for event in self._active_faults for name in event.node_names}
-        return faulty_names.isdisjoint(cluster.list_names("mds", "oss", "link")) and not any(
-            faulty_names.issuperset(cluster.list_names(role)) for role in ("sender", "receiver")
+        return faulty_names.isdisjoint(cluster.list_names("mds", "link")) and not any(
+            faulty_names.issuperset(cluster.list_names(role))
+            for role in ("oss", "sender", "receiver")
+        )
+
+    def allows_complete_points(self):
+        return not any(
+            event.fault_name in PARTIAL_POINT_FAULTS
+            or any(name.startswith("oss") for name in event.node_names)
+            for event in self._active_faults
         )
 
     def heal_faults(self):
         self._cluster.heal_faults()
+        while self._undo_actions:
+            self._undo_actions.pop()()
         fault_names = [event.fault_name for event in self._active_faults]
         node_names = [name for event in self._active_faults for name in event.node_names]
         if fault_names:
@@ -202,6 +231,13 @@ class Injector:
     def fail_backup_disk(self, name):
         self._cluster.update_states([name], disk_errno=errno.EIO)
         return [name]
+
+    def hang_backup_disk(self, name):
+        self._cluster.update_states([name], is_disk_hung=True)
+        return [name]
+
+    hang_source_disk = hang_backup_disk
+    stop_storage_server = kill_node
 
     def cut_backup_power(self, _name):
         self._cluster.cut_backup_power(self._random)

@@ -5,6 +5,8 @@ keeps any name readable in JSON.
 """
 
 import dataclasses
+import enum
+import fnmatch
 import hashlib
 import posixpath
 import random
@@ -12,6 +14,7 @@ import stat
 
 import msgspec
 
+CHECKED_ROOT = "/checked"
 STRIPE_BYTES = 1 << 20  # Writes and truncations are atomic only within one stripe.
 # `utime` sets times below this. A larger time came from a clock, and is represented as None.
 MAX_EXPLICIT_TIME_NS = 1 << 50
@@ -28,18 +31,76 @@ class Operation(msgspec.Struct, frozen=True, omit_defaults=True):
     shard_index: int | None = None  # Of a new directory.
 
 
+class Omission(enum.StrEnum):
+    """What a point does not report as exact. An inode includes everything below it."""
+
+    PENDING_DATA = enum.auto()
+    PENDING_INODE = enum.auto()
+    EXCLUDED_DATA = enum.auto()
+    DAMAGED_DATA = enum.auto()
+    DAMAGED_INODE = enum.auto()
+
+
+PENDING_OMISSIONS = {Omission.PENDING_DATA, Omission.PENDING_INODE}
+DAMAGE_OMISSIONS = {Omission.DAMAGED_DATA, Omission.DAMAGED_INODE}
+INODE_OMISSIONS = {Omission.PENDING_INODE, Omission.DAMAGED_INODE}
+
+
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """What is compared at each path."""
 
     fid: int
-    mode: int
-    owner: tuple[int, int]
-    link_count: int  # 0 for a directory.
-    mtime_ns: int | None
-    size: int  # 0 unless a regular file.
-    stripe_hashes: tuple[str, ...]
-    symlink_target: str
-    xattrs: dict[str, str]
+    mode: int = 0
+    owner: tuple[int, int] = (0, 0)
+    link_count: int = 0  # 0 for a directory.
+    mtime_ns: int | None = None
+    size: int = 0  # 0 unless a regular file.
+    stripe_hashes: tuple[str, ...] = ()
+    symlink_target: str = ""
+    xattrs: dict[str, str] = {}
+    omission: Omission | None = None
+
+    def omit_fields(self, omission):
+        if omission in INODE_OMISSIONS:
+            return Entry(self.fid, omission=omission)
+        return msgspec.structs.replace(self, stripe_hashes=(), omission=omission)
+
+
+def apply_omissions(tree, point_tree, omissions=frozenset(Omission)):
+    """Return `tree` without what `point_tree` omits for one of the reasons in `omissions`."""
+    omitted = {path: e.omission for path, e in point_tree.items() if e.omission in omissions}
+    prefixes = tuple(f"{path}/" for path in omitted if omitted[path] in INODE_OMISSIONS)
+    return {
+        path: entry.omit_fields(omitted[path]) if path in omitted else entry
+        for path, entry in tree.items()
+        if not path.startswith(prefixes)
+    }
+
+
+def is_excluded(path, patterns):
+    """Implement the subset of gitignore syntax without negation and trailing slashes."""
+
+    def match_prefix(globs, names):
+        if not globs or not names:
+            return not globs
+        if globs[0] == "**":
+            return match_prefix(globs[1:], names) or match_prefix(globs, names[1:])
+        return fnmatch.fnmatchcase(names[0], globs[0]) and match_prefix(globs[1:], names[1:])
+
+    anchored = (pattern if "/" in pattern else f"/**/{pattern}" for pattern in patterns)
+    return any(match_prefix(pattern.split("/"), path.split("/")) for pattern in anchored)
+
+
+def list_excluded_fids(tree, patterns):
+    """A file is included if any of its links is."""
+    included_fids = {entry.fid for path, entry in tree.items() if not is_excluded(path, patterns)}
+    return {entry.fid for entry in tree.values()} - included_fids
+
+
+def get_client_name(path):
+    """Return the owner of `path`, or None for a directory that the clients share."""
+    components = path.split("/")
+    return components[3].partition("-")[0] if len(components) > 3 else None
 
 
 def encode_path(path):

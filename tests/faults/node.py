@@ -36,7 +36,15 @@ POLL_INTERVAL_SECONDS = 0.05
 STEP_REPORT_INTERVAL_SECONDS = 5
 SAVED_DELETION_COUNT = 100
 # Polling requests change nothing, so a fault at one of them equals a fault at a random time.
-IGNORED_STEP_SUFFIXES = ("Status", "Stats", "Ping", "ProbeSites", "RenewLease", "Sync")
+IGNORED_STEP_SUFFIXES = (
+    "Status",
+    "Stats",
+    "Ping",
+    "ProbeSites",
+    "ProbeStorage",
+    "RenewLease",
+    "Sync",
+)
 # Module, constant and value. A step otherwise needs 25,000 inodes per sender to have more tasks
 # than senders, and the volumes that lose power sync too slowly for log writes on the event loop.
 RARE_PATH_THRESHOLDS = [
@@ -55,6 +63,8 @@ class NodeState(msgspec.Struct):
     idle_fids: set[int] = set()
     clock_offset_ns: int = 0
     disk_errno: int = 0
+    is_disk_hung: bool = False
+    records_data_reads: bool = False
     ignores_lease: bool = False
     stop_step: str | None = None  # The node that claims its token sends itself SIGSTOP there.
 
@@ -163,22 +173,23 @@ class Probes:
             case "ClearRecords":
                 self._record_event(events.RecordsCleared(self._shard_index, request.end_index))
             case "DeleteState flags":
-                _, end_index = parse_flag_key(request.key)
+                _, end_index = events.parse_flag_key(request.key)
                 self._record_event(events.FlagDeleted(self._shard_index, end_index))
             case "ReadInodes" | "ListEntries":
                 if fids := self.state.idle_fids.intersection(array("Q", bytes(request.fids))):
                     self._record_event(events.IdleSubtreeRead(request.snapshot_name, len(fids)))
+            case "ReadData" if self.state.records_data_reads:
+                fids = set(array("Q", bytes(request.ranges))[::3])
+                self._record_event(events.DataRead(request.snapshot_name, fids))
+            case "CommitBackfill":
+                self._confirm_objects([run.object_key for run in request.batch.runs])
             case "Publish":
-                position = request.position
-                self._record_event(
-                    events.WindowSubmitted(position.cut.snapshot_name, position.walk is None)
-                )
                 self._confirm_objects([run.object_key for run in request.runs])
 
     def _record_reply(self, request, reply, start_ns):
         match get_request_name(request):
             case "CreateState flags":
-                index_range = parse_flag_key(request.key)
+                index_range = events.parse_flag_key(request.key)
                 self._record_event(events.FlagStored(self._shard_index, *index_range))
             case "GetLogState" if consumer := reply[1]:
                 if consumer.registration_id not in self._registration_ids:
@@ -188,7 +199,9 @@ class Probes:
                     self._registration_ids.add(consumer.registration_id)
             case "PutObject":
                 self._confirm_objects([request.key])
-            case "GetManifest" | "OpenPlan" | "Publish" if position := reply.position:
+            case "GetManifest" if request.plan_id:
+                pass  # It asks for an older manifest.
+            case _ if type(reply).__name__ == "ReplicationState" and (position := reply.position):
                 self._confirm_objects([f"manifests/{reply.sequence:012}.json"])
                 self._record_event(
                     events.WindowConfirmed(
@@ -196,7 +209,7 @@ class Probes:
                         snapshot_name=position.cut.snapshot_name,
                         point_id=position.point_id,
                         indexes=position.cut.indexes,
-                        is_recovery_point=position.walk is None,
+                        complete_point_id=reply.complete_point_id,
                     )
                 )
 
@@ -226,7 +239,12 @@ class Probes:
         def sync_data(original, descriptor):
             is_inline = threading.current_thread() is threading.main_thread()
             self._reach_step("fdatasync on event loop" if is_inline else "fdatasync in thread")
+            self._wait_for_disk()
             original(descriptor)
+
+    def _wait_for_disk(self):
+        while self.state.is_disk_hung:
+            time.sleep(POLL_INTERVAL_SECONDS)
 
     def _probe_clock(self):
         get_time_ns = time.time_ns
@@ -250,16 +268,28 @@ class Probes:
         from fidsync.repository.store.directory import DirectoryStore
         from fidsync.repository.store.s3 import S3Store
 
-        def modify_object(original, store, key, *arguments):
+        def record_submission(data):
+            if fields := events.parse_manifest(data):
+                self._record_event(events.ManifestSubmitted(*fields))
+
+        def modify_object(original, store, key, *arguments, **options):
             step = f"{original.__name__} {key.partition('/')[0]}"
             self._reach_step(f"before {step}")
-            result = original(store, key, *arguments)
+            if original.__name__ == "create" and key.startswith("manifests/"):
+                record_submission(arguments[0])
+            result = original(store, key, *arguments, **options)
             if original.__name__ != "delete":
                 self._confirm_objects([key])
             self._reach_step(f"after {step}")
             return result
 
+        def access_object(original, *arguments, **options):
+            self._wait_for_disk()
+            return original(*arguments, **options)
+
         for store_class in (DirectoryStore, S3Store):
+            for name in ("get", "get_range", "scan_keys", "put", "create", "delete"):
+                wrap_function(store_class, name)(access_object)
             for name in ("put", "create", "delete"):
                 wrap_function(store_class, name)(modify_object)
         if self.state.repository_directory:
@@ -284,6 +314,7 @@ class Probes:
             if key != ".":
                 file_type = "directory" if is_directory else "file"
                 self._reach_step(f"fsync {key.partition('/')[0]} {file_type}")
+            self._wait_for_disk()
             error_number = self.state.disk_errno
             if error_number == errno.EIO or (error_number and not is_directory):
                 raise OSError(error_number, os.strerror(error_number))
@@ -345,10 +376,6 @@ def get_request_name(request):
     """The name of a state store request includes the kind of its object, such as `lease`."""
     name = type(request).__name__
     return f"{name} {request.key.split('/')[1]}" if name in ("CreateState", "DeleteState") else name
-
-
-def parse_flag_key(key):
-    return [int(index) for index in key.rpartition("/")[2].split("-")]
 
 
 if __name__ == "__main__":

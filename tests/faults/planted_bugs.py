@@ -15,12 +15,12 @@ def clear_before_publish():
     from fidsync.sender.coordinator import cycle
 
     @wrap_function(cycle, "replicate_window")
-    def replicate_window(original, steps, base, source, settings):
-        position = original(steps, base, source, settings)
-        for shard, end_index in zip(source.shards, position.cut.indexes, strict=True):
+    def replicate_window(original, steps, state, source, budget):
+        result = original(steps, state, source, budget)
+        for shard, end_index in zip(source.shards, steps.plan.cut.indexes, strict=True):
             if end_index:
-                shard.clear_records(settings.consumer, end_index)
-        return position
+                shard.clear_records(steps.plan.consumer, end_index)
+        return result
 
 
 def omit_fsync(is_omitted_type):
@@ -53,8 +53,10 @@ def ignore_carried_fids():
 
     @wrap_function(cycle, "replicate_window")
     def replicate_window(original, *arguments):
-        position = original(*arguments)
-        return replace(position, recheck_fids=position.cut.open_fids)
+        result = original(*arguments)
+        position = result.request.position
+        position = replace(position, recheck_fids=position.cut.open_fids)
+        return result._replace(request=replace(result.request, position=position))
 
 
 def purge_before_flag():

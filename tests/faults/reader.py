@@ -1,20 +1,18 @@
-"""Reads the checked subtree of recovery points from the repository alone, and records it."""
+"""Reads the checked subtree of points from the repository alone, and records it."""
 
+import contextlib
 import os
 import stat
+import sys
 import time
+from collections import defaultdict
+from unittest import mock
 
-import msgspec
-import polars as pl
-from pyroaring import BitMap64
-
-from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
-from fidsync.repository.format.packs import read_chunk_data
-from fidsync.repository.repository import Repository
 from tests.faults.consistency import list_differences
 from tests.faults.history import (
+    ObjectDamaged,
     PathSynced,
     PointRead,
     PointsListed,
@@ -22,52 +20,135 @@ from tests.faults.history import (
     WindowConfirmed,
 )
 from tests.faults.model import (
-    STRIPE_BYTES,
+    CHECKED_ROOT,
     Entry,
     decode_path,
     encode_path,
-    hash_stripe,
+    get_client_name,
     hash_stripes,
+    list_excluded_fids,
     normalize_time,
 )
-from tests.faults.workload import CHECKED_ROOT, get_client_name
+from tests.faults.tables import PointContents, ViewTables, affects_point
+
+
+class PointRecorder:
+    """Turns manifests into events."""
+
+    def __init__(self, tables, record_event):
+        self.tables = tables
+        self._record_event = record_event
+        self._previous_tree = {}
+
+    def load_manifest(self, repository, manifest, start_ns):
+        """Record the list of points, and return it. `start_ns` precedes the read of `manifest`."""
+        self._store, self._start_ns, self._hash_cache = repository.store, start_ns, {}
+        self._damage = manifest.damage + self.tables.load_manifest(repository, manifest)
+        points = repository.catalog.list_points(manifest)
+        complete_id = max((point.point_id for point in points if point.is_complete), default=0)
+        pending_point_ids = defaultdict(set)
+        # The loss of a tombstone exposes a row that was resolved.
+        if not any(affects_point(item, manifest.last_point_id) for item in self._damage):
+            for row in self.tables.read_rows("pending", manifest.last_point_id):
+                if row["length"] and row["has_data"] and not row["is_damaged"]:
+                    pending_point_ids[row["fid"]].add(row["point_id"])
+        is_damaged = any(affects_point(item, complete_id) for item in manifest.damage)
+        point_ids = [point.point_id for point in points]
+        self._record_event(
+            PointsListed(start_ns, point_ids, complete_id, is_damaged, dict(pending_point_ids))
+        )
+        return points
+
+    def read_point(self, point_id):
+        return PointContents(self._store, self.tables, point_id, self._damage, self._hash_cache)
+
+    def record_point(self, point):
+        contents = self.read_point(point.point_id)
+        tree, pending_count = contents.tree, len(contents.pending_fids)
+        if pending_count > point.pending_file_count and not contents.lost_keys:
+            contents.errors.append(
+                f"{pending_count} files are pending, but it reports {point.pending_file_count}"
+            )
+        for error in contents.errors:
+            self._record_event(PromiseViolated("consistency", f"point {point.point_id}: {error}"))
+        changes = {
+            path: tree.get(path)
+            for path in sorted(tree.keys() | self._previous_tree.keys())
+            if tree.get(path) != self._previous_tree.get(path)
+        }
+        self._record_event(
+            PointRead(
+                point_id=point.point_id,
+                changes=changes,
+                start_ns=self._start_ns,
+                is_complete=point.is_complete,
+                exclude_patterns=point.exclude_patterns,
+                lost_keys=sorted(contents.lost_keys),
+            )
+        )
+        self._previous_tree = tree
+        return contents
 
 
 class PointReader:
-    def __init__(self, cluster):
+    def __init__(self, cluster, tables):
         self._cluster = cluster
         self._history = cluster.history
-        self._previous_tree = {}
-        self._last_point_id = 0
+        self._recorder = PointRecorder(tables, cluster.history.record_event)
+        self._pending_counts = {}  # By point ID, at its last read.
 
-    def read_new_points(self):
-        self.read_points(self._last_point_id + 1)
-
-    def read_points(self, first_point_id):
-        """Read the retained points from `first_point_id` to the last that a receiver confirmed."""
-        start_ns = time.monotonic_ns()
-        last_point_id = self._find_confirmed_point_id()
-        if last_point_id < first_point_id:
+    def read_new_points(self, repeated_ids=()):
+        """Read `repeated_ids`, the new points, and those that backfill has changed."""
+        if not (last_point_id := self._find_confirmed_point_id()):
             return
-        with self._cluster.repository_lock:
-            # A new instance has no cached rows that could hide a lost object.
-            repository = Repository.open(self._cluster.config.repository)
-            with repository.pin_manifest() as manifest:
-                point_ids = [point.point_id for point in repository.catalog.list_points(manifest)]
-                self._history.record_event(PointsListed(start_ns, point_ids))
-                for point_id in point_ids:
-                    if first_point_id <= point_id <= last_point_id:
-                        self._record_point(repository, repository.open_view(manifest, point_id))
-        self._last_point_id = last_point_id
+        with self._load_manifest() as (manifest, points):
+            job_point_id = manifest.backfill.point_id if manifest.backfill else None
+            for point in points:
+                counts = point.pending_file_count, point.pending_bytes
+                if point.point_id <= last_point_id and (
+                    self._pending_counts.get(point.point_id) != counts
+                    or point.point_id == job_point_id
+                    or point.point_id in repeated_ids
+                ):
+                    self._pending_counts[point.point_id] = counts
+                    self._recorder.record_point(point)
+
+    def read_all_points(self):
+        """Read every retained point again, and once more through fidsync's own query code."""
+        self.read_new_points(repeated_ids=range(sys.maxsize))
+        if not any(event.is_lost for event in self._history.read_events(ObjectDamaged)):
+            with mock.patch.object(self._recorder, "tables", ViewTables()):
+                self.read_new_points(repeated_ids=range(sys.maxsize))
+
+    def check_orphans(self):
+        """Require a path for every row of the newest complete point."""
+        with self._load_manifest() as (manifest, _):
+            point_id, tables = manifest.newest_point.point_id, self._recorder.tables
+            fids = {entry.fid for entry in self._recorder.read_point(point_id).tree.values()}
+            for table in ("entries", "inodes", "chunks"):
+                if orphans := {row["fid"] for row in tables.read_rows(table, point_id)} - fids:
+                    message = f"point {point_id} has {table} rows of unlinked FIDs {orphans}"
+                    self._history.record_event(PromiseViolated("consistency", message))
+
+    def list_lost_keys(self):
+        """Return the objects that the newest complete point needs and lacks."""
+        with self._load_manifest() as (manifest, _):
+            return self._recorder.record_point(manifest.newest_point).lost_keys
 
     def check_mirror(self):
-        """Advance a mirror to the newest point, and compare the two."""
+        """Advance a mirror to the newest complete point, and compare the two."""
         directory = self._cluster.directory / "mirror"
         index_path, path = get_default_index_path(directory), encode_path(CHECKED_ROOT)
-        if not self._last_point_id:
+        if not self._pending_counts:
             return
-        with self._cluster.repository_lock:
-            repository = Repository.open(self._cluster.config.repository)
+        with self._load_manifest() as (manifest, _):
+            point = manifest.newest_point
+            if not point or any(
+                self._recorder.read_point(point_id).lost_keys
+                for point_id in {point.point_id, manifest.last_point_id}
+            ):
+                return
+            repository = self._cluster.open_repository()
             with open_mirror(repository, directory, index_path, path, 1) as mirror:
                 if mirror.is_current():
                     return
@@ -75,89 +156,34 @@ class PointReader:
             if point_id > self._find_confirmed_point_id():
                 # The mirror has synced this manifest, but this process has no probes.
                 self._history.record_event(PathSynced("manifests", time.monotonic_ns()))
-            with repository.open_point(point_id) as view:
-                tree = self._read_tree(repository, view)
-        for difference in compare_restored_tree(directory, tree):
+            with self._load_manifest() as (_, points):
+                [point] = (point for point in points if point.point_id == point_id)
+                tree = self._recorder.read_point(point_id).tree
+        for difference in compare_restored_tree(directory, tree, point.exclude_patterns):
             message = f"mirror of point {point_id}: {difference}"
             self._history.record_event(PromiseViolated("restorability", message))
 
+    @contextlib.contextmanager
+    def _load_manifest(self):
+        with self._cluster.repository_lock:
+            start_ns = time.monotonic_ns()
+            repository = self._cluster.open_repository()
+            with repository.pin_manifest() as manifest:
+                yield manifest, self._recorder.load_manifest(repository, manifest, start_ns)
+
     def _find_confirmed_point_id(self):
-        windows = self._history.read_events(WindowConfirmed)
-        return max((window.point_id for window in windows if window.is_recovery_point), default=0)
-
-    def _read_tree(self, repository, view):
-        fids = self._list_paths(view)
-        entries = read_entries(repository, view, BitMap64(fids.values()))
-        tree = {path: entries[fid] for path, fid in fids.items() if fid in entries}
-        if paths := sorted(fids.keys() - tree.keys()):
-            self._report_violation(view, f"{paths[0]!r} has no inode")
-        return tree
-
-    def _record_point(self, repository, view):
-        tree = self._read_tree(repository, view)
-        changes = {
-            path: tree.get(path)
-            for path in tree.keys() | self._previous_tree.keys()
-            if tree.get(path) != self._previous_tree.get(path)
-        }
-        self._history.record_event(PointRead(view.point_id, changes))
-        self._previous_tree = tree
-
-    def _list_paths(self, view):
-        """Return the FID at each path."""
-        fids, listed_fids = {}, set()
-        parent_paths = {view.lookup_entry(ROOT_FID, encode_path(CHECKED_ROOT[1:])): CHECKED_ROOT}
-        while parent_paths:
-            pages = view.list_entries(BitMap64(parent_paths))
-            rows = [row for page in pages for row in page["parent_fid", "name", "fid"].rows()]
-            parent_fids = {parent_fid for parent_fid, _, _ in rows}
-            if parent_fids & listed_fids:
-                self._report_violation(view, "a directory has two paths")
-                break
-            listed_fids |= parent_fids
-            children = {
-                f"{parent_paths[parent]}/{decode_path(name)}": fid for parent, name, fid in rows
-            }
-            fids |= children
-            parent_paths = {fid: path for path, fid in children.items()}
-        return fids
-
-    def _report_violation(self, view, message):
-        event = PromiseViolated("consistency", f"point {view.point_id}: {message}")
-        self._history.record_event(event)
+        return max((w.point_id for w in self._history.read_events(WindowConfirmed)), default=0)
 
 
-def read_entries(repository, view, fids):
-    inodes = view.read_inodes(fids)
-    chunks = view.read_chunks(inodes.select("fid", offset=pl.lit(0, pl.Int64), length=1 << 62))
-    hashes, data_ends = {}, {}
-    chunk_data = read_chunk_data(repository.store, chunks)
-    for (fid, offset), data in zip(chunks["fid", "offset"].rows(), chunk_data, strict=True):
-        hashes[fid, offset], data_ends[fid] = hash_stripe(data), offset + len(data)
-    entries = {}
-    for row in inodes.iter_rows(named=True):
-        fid, mode = row["fid"], row["mode"]
-        # Data past the end would reappear when the file grows, so it counts as a wrong size.
-        size = max(row["size"] if stat.S_ISREG(mode) else 0, data_ends.get(fid, 0))
-        xattrs = msgspec.msgpack.decode(row["xattrs"]) if row["xattrs"] else {}
-        entries[fid] = Entry(
-            fid=fid,
-            mode=mode,
-            owner=(row["uid"], row["gid"]),
-            link_count=0 if stat.S_ISDIR(mode) else row["link_count"],
-            mtime_ns=normalize_time(row["mtime_ns"]),
-            size=size,
-            stripe_hashes=tuple(hashes.get((fid, o), "") for o in range(0, size, STRIPE_BYTES)),
-            symlink_target=decode_path(row["symlink_target"] or b""),
-            xattrs={name.decode(): value.decode() for name, value in xattrs.items()},
-        )
-    return entries
-
-
-def compare_restored_tree(directory, expected):
+def compare_restored_tree(directory, expected, exclude_patterns=()):
     """Return the differences between a restored copy of the checked subtree and the model."""
     actual = {}
-    expected = {path: entry for path, entry in expected.items() if get_client_name(path)}
+    excluded_fids = list_excluded_fids(expected, exclude_patterns)
+    expected = {
+        path: entry
+        for path, entry in expected.items()
+        if get_client_name(path) and not (entry.fid in excluded_fids and stat.S_ISREG(entry.mode))
+    }
     for file_path in directory.rglob("*"):
         path = f"{CHECKED_ROOT}/{decode_path(bytes(file_path.relative_to(directory)))}"
         if not get_client_name(path):

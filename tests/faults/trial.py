@@ -22,9 +22,11 @@ from fidsync.source.factory import open_source
 from tests.faults import history, workload
 from tests.faults.checker import check_history, group_events, list_missing_observations, list_points
 from tests.faults.cluster import FaultCluster
-from tests.faults.injector import Injector
-from tests.faults.model import encode_path
+from tests.faults.consistency import list_windows
+from tests.faults.injector import CLIENT_FAULTS, Injector
+from tests.faults.model import CHECKED_ROOT, encode_path
 from tests.faults.reader import PointReader, compare_restored_tree
+from tests.faults.tables import ParquetTables, ViewTables
 from tests.support.cli import run_fidsync, start_fidsync
 
 RECOVERY_TIMEOUT_SECONDS = 120
@@ -40,6 +42,7 @@ class TrialOptions:
     senders: int = 2
     receivers: int = 2
     load_rate: int = 0  # Of `fidsync sim load`, beside the recorded clients.
+    load_profile: str | None = None
     repository: str | None = None
     spares_source: bool = False  # No faults of its servers, and the default interval between cuts.
     uses_volumes: bool = False
@@ -57,7 +60,12 @@ def create_small_options(seed, planted_bug=None, **replication_settings):
         senders=1,
         receivers=1,
         planted_bug=planted_bug,
-        replication_settings={"clear_above_cap": True, "walk_inodes_per_window": 100_000}
+        replication_settings={
+            "clear_above_cap": True,
+            "walk_inodes_per_window": 100_000,
+            "window_budget_seconds": 3,
+            "max_backfill_seconds": 86400,
+        }
         | replication_settings,
     )
 
@@ -69,6 +77,8 @@ def choose_settings(options, generator):
         "backlog_cap_records": records_per_second * generator.choice([1, 4, 4, 1000]),
         "clear_above_cap": generator.random() < 0.9,
         "walk_inodes_per_window": generator.choice([60, 200, 2000]) + 20 * options.load_rate,
+        "window_budget_seconds": generator.choice([3] if options.load_rate else [0.001, 0.3, 3]),
+        "max_backfill_seconds": generator.choice([2, 86400, 86400]),
     }
     if not options.spares_source:
         replication |= {"min_interval_seconds": 0.5, "max_frozen_fraction": 0.5}
@@ -100,7 +110,9 @@ class Trial(contextlib.ExitStack):
         self._skew_clocks()
         self.config = self.cluster.config
         self.history = self.cluster.history
-        self.reader = PointReader(self.cluster)
+        self.reader = PointReader(
+            self.cluster, ViewTables() if options.load_rate else ParquetTables()
+        )
         self.clients = {}
         self.load_report = None
         self._load_stack = contextlib.ExitStack()
@@ -149,7 +161,8 @@ class Trial(contextlib.ExitStack):
 
     def run_round(self, fault_names):
         generator, injector = self.random, self.injector
-        for fault_name in fault_names:
+        client_faults = sorted(set(fault_names) & set(CLIENT_FAULTS), key=CLIENT_FAULTS.index)
+        for fault_name in client_faults + [n for n in fault_names if n not in CLIENT_FAULTS]:
             time.sleep(generator.uniform(0, 0.5))
             injector.inject_fault(
                 fault_name, *injector.choose_step() if generator.random() < 0.7 else ()
@@ -157,23 +170,24 @@ class Trial(contextlib.ExitStack):
         # The longer range exceeds the timeouts of barriers, requests and the lease.
         time.sleep(generator.uniform(*generator.choice([(0.2, 1), (0.2, 3), (4, 8)])))
         if injector.allows_failover() and generator.random() < 0.5:
-            self.wait_for_point()
+            self.wait_for_point() if injector.allows_complete_points() else self.wait_for_window()
         injector.heal_faults()
 
     def wait_for_point(self):
-        """Wait for a point that is cut after this call. Record a violation on a timeout."""
+        """Wait for a complete point that is cut after this call."""
+        return self._wait_for_cut(list_points, "recovery point")
+
+    def wait_for_window(self):
+        return self._wait_for_cut(list_windows, "partial or complete point")
+
+    def resync_idle_subtree(self):
+        """Request a resync, and then a `sync`, which must wait for it."""
         start_ns = time.monotonic_ns()
-        while time.monotonic_ns() < start_ns + RECOVERY_TIMEOUT_SECONDS * 1e9:
-            events = self.history.read_events(history.CutTaken, history.WindowConfirmed)
-            if any(cut.start_ns > start_ns for cut, _ in list_points(group_events(events))):
-                return True
-            if self._has_failed():
-                return False
-            time.sleep(0.2)
-        alerts = self.cluster.get_status()["alerts"]
-        message = f"no recovery point within {RECOVERY_TIMEOUT_SECONDS} s; alerts: {alerts}"
-        self.history.record_event(history.PromiseViolated("recovery", message))
-        return False
+        with contextlib.closing(open_source(self.config)) as source:
+            fid = source.resolve_path(encode_path(workload.IDLE_DIRECTORY))
+            SourceState(source, self.config.replication.consumer).request_resync(fid)
+        self.history.record_event(history.IdleResyncRequested(start_ns, len(self.idle_fids)))
+        self._record_sync(RECOVERY_TIMEOUT_SECONDS)
 
     @contextlib.contextmanager
     def pause_clients(self, except_name=None):
@@ -191,13 +205,14 @@ class Trial(contextlib.ExitStack):
     def finish(self):
         """End the load, read every retained point again, and return all violations."""
         self.injector.heal_faults()
-        has_recovered = self.wait_for_point()
+        has_recovered = self.wait_for_point() and self._wait_for_repairs()
         self._load_stack.close()
         has_recovered = has_recovered and self.wait_for_point()
         self._observer_stack.close()
         if has_recovered:
-            self._record_sync(RECOVERY_TIMEOUT_SECONDS, hold_label=None)
-            self.reader.read_points(first_point_id=1)
+            self._record_sync(RECOVERY_TIMEOUT_SECONDS, path=self.shared_directories[0])
+            self.resync_idle_subtree()
+            self.reader.read_all_points()
             self._verify_against_source()
             self._restore_without_nodes()
             events = self.history.read_events()
@@ -207,11 +222,43 @@ class Trial(contextlib.ExitStack):
                 self.history.record_event(history.PromiseViolated("probes_work", message))
         return check_history(self.history.read_events(), self.config)
 
+    def _wait_for_cut(self, list_cuts, description):
+        start_ns = time.monotonic_ns()
+
+        def find_obstacle():
+            events = self.history.read_events(history.CutTaken, history.WindowConfirmed)
+            cuts = [cut for cut, _ in list_cuts(group_events(events)) if cut.start_ns > start_ns]
+            return None if cuts else f"no {description}"
+
+        return self._wait_for_recovery(find_obstacle, interval_seconds=0.2)
+
+    def _wait_for_repairs(self):
+        def find_obstacle():
+            keys = [*self.injector.damager.list_unrepaired_keys(), *self.reader.list_lost_keys()]
+            return f"no repair of {keys}" if keys else None
+
+        has_damage = self.history.read_events(history.ObjectDamaged)
+        return not has_damage or self._wait_for_recovery(find_obstacle, interval_seconds=1)
+
+    def _wait_for_recovery(self, find_obstacle, interval_seconds):
+        """Wait until `find_obstacle` returns None. Record a violation on a timeout."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while obstacle := find_obstacle():
+            if self._has_failed():
+                return False
+            if time.monotonic() > deadline:
+                alerts = [alert["message"] for alert in self.cluster.get_status()["alerts"]]
+                message = f"{obstacle} within {RECOVERY_TIMEOUT_SECONDS} s; alerts: {alerts}"
+                self.history.record_event(history.PromiseViolated("recovery", message))
+                return False
+            time.sleep(interval_seconds)
+        return True
+
     def _start_source(self):
         cluster = self.enter_context(self.cluster)
         if self.options.uses_volumes:
             cluster.mount_volumes()
-        self.injector = Injector(cluster, self.options)
+        self.injector = Injector(self)
         cluster.update_states(
             cluster.nodes,
             planted_bug=self.options.planted_bug,
@@ -234,17 +281,8 @@ class Trial(contextlib.ExitStack):
 
     def _create_idle_subtree(self):
         client = self.create_client("idle", [workload.IDLE_DIRECTORY])
-        directories = [f"{workload.IDLE_DIRECTORY}/idle-root"]
-        client.create_directory(directories[0])
-        for index in range(IDLE_ENTRY_COUNT):
-            path = f"{client.random.choice(directories)}/{index}"
-            if index % 4:
-                client.create_file(path)
-            else:
-                client.create_directory(path)
-                directories.append(path)
-        idle_fids = {inode.fid for inode in client.model.inodes.values()}
-        self.cluster.update_states(self.cluster.list_names("mds"), idle_fids=idle_fids)
+        self.idle_fids = client.create_idle_subtree(IDLE_ENTRY_COUNT)
+        self.cluster.update_states(self.cluster.list_names("mds"), idle_fids=set(self.idle_fids))
 
     def _start_client(self, name, rate, weights):
         client = self.create_client(name, self.shared_directories)
@@ -254,6 +292,7 @@ class Trial(contextlib.ExitStack):
     @contextlib.contextmanager
     def _run_background_load(self):
         options = ["--rate", self.options.load_rate, "--seed", self.options.seed, "--json"]
+        options += ["--profile", self.options.load_profile] if self.options.load_profile else []
         arguments = ["sim", "load", "-c", self.cluster.config_path, "--duration", 86400, *options]
         with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
             yield
@@ -265,6 +304,7 @@ class Trial(contextlib.ExitStack):
         status_reader = StatusReader(config, flag_timeout_seconds=1)
         source = self._observer_stack.enter_context(contextlib.closing(open_source(config)))
         hold_labels = (None if index % 3 else f"hold{index}" for index in itertools.count())
+        sync_paths = itertools.cycle([*self.shared_directories, workload.IDLE_DIRECTORY])
         resync_paths = itertools.cycle(map(encode_path, self.shared_directories))
 
         def record_status():
@@ -279,6 +319,10 @@ class Trial(contextlib.ExitStack):
             with contextlib.suppress(FidsyncError):
                 self._record_sync(timeout_seconds=10, hold_label=next(hold_labels))
 
+        def record_path_sync():
+            with contextlib.suppress(FidsyncError):
+                self._record_sync(timeout_seconds=10, path=next(sync_paths))
+
         def request_resync():
             with contextlib.suppress(FidsyncError):
                 fid = source.resolve_path(next(resync_paths))
@@ -289,6 +333,7 @@ class Trial(contextlib.ExitStack):
             ("no_silent_lag", 1, record_status),
             ("primary_protection", 2, record_snapshot_count),
             ("sync", 7, record_sync),
+            ("sync", 5, record_path_sync),
             ("recovery", 61, request_resync),
         ]:
             self._observer_stack.enter_context(self._repeat_action(*arguments))
@@ -296,10 +341,12 @@ class Trial(contextlib.ExitStack):
             repeater = self._repeat_action("restorability", 2, self.reader.check_mirror)
             self._observer_stack.enter_context(repeater)
 
-    def _record_sync(self, timeout_seconds, hold_label):
-        start_ns = time.monotonic_ns()
-        point_id = request_sync(self.config, timeout_seconds, hold_label)
-        self.history.record_event(history.SyncReturned(start_ns, point_id, hold_label))
+    def _record_sync(self, timeout_seconds, hold_label=None, path=None):
+        start_ns, paths = time.monotonic_ns(), [encode_path(path)] if path else []
+        point_id = request_sync(self.config, timeout_seconds, hold_label, paths)
+        self.history.record_event(history.SyncReturned(start_ns, point_id, hold_label, path))
+        if path:
+            self.reader.read_new_points(repeated_ids=[point_id])
 
     @contextlib.contextmanager
     def _repeat_action(self, promise, interval_seconds, action):
@@ -323,8 +370,12 @@ class Trial(contextlib.ExitStack):
 
     def _verify_against_source(self):
         """Cover what the model does not: the background load, and the times that clocks set."""
-        self.cluster.update_states(self.cluster.nodes, idle_fids=set())
-        for arguments in (["verify", "--against-source"], ["verify"]):
+        self.cluster.update_states(self.cluster.nodes, idle_fids=set(), records_data_reads=False)
+        has_losses = any(e.is_lost for e in self.history.read_events(history.ObjectDamaged))
+        # Older points can need a lost object, and `verify` must then fail on them.
+        point_id = self.history.read_events(history.SyncReturned)[-1].point_id
+        point_options = ["--point", point_id] if has_losses else []
+        for arguments in (["verify", *point_options], ["verify", "--against-source"]):
             result = self.cluster.run(*arguments, expected_exit_code=None)
             if result.returncode:
                 message = (
@@ -337,8 +388,9 @@ class Trial(contextlib.ExitStack):
         if self.cluster.repository_directory:
             self.cluster.cut_backup_power(self.random)
         destination = self.cluster.directory / "restored"
-        options = ["--repository", self.config.repository, "--path", workload.CHECKED_ROOT]
+        options = ["--repository", self.config.repository, "--path", CHECKED_ROOT]
         run_fidsync("restore", *options, destination)
         trees = [client.model.create_tree() for client in self.clients.values()]
-        for difference in compare_restored_tree(destination, ChainMap(*trees)):
+        patterns = self.cluster.config.paths.exclude
+        for difference in compare_restored_tree(destination, ChainMap(*trees), patterns):
             self.history.record_event(history.PromiseViolated("restorability", difference))

@@ -13,9 +13,12 @@ import stat
 import threading
 import time
 
+from pyroaring import BitMap64
+
 from fidsync.sim.client import SimulatorClient
 from tests.faults.history import OperationReturned
 from tests.faults.model import (
+    CHECKED_ROOT,
     MAX_EXPLICIT_TIME_NS,
     STRIPE_BYTES,
     Model,
@@ -24,7 +27,6 @@ from tests.faults.model import (
     generate_data,
 )
 
-CHECKED_ROOT = "/checked"
 IDLE_DIRECTORY = f"{CHECKED_ROOT}/idle"
 
 # Few names, so that they are often replaced, or deleted and recreated as another file type.
@@ -32,6 +34,7 @@ NAMES = ["a", "b", "c", "d", "e", "new\nline", "\xff\xfe", " s=[0x1:0x2:0x0]"]
 MAX_ENTRY_COUNT = 60
 MAX_HANDLE_COUNT = 4
 MAX_DEPTH = 7
+LARGE_FILE_BYTES = 4 * STRIPE_BYTES + 1000  # Large enough for the detection of copies.
 
 NAMESPACE_ACTIONS = {
     "create_file": 4,
@@ -45,8 +48,19 @@ NAMESPACE_ACTIONS = {
     "remove_tree": 1,
 }
 ATTRIBUTE_ACTIONS = {"create_file": 1, "create_directory": 0.3, "set_attribute": 3, "set_time": 6}
-DATA_ACTIONS = {"create_file": 1, "rewrite_file": 4, "truncate_file": 3, "rewrite_checkpoint": 2}
-OPEN_FILE_ACTIONS = {"write_open_file": 100, "hold_file_open": 1, "remove_tree": 0.1}
+DATA_ACTIONS = {
+    "create_file": 1,
+    "rewrite_file": 4,
+    "append_to_file": 3,
+    "truncate_file": 3,
+    "rewrite_checkpoint": 2,
+}
+OPEN_FILE_ACTIONS = {
+    "write_open_file": 100,
+    "append_to_open_file": 100,
+    "hold_file_open": 2,
+    "remove_tree": 0.2,
+}
 
 # Client name to its actions per second and their weights. A lost change stays visible only until
 # its file changes again, so the slow clients are the ones that expose it.
@@ -57,12 +71,6 @@ CLIENT_PROFILES = {
     "rewriter": (5, DATA_ACTIONS),
     "logger": (5, OPEN_FILE_ACTIONS),
 }
-
-
-def get_client_name(path):
-    """Return the owner of `path`, or None for a directory that the clients share."""
-    components = path.split("/")
-    return components[3].partition("-")[0] if len(components) > 3 else None
 
 
 def create_shared_directories(config):
@@ -81,7 +89,7 @@ class RecordingClient:
     def __init__(self, name, config, history):
         self.name = name
         self.model = Model()
-        self._client = SimulatorClient(config, timeout_seconds=180)
+        self._client = self._connect_source(config)
         self._history = history
         self._handles = {}
 
@@ -98,6 +106,9 @@ class RecordingClient:
             raise
         self._history.record_event(OperationReturned(self.name, start_ns, operation, created_fid))
         self.model.apply_operation(operation, created_fid)
+
+    def _connect_source(self, config):
+        return SimulatorClient(config, timeout_seconds=180)
 
     def _send_operation(self, operation):
         client, handles, handle_id = self._client, self._handles, operation.handle_id
@@ -134,6 +145,8 @@ class RecordingClient:
 class RandomClient(RecordingClient):
     """Chooses only operations that must succeed."""
 
+    max_entry_count = MAX_ENTRY_COUNT
+
     def __init__(self, name, config, history, shared_directories, seed):
         super().__init__(name, config, history)
         self.random = random.Random(f"{seed}/{name}")
@@ -143,10 +156,23 @@ class RandomClient(RecordingClient):
 
     def perform_action(self, weights):
         [action] = self.random.choices(list(weights), weights.values())
-        if len(self.model.inodes) > MAX_ENTRY_COUNT:
+        if len(self.model.inodes) > self.max_entry_count:
             action = "remove_tree"
         with self.action_lock, contextlib.suppress(NoCandidateError):
             getattr(self, action)()
+
+    def create_idle_subtree(self, entry_count):
+        """Return its FIDs."""
+        directories = [f"{IDLE_DIRECTORY}/idle-root"]
+        self.create_directory(directories[0])
+        for index in range(entry_count):
+            path = f"{self.random.choice(directories)}/{index}"
+            if index % 4:
+                self.create_file(path)
+            else:
+                self.create_directory(path)
+                directories.append(path)
+        return BitMap64(inode.fid for inode in self.model.inodes.values())
 
     def create_file(self, path=None):
         path = path or self._choose_free_path()
@@ -225,6 +251,21 @@ class RandomClient(RecordingClient):
     def rewrite_file(self, path=None):
         self._write_and_close(self._open_file("open", path or self._choose_path(stat.S_IFREG)))
 
+    def append_to_file(self):
+        handle_id = self._open_file("open", self._choose_path(stat.S_IFREG))
+        self._append_data(handle_id)
+        self.execute_operation("close", handle_id=handle_id)
+
+    def write_large_file(self):
+        """Rewrite or recreate one of two files, often with the data of the other."""
+        path = f"{self._shared_directories[-1]}/{self.name}-{self._choose_item('xy')}"
+        if path in self.model.inodes and self.random.random() < 0.5:
+            self.execute_operation("unlink", path)
+        handle_id = self._open_file("open" if path in self.model.inodes else "create", path)
+        seed = self.random.randrange(3)
+        self.execute_operation("write", handle_id=handle_id, length=LARGE_FILE_BYTES, value=seed)
+        self.execute_operation("close", handle_id=handle_id)
+
     def truncate_file(self):
         path, size = self._choose_path(stat.S_IFREG), self._choose_offset()
         if size != len(self.model.inodes[path].data):
@@ -258,6 +299,18 @@ class RandomClient(RecordingClient):
         if len(self.model.open_inodes) < MAX_HANDLE_COUNT:
             self.hold_file_open()
         self._write_data(self._choose_item(list(self.model.open_inodes)))
+
+    def append_to_open_file(self):
+        self._append_data(self._choose_item(list(self.model.open_inodes)))
+
+    def _append_data(self, handle_id):
+        self.execute_operation(
+            "write",
+            handle_id=handle_id,
+            offset=len(self.model.open_inodes[handle_id].data),
+            length=self.random.randint(100, 300),
+            value=self.random.randrange(1000),
+        )
 
     def _open_file(self, operation_name, path):
         handle_id = next(self._handle_ids)

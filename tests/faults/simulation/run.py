@@ -1,0 +1,391 @@
+"""Runs the real coordinator, tasks and maintenance in one process, and checks the history.
+
+Usage: python -m tests.faults.simulation.run --seed 1 --count 100
+
+The seed determines the settings, the operations, the faults and the interleaving.
+"""
+
+import argparse
+import contextlib
+import functools
+import logging
+import random
+import stat
+import sys
+import threading
+import time
+import traceback
+import uuid
+from collections import Counter
+from types import SimpleNamespace
+from unittest import mock
+
+from fidsync.config import MonitoringConfig, PathsConfig, ReplicationConfig, RetentionConfig
+from fidsync.errors import FidsyncError
+from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.maintenance.runner import Maintenance
+from fidsync.repository.repository import Repository
+from fidsync.sender.backlog.limiter import BacklogLimiter
+from fidsync.sender.coordinator.cycle import Coordinator
+from fidsync.sender.messages import Sync
+from fidsync.sender.state import SourceState
+from tests.faults import history, workload
+from tests.faults.checker import check_history
+from tests.faults.damage import ObjectDamager
+from tests.faults.data_faults import choose_path_rules
+from tests.faults.model import CHECKED_ROOT, STRIPE_BYTES, Operation
+from tests.faults.reader import PointReader
+from tests.faults.report import create_report, print_violations
+from tests.faults.simulation.scheduler import Coroutine, LocalExecutor, VirtualClock, yield_control
+from tests.faults.simulation.source import FAILING_SERVER, MemorySource, MemoryStore
+from tests.faults.tables import ParquetTables
+
+SHARED_DIRECTORIES = [f"{CHECKED_ROOT}/shard0", f"{CHECKED_ROOT}/shard1"]
+MAX_RECOVERY_CYCLES = 60
+UNTIL_END = sys.maxsize
+WALL_CLOCK_OFFSET_NS = 1_800_000_000 * 10**9
+
+# Methods of `Simulation` and their weights. Each run uses a random subset of the faults.
+STEPS = {"change_files": 10, "run_coordinator": 12, "run_job": 4, "run_maintenance": 4}
+FAULTS = {
+    "replace_coordinator": 1,
+    "change_link_speed": 1,
+    "toggle_unreadable_files": 1,
+    "toggle_storage_server": 1,
+    "change_path_rules": 1,
+    "lose_records": 0.5,
+    "enforce_cap": 1,
+    "request_resync": 0.5,
+    "damage_object": 1,
+}
+WORKLOADS = {
+    "data": workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
+    "namespace": workload.NAMESPACE_ACTIONS | {"rewrite_file": 2},
+    "mixed": workload.CLIENT_PROFILES["mixed"][1],
+}
+# With these, a few small files make several tasks, batches and levels.
+THRESHOLDS = {
+    "fidsync.sender.coordinator.pending._SPAN_COST_BYTES": 512 << 10,
+    "fidsync.sender.coordinator.steps._INODES_PER_TASK": (8, 8),
+    "fidsync.sender.coordinator.sync_requests._POLL_SECONDS": 0,
+    "fidsync.repository.maintenance.levels.FANOUT": 2,
+    "fidsync.repository.format.catalog.POINTS_PER_PAGE": 4,
+}
+
+
+class MemoryClient(workload.RandomClient):
+    max_entry_count = 20
+
+    def _connect_source(self, source):
+        return source
+
+    def _send_operation(self, operation):
+        source, model = self._client, self.model
+        if operation.name in ("write", "truncate") and source.unavailable_servers:
+            inode = model.inodes.get(operation.path) or model.open_inodes[operation.handle_id]
+            if inode.fid % 2:
+                raise workload.NoCandidateError
+        return source.apply_operation(operation)
+
+    def _write_data(self, handle_id):
+        if self.random.random() < 0.3:
+            return super()._write_data(handle_id)
+        # With few ranges and contents, a write often restores an earlier version.
+        offset = self._choose_item([0, 0, STRIPE_BYTES - 4096, STRIPE_BYTES + 4096])
+        return self.execute_operation(
+            "write", handle_id=handle_id, offset=offset, length=8192, value=self.random.randrange(2)
+        )
+
+
+class ObservedStore(MemoryStore):
+    def __init__(self, record_event):
+        super().__init__()
+        self._record_event = record_event
+
+    def create(self, key, data):
+        if key.startswith("manifests/"):
+            yield_control()
+        is_newest = key.startswith("manifests/") and key > max(
+            self.scan_keys("manifests/"), default=""
+        )
+        if is_newest and (fields := history.parse_manifest(data)):
+            self._record_event(history.WindowConfirmed(time.monotonic_ns(), *fields))
+        return super().create(key, data)
+
+
+class Simulation:
+    def __init__(self, seed, clock, fault_names=None, workload_name=None, **settings):
+        self.history = history.MemoryHistory()
+        self.repository_lock = contextlib.nullcontext()
+        self._clock = clock
+        self._random = generator = random.Random(seed)
+        if fault_names is None:
+            fault_names = [name for name in FAULTS if generator.random() < 0.5]
+        self._weights = STEPS | {name: FAULTS[name] for name in fault_names}
+        self._actions = WORKLOADS[workload_name or generator.choice(list(WORKLOADS))]
+        default_settings = {
+            "min_interval_seconds": generator.choice([0.1, 0.1, 5]),
+            "backlog_cap_records": 20,
+            "walk_inodes_per_window": generator.choice([3, 10, 1000]),
+            "window_budget_seconds": generator.choice([0.1, 0.1, 1]),
+            "max_backfill_seconds": generator.choice([5, 86400, 86400]),
+        }
+        self._config = SimpleNamespace(
+            replication=ReplicationConfig(**default_settings | settings),
+            retention=RetentionConfig(generator.choice([0, 0, 10]), 0, 0),
+            monitoring=MonitoringConfig(generator.choice([10, 300])),
+            paths=PathsConfig(),
+            senders=["sender0", "sender1"],
+        )
+        self._source = MemorySource(random.Random(seed), self.history.record_event, yield_control)
+        self._store = ObservedStore(self.history.record_event)
+        self._repository = self.open_repository()
+        self._repository.chain.initialize()
+        self._executor = LocalExecutor(self._source, self._repository, clock, random.Random(seed))
+        self._maintenance = Maintenance(self._repository, 0, threading.Event())
+        self._reader = PointReader(self, ParquetTables())
+        self._damager = ObjectDamager(self, random.Random(seed))
+        self._coordinator = self._create_coordinator()
+        self._cycle = self._former_cycle = self._compaction = self._sync = None
+        self._jobs, self._coroutines, self._has_job_ended, self._last_error = [], [], False, None
+        self._create_files(seed)
+        if "change_path_rules" in fault_names:
+            self.change_path_rules()
+
+    def open_repository(self):
+        return Repository(self._store)
+
+    def run_steps(self, step_count):
+        for _ in range(step_count):
+            [name] = self._random.choices(list(self._weights), self._weights.values())
+            logging.getLogger(__name__).debug(name)
+            self._clock.advance_time(0.1)
+            getattr(self, name)()
+            if name.startswith("run_"):
+                self._reader.read_new_points(repeated_ids=range(UNTIL_END))
+                self._poll_sync()
+
+    def find_violations(self):
+        return check_history(self.history.read_events(), self._config)
+
+    def finish_replication(self):
+        """End all faults, and require a complete point without orphaned rows."""
+        self._source.unreadable_fids, self._source.unavailable_servers = set(), []
+        self._executor.seconds_per_pack = 0.01
+        if self._former_cycle:
+            self._former_cycle.kill_coroutine()
+        self.scrub_repository()
+        self._start_sync()
+        for _ in range(MAX_RECOVERY_CYCLES):
+            self.run_coordinator(UNTIL_END)
+            for job in self._jobs:
+                job.run_steps(UNTIL_END)
+            self._reader.read_new_points()
+            self._poll_sync()
+            if not self._sync:
+                self._reader.read_all_points()
+                self._reader.check_orphans()
+                return
+        message = f"no recovery point in {MAX_RECOVERY_CYCLES} cycles: {self._last_error!r}"
+        self.history.record_event(history.PromiseViolated("recovery", message))
+
+    def kill_coroutines(self):
+        for coroutine in self._coroutines:
+            coroutine.kill_coroutine()
+
+    def create_job_thread(self, target, args, daemon):
+        def run_job():
+            target(*args)
+            self._has_job_ended = True
+            if (error := args[0].error) and not isinstance(error, FidsyncError):
+                raise error
+
+        return SimpleNamespace(start=lambda: self._jobs.append(self._start_coroutine(run_job)))
+
+    def change_files(self):
+        for _ in range(self._random.choice([1, 2, 6])):
+            self._client.perform_action(self._actions)
+
+    def run_coordinator(self, step_count=None):
+        if self._former_cycle and self._random.random() < 0.3:
+            self._former_cycle.run_steps(self._choose_step_count())
+        if not self._cycle or self._cycle.is_finished:
+            is_between_cuts = self._has_job_ended and self._random.random() < 0.5
+            coordinator, self._has_job_ended = self._coordinator, False
+            self._cycle = self._start_coroutine(
+                coordinator.continue_backfill if is_between_cuts else coordinator.run_cycle
+            )
+        self._cycle.run_steps(step_count or self._choose_step_count())
+
+    def run_job(self):
+        self._jobs = [job for job in self._jobs if not job.is_finished]
+        if self._jobs:
+            self._random.choice(self._jobs).run_steps(self._choose_step_count())
+
+    def run_maintenance(self):
+        maintenance, repository = self._maintenance, self._repository
+
+        def compact_runs():
+            pruned = repository.read_manifest() if self._random.random() < 0.5 else None
+            while maintenance.compact_once(pruned=pruned):
+                pass
+
+        if not self._compaction or self._compaction.is_finished:
+            self._compaction = self._start_coroutine(compact_runs)
+        with contextlib.suppress(FidsyncError):
+            prune_points(repository, self._config.retention)
+            self._compaction.run_steps(self._choose_step_count())
+            maintenance.clean_chain()
+            maintenance.collect_garbage()
+        if self._random.random() < 0.5:
+            self.scrub_repository()
+
+    def scrub_repository(self):
+        pass
+
+    def replace_coordinator(self, is_killed=False):
+        """The former one is killed, or continues its cycle and its job as if it had been paused."""
+        victims = [self._former_cycle]
+        if is_killed or self._random.random() < 0.3:
+            victims += [self._cycle, *self._jobs]
+        for coroutine in filter(None, victims):
+            coroutine.kill_coroutine()
+        self._former_cycle, self._cycle = self._cycle, None
+        self._coordinator = self._create_coordinator()
+
+    def change_link_speed(self):
+        self._executor.seconds_per_pack = self._random.choice([0.01, 0.5, 2])
+
+    def toggle_unreadable_files(self):
+        fids = [i.fid for i in self._client.model.inodes.values() if stat.S_ISREG(i.mode)]
+        count = 0 if self._source.unreadable_fids else min(len(fids), 3)
+        self._source.unreadable_fids = set(self._random.sample(fids, count))
+
+    def toggle_storage_server(self):
+        source = self._source
+        source.unavailable_servers = [] if source.unavailable_servers else [FAILING_SERVER]
+
+    def change_path_rules(self):
+        self._config.paths = PathsConfig(**choose_path_rules(self._random))
+        self.replace_coordinator(is_killed=True)
+        self.history.record_event(history.RulesChanged(self._config.paths.exclude))
+
+    def lose_records(self):
+        shard = self._random.choice(self._source.shards)
+        if self._random.random() < 0.5:
+            shard.deregister_consumer("fidsync")
+        else:
+            shard.boot_id += "0"
+
+    def enforce_cap(self):
+        for index, shard in enumerate(self._source.shards):
+            BacklogLimiter(shard, index, self._config.replication, True).enforce_cap()
+
+    def request_resync(self):
+        start_ns, source = time.monotonic_ns(), self._source
+        fid = source.model.inodes[self._random.choice(["/", workload.IDLE_DIRECTORY])].fid
+        SourceState(source, "fidsync").request_resync(fid)
+        self.history.record_event(history.IdleResyncRequested(start_ns, len(source.idle_fids)))
+        self._start_sync()
+
+    def damage_object(self):
+        damager, idle_fids = self._damager, self._source.idle_fids
+        self._random.choice(
+            [
+                damager.damage_one_copy,
+                functools.partial(damager.damage_run, idle_fids),
+                functools.partial(damager.damage_pack, idle_fids),
+            ]
+        )()
+
+    def _create_files(self, seed):
+        for path in (CHECKED_ROOT, workload.IDLE_DIRECTORY, *SHARED_DIRECTORIES):
+            self._source.apply_operation(Operation("mkdir", path, value=0o755))
+        idle = MemoryClient("idle", self._source, self.history, [workload.IDLE_DIRECTORY], seed)
+        self._source.idle_fids = idle.create_idle_subtree(entry_count=5)
+        self._client = MemoryClient("main", self._source, self.history, SHARED_DIRECTORIES, seed)
+        for _ in range(20):
+            self._client.perform_action(self._actions)
+
+    def _create_coordinator(self):
+        return Coordinator(self._config, self._source, self._executor, lambda *_: self._executor)
+
+    def _start_coroutine(self, function):
+        def run_function():
+            try:
+                function()
+            except FidsyncError as error:  # A node logs it and tries again.
+                logging.getLogger(__name__).debug(repr(error))
+                self._last_error = error
+
+        self._coroutines.append(Coroutine(run_function))
+        return self._coroutines[-1]
+
+    def _choose_step_count(self):
+        return self._random.choice([2, self._random.randint(1, 25), UNTIL_END, UNTIL_END])
+
+    def _start_sync(self):
+        self._sync = Sync(uuid.uuid4().hex, keep_snapshot=False), time.monotonic_ns()
+        self._poll_sync()
+
+    def _poll_sync(self):
+        if self._sync and (reply := self._coordinator.sync_requests.poll_request(self._sync[0])):
+            self.history.record_event(history.SyncReturned(self._sync[1], reply.point_id, None))
+            self._sync = None
+
+
+@contextlib.contextmanager
+def create_simulation(seed, **options):
+    clock, names = VirtualClock(), random.Random(seed)
+    replacements = THRESHOLDS | {
+        "time.monotonic": clock.read_seconds,
+        "time.monotonic_ns": clock.read_ns,
+        "time.time_ns": lambda: WALL_CLOCK_OFFSET_NS + int(clock.read_seconds() * 1e3) * 10**6,
+        "time.sleep": clock.advance_time,
+        "secrets.token_hex": lambda length: names.randbytes(length).hex(),
+        "uuid.uuid4": lambda: uuid.UUID(bytes=names.randbytes(16)),
+    }
+    with contextlib.ExitStack() as stack:
+        for name, value in replacements.items():
+            stack.enter_context(mock.patch(name, value))
+        simulation = Simulation(seed, clock, **options)
+        job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
+        stack.enter_context(mock.patch("fidsync.sender.coordinator.jobs.threading", job_threading))
+        stack.callback(simulation.kill_coroutines)
+        yield simulation
+
+
+def run_simulation(seed, step_count, **options):
+    """Return the violations and the history."""
+    with create_simulation(seed, **options) as simulation:
+        try:
+            simulation.run_steps(step_count)
+            simulation.finish_replication()
+        except Exception:
+            event = history.PromiseViolated("no_internal_error", traceback.format_exc())
+            simulation.history.record_event(event)
+        return simulation.find_violations(), simulation.history.read_events()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--count", type=int, default=1, help="of consecutive seeds")
+    parser.add_argument("--steps", type=int, default=80, help="per seed")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, help="by default, a random subset")
+    arguments = parser.parse_args()
+    logging.disable()
+    sys.stdout.reconfigure(line_buffering=True)
+    totals = Counter()
+    for seed in range(arguments.seed, arguments.seed + arguments.count):
+        violations, events = run_simulation(seed, arguments.steps, fault_names=arguments.faults)
+        totals += create_report(events).totals + Counter({"failed seeds": bool(violations)})
+        if violations:
+            print(f"seed {seed} FAILED")
+            print_violations(violations)
+    print(dict(totals))
+    sys.exit(bool(totals["failed seeds"]))
+
+
+if __name__ == "__main__":
+    main()
