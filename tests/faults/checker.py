@@ -286,7 +286,7 @@ def check_no_silent_lag(events, config):
     # A point is visible before any receiver confirms it, but not before it is submitted.
     for event in merge_events(events, history.ManifestSubmitted, history.StatusReturned):
         match event:
-            case history.ManifestSubmitted(snapshot_name, point_id, complete_point_id):
+            case history.ManifestSubmitted(snapshot_name, point_id, _, complete_point_id):
                 cut_times[point_id] = max(cut_times.get(point_id, 0), cuts[snapshot_name].time_ns)
                 cut_time_ns = max(cut_time_ns, cut_times.get(complete_point_id, -math.inf))
             case history.StatusReturned(start_ns, state="ok"):

@@ -18,6 +18,7 @@ CHECKED_ROOT = "/checked"
 STRIPE_BYTES = 1 << 20  # Writes and truncations are atomic only within one stripe.
 # `utime` sets times below this. A larger time came from a clock, and is represented as None.
 MAX_EXPLICIT_TIME_NS = 1 << 50
+ZERO_PAGE = bytes(16 << 10)
 
 
 class Operation(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -117,13 +118,15 @@ def generate_data(operation):
 
 def hash_stripe(data):
     """Ignore trailing zeros, so that a hole equals zeros. The size is compared separately."""
+    while len(data) > len(ZERO_PAGE) and data.endswith(ZERO_PAGE):  # `rstrip` is much slower.
+        del data[-len(ZERO_PAGE) :]
     data = data.rstrip(b"\0")
     return hashlib.sha1(data).hexdigest()[:16] if data else ""
 
 
 def hash_stripes(data):
     offsets = range(0, len(data), STRIPE_BYTES)
-    return tuple(hash_stripe(data[offset : offset + STRIPE_BYTES]) for offset in offsets)
+    return tuple(hash_stripe(bytearray(data[offset : offset + STRIPE_BYTES])) for offset in offsets)
 
 
 def normalize_time(time_ns):

@@ -76,7 +76,7 @@ class Probes:
         self._name = name
         self._state_path = directory / "faults" / f"{name}.json"
         self._deleted_directory = directory / "deleted"
-        self._record_event = events.History(directory / "history", name).record_event
+        self._main_pid = os.getpid()
         self._step_report_times = {}
         self._registration_ids = set()
         self._load_state()
@@ -98,6 +98,11 @@ class Probes:
             role, plant_bug = PLANTED_BUGS[self.state.planted_bug]
             if role == self._role:
                 plant_bug()
+        self._start_process()
+        os.register_at_fork(after_in_child=self._start_process)  # A receiver forks for maintenance.
+
+    def _start_process(self):
+        self._record_event = events.History(self._directory / "history", self._name).record_event
         threading.Thread(target=self._poll_state, daemon=True).start()
 
     def _load_state(self):
@@ -114,7 +119,10 @@ class Probes:
             self._step_report_times[step] = now + STEP_REPORT_INTERVAL_SECONDS
             self._record_event(events.StepDiscovered(self._role, step))
         if step == state.stop_step and claim_token(self._directory, self._role, step):
-            signal.raise_signal(signal.SIGSTOP)
+            if os.getpid() == self._main_pid:
+                signal.raise_signal(signal.SIGSTOP)
+            else:
+                os.killpg(self._main_pid, signal.SIGSTOP)
 
     def _probe_requests(self):
         @wrap_function(Client, "send_request")
@@ -288,7 +296,7 @@ class Probes:
             return original(*arguments, **options)
 
         for store_class in (DirectoryStore, S3Store):
-            for name in ("get", "get_range", "scan_keys", "put", "create", "delete"):
+            for name in ("get", "get_range", "get_ranges", "scan_keys", "put", "create", "delete"):
                 wrap_function(store_class, name)(access_object)
             for name in ("put", "create", "delete"):
                 wrap_function(store_class, name)(modify_object)

@@ -12,6 +12,7 @@ import random
 import stat
 import threading
 import time
+from unittest import mock
 
 from pyroaring import BitMap64
 
@@ -162,16 +163,17 @@ class RandomClient(RecordingClient):
             getattr(self, action)()
 
     def create_idle_subtree(self, entry_count):
-        """Return its FIDs."""
+        """Return its FIDs. Its times are old: recent files are read after a server's failure."""
         directories = [f"{IDLE_DIRECTORY}/idle-root"]
-        self.create_directory(directories[0])
-        for index in range(entry_count):
-            path = f"{self.random.choice(directories)}/{index}"
-            if index % 4:
-                self.create_file(path)
-            else:
-                self.create_directory(path)
-                directories.append(path)
+        with mock.patch("time.time_ns", return_value=time.time_ns() - 86400 * 10**9):
+            self.create_directory(directories[0])
+            for index in range(entry_count):
+                path = f"{self.random.choice(directories)}/{index}"
+                if index % 4:
+                    self.create_file(path)
+                else:
+                    self.create_directory(path)
+                    directories.append(path)
         return BitMap64(inode.fid for inode in self.model.inodes.values())
 
     def create_file(self, path=None):

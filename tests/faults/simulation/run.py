@@ -80,12 +80,15 @@ class MemoryClient(workload.RandomClient):
         return source
 
     def _send_operation(self, operation):
-        source, model = self._client, self.model
-        if operation.name in ("write", "truncate") and source.unavailable_servers:
+        return self._client.apply_operation(operation)
+
+    def execute_operation(self, *arguments, **fields):
+        operation, model = Operation(*arguments, **fields), self.model
+        if operation.name in ("write", "truncate") and self._client.unavailable_servers:
             inode = model.inodes.get(operation.path) or model.open_inodes[operation.handle_id]
             if inode.fid % 2:
-                raise workload.NoCandidateError
-        return source.apply_operation(operation)
+                return  # Its storage server is down.
+        super().execute_operation(*arguments, **fields)
 
     def _write_data(self, handle_id):
         if self.random.random() < 0.3:
@@ -160,10 +163,11 @@ class Simulation:
             [name] = self._random.choices(list(self._weights), self._weights.values())
             logging.getLogger(__name__).debug(name)
             self._clock.advance_time(0.1)
+            sequence = self._repository.read_manifest().sequence
             getattr(self, name)()
-            if name.startswith("run_"):
-                self._reader.read_new_points(repeated_ids=range(UNTIL_END))
-                self._poll_sync()
+            if self._repository.read_manifest().sequence != sequence:
+                self._reader.read_new_points(() if name == "run_coordinator" else range(UNTIL_END))
+            self._poll_sync()
 
     def find_violations(self):
         return check_history(self.history.read_events(), self._config)

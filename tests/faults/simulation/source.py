@@ -70,8 +70,8 @@ class MemoryStore(Store):
         validate_range(key, offset, length, len(data := self.get(key)))
         return data[offset : offset + length]
 
-    def scan_keys(self, prefix):
-        return (key for key in sorted(self.objects) if key.startswith(prefix))
+    def scan_keys(self, prefix, start_after=""):
+        return iter(sorted(k for k in list(self.objects) if k.startswith(prefix) and k > start_after))
 
     def delete(self, key):
         self.objects.pop(key, None)
