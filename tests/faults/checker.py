@@ -206,7 +206,7 @@ def check_monotonicity(events, _config):
 
 
 def check_retention(events, config):
-    """The newest points, held points and points within `keep_all_seconds` stay listed."""
+    """The last point, the job's, held points and those within `keep_all_seconds` stay listed."""
     confirmations = {window.point_id: window for _, window in list_windows(events)[::-1]}
     cuts = {window.point_id: cut for cut, window in list_windows(events)}
     for listing in events[history.PointsListed]:
@@ -214,6 +214,7 @@ def check_retention(events, config):
         published_ids = [i for i, w in confirmations.items() if w.time_ns < listing.start_ns]
         expected_ids = {
             *sorted(published_ids)[-1:],
+            *filter(None, [listing.job_point_id]),
             *(point_id for point_id in published_ids if cuts[point_id].start_ns > min_time_ns),
             *(
                 sync.point_id

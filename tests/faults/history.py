@@ -63,6 +63,7 @@ class PointsListed(Event):
     is_damaged: bool = False  # The manifest records unrepaired damage to that point.
     # For each FID with pending data in the last point, the windows that added its pending rows.
     pending_point_ids: dict[int, set[int]] = {}
+    job_point_id: int | None = None
 
 
 class SnapshotsCounted(Event):

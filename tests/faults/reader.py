@@ -35,7 +35,8 @@ from tests.faults.tables import PointContents, ViewTables, affects_point
 class PointRecorder:
     """Turns manifests into events."""
 
-    def __init__(self, tables, record_event):
+    def __init__(self, tables, record_event, has_only_checked_files):
+        self._has_only_checked_files = has_only_checked_files
         self.tables = tables
         self._record_event = record_event
         self._previous_tree = {}
@@ -55,7 +56,14 @@ class PointRecorder:
         is_damaged = any(affects_point(item, complete_id) for item in manifest.damage)
         point_ids = [point.point_id for point in points]
         self._record_event(
-            PointsListed(start_ns, point_ids, complete_id, is_damaged, dict(pending_point_ids))
+            PointsListed(
+                start_ns,
+                point_ids,
+                complete_id,
+                is_damaged,
+                dict(pending_point_ids),
+                manifest.backfill and manifest.backfill.point_id,
+            )
         )
         return points
 
@@ -69,6 +77,12 @@ class PointRecorder:
             contents.errors.append(
                 f"{pending_count} files are pending, but it reports {point.pending_file_count}"
             )
+        if self._has_only_checked_files and point.is_complete and not contents.lost_keys:
+            fids = {entry.fid for entry in tree.values()}
+            for table in ("entries", "inodes", "chunks"):
+                rows = self.tables.read_rows(table, point.point_id)
+                if orphan_fids := {row["fid"] for row in rows} - fids:
+                    contents.errors.append(f"FIDs {orphan_fids} have {table} rows, but no path")
         for error in contents.errors:
             self._record_event(PromiseViolated("consistency", f"point {point.point_id}: {error}"))
         changes = {
@@ -91,10 +105,10 @@ class PointRecorder:
 
 
 class PointReader:
-    def __init__(self, cluster, tables):
+    def __init__(self, cluster, tables, has_only_checked_files=False):
         self._cluster = cluster
         self._history = cluster.history
-        self._recorder = PointRecorder(tables, cluster.history.record_event)
+        self._recorder = PointRecorder(tables, cluster.history.record_event, has_only_checked_files)
         self._pending_counts = {}  # By point ID, at its last read.
 
     def read_new_points(self, repeated_ids=()):
@@ -120,16 +134,6 @@ class PointReader:
             with mock.patch.object(self._recorder, "tables", ViewTables()):
                 self.read_new_points(repeated_ids=range(sys.maxsize))
 
-    def check_orphans(self):
-        """Require a path for every row of the newest complete point."""
-        with self._load_manifest() as (manifest, _):
-            point_id, tables = manifest.newest_point.point_id, self._recorder.tables
-            fids = {entry.fid for entry in self._recorder.read_point(point_id).tree.values()}
-            for table in ("entries", "inodes", "chunks"):
-                if orphans := {row["fid"] for row in tables.read_rows(table, point_id)} - fids:
-                    message = f"point {point_id} has {table} rows of unlinked FIDs {orphans}"
-                    self._history.record_event(PromiseViolated("consistency", message))
-
     def list_lost_keys(self):
         """Return the objects that the newest complete point needs and lacks."""
         with self._load_manifest() as (manifest, _):
@@ -152,7 +156,9 @@ class PointReader:
             with open_mirror(repository, directory, index_path, path, 1) as mirror:
                 if mirror.is_current():
                     return
-                point_id = mirror.update_tree(ignore_progress).point_id
+                report = mirror.update_tree(ignore_progress)
+            assert not report.lost_files, report.lost_files
+            point_id = report.point_id
             if point_id > self._find_confirmed_point_id():
                 # The mirror has synced this manifest, but this process has no probes.
                 self._history.record_event(PathSynced("manifests", time.monotonic_ns()))

@@ -28,14 +28,13 @@ def create_operation(client_name, start, end, name, file_name, **fields):
     )
 
 
-def create_point(point_id, start, end, indexes=(10,)):
+def create_point(point_id, start, end, indexes=(10,), complete_point_id=None):
     name = f"cut{start}"
+    fields = name, point_id, list(indexes), complete_point_id or point_id
     return [
         history.CutTaken(name, start * SECOND, time_ns=end * SECOND),
-        history.WindowSubmitted(name, True, time_ns=end * SECOND + 1),
-        history.WindowConfirmed(
-            end * SECOND, name, point_id, list(indexes), True, time_ns=end * SECOND + 2
-        ),
+        history.ManifestSubmitted(*fields, time_ns=end * SECOND + 1),
+        history.WindowConfirmed(end * SECOND, *fields, time_ns=end * SECOND + 2),
     ]
 
 
@@ -136,15 +135,17 @@ MKDIR = Operation("mkdir", "/checked/shard0/first-directory")
         (
             "monotonicity",
             history.WindowConfirmed,
-            (0, "cut4", 2, [7], True),
-            (NOW, "cut4", 2, [7], True),
+            (0, "cut4", 2, [7], 2),
+            (NOW, "cut4", 2, [7], 3),
         ),
-        ("retention", history.PointsListed, (NOW, [1, 3]), (NOW, [2, 3])),
-        ("retention", history.PointsListed, (NOW, [1, 3]), (NOW, [1, 2])),
+        ("retention", history.PointsListed, (NOW, [1, 3], 3), (NOW, [2, 3], 3)),
+        ("retention", history.PointsListed, (NOW, [1, 3], 3), (NOW, [1, 2], 3)),
+        ("retention", history.PointsListed, (NOW, [1, 3], 3), (NOW, [1, 3], 3, False, {}, 2)),
+        ("monotonicity", history.PointsListed, (NOW, [1, 3], 3), (NOW, [1, 3], 1)),
         ("no_rescan", history.IdleSubtreeRead, ("cut1", 1), ("cut4", 1)),
         ("sync", history.SyncReturned, (89 * SECOND, 3, None), (91 * SECOND, 3, None)),
         ("no_silent_lag", history.StatusReturned, (4 * NOW, "lagging"), (4 * NOW, "ok")),
-        ("primary_protection", history.SnapshotsCounted, (2,), (3,)),
+        ("primary_protection", history.SnapshotsCounted, (3,), (4,)),
         (
             "primary_protection",
             history.OperationReturned,

@@ -9,12 +9,17 @@ from tests.faults.report import create_report
 from tests.faults.trial import Trial, TrialOptions
 
 SEED = 1
-FAULTS_PER_ROUND = 2
+FAULTS_PER_ROUND = 3
 
 
 @pytest.mark.timeout(600)
 def test_every_fault_type_keeps_the_promises(tmp_path):
-    settings = {"backlog_cap_records": 100, "clear_above_cap": True, "walk_inodes_per_window": 200}
+    settings = {
+        "backlog_cap_records": 100,
+        "clear_above_cap": True,
+        "walk_inodes_per_window": 200,
+        "window_budget_seconds": 0.3,
+    }
     options = TrialOptions(SEED, uses_volumes=can_mount_volumes(), replication_settings=settings)
     with Trial(tmp_path, options) as trial:
         trial.start_replication_under_load()

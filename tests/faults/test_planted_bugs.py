@@ -8,29 +8,25 @@ from tests.support.waiting import wait_until
 
 # The promise that each bug violates, and a part of the checker's message.
 EXPECTED_VIOLATIONS = {
-    "clear_before_publish": ("purge_safety", "neither published nor flagged"),
     "omit_file_fsync": ("durability", "before the fsync of its data"),
     "omit_directory_fsync": ("durability", "before the fsync of the directory entry"),
     "cut_without_barrier": ("consistency", "differences from the closest state"),
-    "ignore_open_files": ("consistency", "has stripe_hashes"),
-    "ignore_carried_fids": ("consistency", "has mtime_ns"),
-    "purge_before_flag": ("purge_safety", "neither published nor flagged"),
 }
 
 
 @pytest.mark.parametrize("planted_bug", PLANTED_BUGS)
 def test_checker_detects_planted_bug(planted_bug, tmp_path):
     promise, expected_text = EXPECTED_VIOLATIONS[planted_bug]
-    cap = 8 if planted_bug == "purge_before_flag" else 1_000_000
-    with Trial(tmp_path, create_small_options(1, planted_bug, backlog_cap_records=cap)) as trial:
+    with Trial(
+        tmp_path, create_small_options(1, planted_bug, backlog_cap_records=1_000_000)
+    ) as trial:
         trial.start_replication_under_load()
 
         def has_detected_bug():
-            # Pauses widen the intervals in which a missing barrier or carry-over loses changes.
-            for step in ("send Freeze", "send Publish"):
-                trial.injector.inject_fault("pause_node", "sender", step)
-                time.sleep(0.3)
-                trial.injector.heal_faults()
+            # Pauses widen the intervals in which a missing barrier loses changes.
+            trial.injector.inject_fault("pause_node", "sender", "send Freeze")
+            time.sleep(0.3)
+            trial.injector.heal_faults()
             return expected_text in str(trial.find_violations().get(promise))
 
         wait_until(has_detected_bug, timeout_seconds=200)

@@ -24,6 +24,7 @@ from fidsync.config import MonitoringConfig, PathsConfig, ReplicationConfig, Ret
 from fidsync.errors import FidsyncError
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.maintenance.runner import Maintenance
+from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.repository import Repository
 from fidsync.sender.backlog.limiter import BacklogLimiter
 from fidsync.sender.coordinator.cycle import Coordinator
@@ -60,6 +61,14 @@ FAULTS = {
 }
 WORKLOADS = {
     "data": workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
+    "few_files": {
+        "rewrite_checkpoint": 2,
+        "rewrite_file": 4,
+        "append_to_file": 2,
+        "truncate_file": 2,
+        "create_file": 0.5,
+    },
+    "attributes": workload.ATTRIBUTE_ACTIONS,
     "namespace": workload.NAMESPACE_ACTIONS | {"rewrite_file": 2},
     "mixed": workload.CLIENT_PROFILES["mixed"][1],
 }
@@ -140,13 +149,15 @@ class Simulation:
             paths=PathsConfig(),
             senders=["sender0", "sender1"],
         )
-        self._source = MemorySource(random.Random(seed), self.history.record_event, yield_control)
+        self._source = MemorySource(
+            random.Random(seed), self.history.record_event, self._delay_barrier
+        )
         self._store = ObservedStore(self.history.record_event)
         self._repository = self.open_repository()
         self._repository.chain.initialize()
         self._executor = LocalExecutor(self._source, self._repository, clock, random.Random(seed))
         self._maintenance = Maintenance(self._repository, 0, threading.Event())
-        self._reader = PointReader(self, ParquetTables())
+        self._reader = PointReader(self, ParquetTables(), has_only_checked_files=True)
         self._damager = ObjectDamager(self, random.Random(seed))
         self._coordinator = self._create_coordinator()
         self._cycle = self._former_cycle = self._compaction = self._sync = None
@@ -188,7 +199,6 @@ class Simulation:
             self._poll_sync()
             if not self._sync:
                 self._reader.read_all_points()
-                self._reader.check_orphans()
                 return
         message = f"no recovery point in {MAX_RECOVERY_CYCLES} cycles: {self._last_error!r}"
         self.history.record_event(history.PromiseViolated("recovery", message))
@@ -245,7 +255,10 @@ class Simulation:
             self.scrub_repository()
 
     def scrub_repository(self):
-        pass
+        scrub = Scrub(self._repository, 0, 1, threading.Event())  # A new one starts a whole pass.
+        with contextlib.suppress(FidsyncError):
+            scrub.check_metadata()
+            scrub.check_packs()
 
     def replace_coordinator(self, is_killed=False):
         """The former one is killed, or continues its cycle and its job as if it had been paused."""
@@ -310,6 +323,11 @@ class Simulation:
         self._client = MemoryClient("main", self._source, self.history, SHARED_DIRECTORIES, seed)
         for _ in range(20):
             self._client.perform_action(self._actions)
+
+    def _delay_barrier(self):
+        """Clients keep working between the preparation of a cut and its barrier."""
+        self._client.perform_action(self._actions)
+        yield_control()
 
     def _create_coordinator(self):
         return Coordinator(self._config, self._source, self._executor, lambda *_: self._executor)

@@ -71,7 +71,9 @@ class MemoryStore(Store):
         return data[offset : offset + length]
 
     def scan_keys(self, prefix, start_after=""):
-        return iter(sorted(k for k in list(self.objects) if k.startswith(prefix) and k > start_after))
+        return iter(
+            sorted(k for k in list(self.objects) if k.startswith(prefix) and k > start_after)
+        )
 
     def delete(self, key):
         self.objects.pop(key, None)
@@ -128,7 +130,7 @@ class MemoryShard:
 
 
 class MemorySource:
-    def __init__(self, generator, record_event, yield_control):
+    def __init__(self, generator, record_event, delay_barrier):
         self.shards = [MemoryShard(index, record_event) for index in range(SHARD_COUNT)]
         self.record_event = record_event
         self.reports_changed_ranges = generator.random() < 0.7
@@ -136,7 +138,7 @@ class MemorySource:
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
         self.model = Model()
         self.model.inodes["/"] = Inode(ROOT_FID, stat.S_IFDIR | 0o755)
-        self._random, self._yield_control = generator, yield_control
+        self._random, self._delay_barrier = generator, delay_barrier
         self._version = 0  # Counts operations.
         self._changes = {ROOT_FID: (0, time.time_ns())}  # The version and time of the last one.
         self._writes = defaultdict(tuple)  # Version, start and end offset, and whether it has data.
@@ -179,7 +181,7 @@ class MemorySource:
         return created_fid
 
     def freeze(self, _timeout_seconds):
-        self._yield_control()
+        self._delay_barrier()
         indexes = [len(shard.records) for shard in self.shards]
         return Barrier(0, indexes, unavailable_servers=self.unavailable_servers)
 

@@ -1,0 +1,225 @@
+"""Bugs that the simulation must detect. Each function returns a context that plants one.
+
+The numbers are those of the backfill rules in docs/testing.md.
+"""
+
+import contextlib
+from unittest import mock
+
+import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.receiver import commits, messages
+from fidsync.receiver.handlers import HANDLERS
+from fidsync.receiver.tasks import TaskOutput, WindowId
+from fidsync.repository import backfill as repository_backfill
+from fidsync.repository import repository as repository_module
+from fidsync.repository.format.pending import PendingState
+from fidsync.repository.format.tables import ENTRIES, PENDING
+from fidsync.repository.maintenance import collector, retention, versions
+from fidsync.repository.publication import add_runs
+from fidsync.sender.backlog import limiter
+from fidsync.sender.coordinator import backfill, cut, cycle, sync_requests, window
+from fidsync.sender.tasks import inodes
+from tests.faults.simulation.scheduler import LocalExecutor
+
+
+def patch_function(owner, name, wrapper):
+    """`wrapper` receives the original function first."""
+    original = getattr(owner, name)
+    return mock.patch.object(
+        owner, name, lambda *args, **kwargs: wrapper(original, *args, **kwargs)
+    )
+
+
+def write_files_of_the_job():  # 1
+    original = HANDLERS[messages.LookupInodes]
+
+    def lookup_inodes(repository, request):
+        reply = original(repository, request)
+        return replace(reply, pending_fids=reply.pending_fids - reply.job_fids, job_fids=BitMap64())
+
+    return mock.patch.dict(HANDLERS, {messages.LookupInodes: lookup_inodes})
+
+
+def resolve_later_ranges():  # 2
+    def apply_job_batch(original, state, changes, *arguments):
+        state = replace(state, later=state.later.remove_fids(changes.resolved_fids))
+        return original(state, changes, *arguments)
+
+    return patch_function(PendingState, "apply_job_batch", apply_job_batch)
+
+
+@contextlib.contextmanager
+def give_job_rows_a_later_point_id():  # 3
+    def create_window_id(original, job_id, point_id, *arguments):
+        return original(job_id, point_id + 1, *arguments)
+
+    def add_job_runs(original, catalog, manifest, clock_ns, job_id, point_id, runs):
+        return original(catalog, manifest, clock_ns, job_id, point_id + 1, runs)
+
+    with (
+        patch_function(backfill, "WindowId", create_window_id),
+        patch_function(repository_backfill, "add_runs", add_job_runs),
+    ):
+        yield
+
+
+def accept_batches_of_fenced_jobs():  # 4
+    def commit_batch(original, catalog, manifest, clock_ns, batch):
+        if manifest.backfill and manifest.backfill.job_id > batch.job.job_id:
+            manifest = replace(manifest, backfill=batch.job)
+        return original(catalog, manifest, clock_ns, batch)
+
+    return patch_function(repository_module, "commit_batch", commit_batch)
+
+
+def drop_tombstones_during_a_job():  # 5
+    def drop_tombstones(original, version_filter, *arguments):
+        with mock.patch.object(version_filter, "_backfill_point_id", 1 << 62):
+            return original(version_filter, *arguments)
+
+    return patch_function(versions.VersionFilter, "drop_tombstones", drop_tombstones)
+
+
+def prune_the_point_of_a_job():  # 5
+    def list_expired(original, manifest, *arguments):
+        return original(replace(manifest, backfill=None), *arguments)
+
+    return patch_function(retention, "_list_expired", list_expired)
+
+
+def list_directories_in_a_job():  # 6
+    def call_receiver(original, executor, request):
+        if isinstance(request, messages.CommitBackfill):
+            job, repository = request.batch.job, executor._repository
+            entries = executor._source.get_snapshot_state(job.snapshot_name).entries
+            output = TaskOutput(WindowId(job.job_id, job.point_id, ""), executor.put_object)
+            unread_fids = repository.open_plan_view(job.job_id).manifest.position.unread_fids
+            rows = [entry for entry in entries if entry[0] in unread_fids]
+            output.write_rows(ENTRIES, pl.DataFrame(rows, ENTRIES.schema.names()[:3], orient="row"))
+            repository.chain.commit(
+                lambda base: add_runs(
+                    repository.catalog, base, base.clock_ns, job.job_id, job.point_id, output.runs
+                )
+            )
+        return original(executor, request)
+
+    return patch_function(LocalExecutor, "call", call_receiver)
+
+
+@contextlib.contextmanager
+def ignore_renames_out_of_pending_subtrees():  # 7
+    def visit_inodes(original, walk, metadata):
+        found_fids = metadata.inodes.found_directories - (renamed_fids - walk.pending_fids)
+        inode_result = replace(metadata.inodes, found_directories=found_fids)
+        return original(walk, metadata._replace(inodes=inode_result))
+
+    def find_moved_subtrees(_original, _steps, _snapshot, directories, *_arguments):
+        nonlocal renamed_fids
+        renamed_fids = directories
+        return BitMap64(), BitMap64()
+
+    renamed_fids = BitMap64()
+    with (
+        patch_function(window, "visit_inodes", visit_inodes),
+        patch_function(window, "find_moved_subtrees", find_moved_subtrees),
+    ):
+        yield
+
+
+def order_job_rows_before_window_rows():  # 8
+    def filter_batch(original, version_filter, rows, *arguments):
+        if version_filter._table is PENDING:
+            rows = rows.sort(*PENDING.key_columns, "point_id", ~pl.col("deleted"))
+        return original(version_filter, rows, *arguments)
+
+    return patch_function(versions.VersionFilter, "filter_batch", filter_batch)
+
+
+def omit_pending_holes():  # 9
+    def list_spans(original, snapshot, task, files, unchanged, pending_fids):
+        spans = original(snapshot, task, files, unchanged, pending_fids)
+        return spans.filter(pl.col("has_data") | ~pl.col("fid").is_in(list(pending_fids)))
+
+    return patch_function(inodes, "list_spans", list_spans)
+
+
+@contextlib.contextmanager
+def commit_collected_packs():  # 10
+    def may_delete(original, collection, key):
+        job = collection._roots.newest.backfill
+        is_job_pack = job and f"{job.job_id:012}/" in key and key.endswith(".pack")
+        return is_job_pack or original(collection, key)
+
+    def list_prefix_ids(original, listing, manifest, *arguments):
+        return [*original(listing, manifest, *arguments), *manifest.open_ids]
+
+    with (
+        patch_function(collector._Pass, "_may_delete", may_delete),
+        patch_function(collector, "take_prefix_ids", list_prefix_ids),
+        patch_function(commits, "_list_output_keys", lambda *_: set()),
+    ):
+        yield
+
+
+def answer_sync_during_a_resync():  # 11
+    def send_replies(original, requests, position, *arguments):
+        return original(requests, replace(position, walk=None), *arguments)
+
+    return patch_function(sync_requests.SyncRequests, "send_replies", send_replies)
+
+
+def clear_records_of_pending_files():
+    def clear_logs(original, controller, published, _end_indexes):
+        return original(controller, published, published.indexes)
+
+    return patch_function(cut.SourceController, "clear_logs", clear_logs)
+
+
+def clear_before_publish():
+    def replicate_window(original, steps, state, source, budget):
+        result = original(steps, state, source, budget)
+        for shard, end_index in zip(source.shards, steps.plan.cut.indexes, strict=True):
+            if end_index:
+                shard.clear_records(steps.plan.consumer, end_index)
+        return result
+
+    return patch_function(cycle, "replicate_window", replicate_window)
+
+
+def purge_before_flag():
+    def read_segment(original, shard, consumer, index_range):
+        result = original(shard, consumer, index_range)
+        shard.clear_records(consumer, index_range.end)
+        return result
+
+    return patch_function(limiter, "read_segment", read_segment)
+
+
+def ignore_unlogged_writes():
+    def take_cut(original, *arguments):
+        result = original(*arguments)
+        return result._replace(
+            cut=replace(result.cut, open_fids=BitMap64()), unlogged_fids=BitMap64()
+        )
+
+    return patch_function(cut.SourceController, "take_cut", take_cut)
+
+
+def ignore_recheck_fids():
+    def replicate_window(original, *arguments):
+        result = original(*arguments)
+        position = result.request.position
+        position = replace(position, recheck_fids=position.cut.open_fids)
+        return result._replace(request=replace(result.request, position=position))
+
+    return patch_function(cycle, "replicate_window", replicate_window)
+
+
+def copy_excluded_files():
+    def apply_path_rules(original, context, task, *arguments):
+        return original(context, replace(task, exclude_patterns=[]), *arguments)
+
+    return patch_function(inodes, "_apply_path_rules", apply_path_rules)
