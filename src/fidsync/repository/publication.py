@@ -179,6 +179,7 @@ def _add_point(
     damage_count = sum(d.affects_point(manifest.epoch, position.point_id) for d in manifest.damage)
     point = Point(
         point_id=position.point_id,
+        plan_id=plan_id,
         epoch=manifest.epoch,
         cut_time_ns=plan.cut.time_ns,
         first_cut_time_ns=plan.cut.time_ns,

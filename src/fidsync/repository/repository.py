@@ -2,12 +2,14 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
+from datetime import datetime
 from typing import Self
 
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError
 from fidsync.repository import publication
+from fidsync.repository.automatic_holds import AUTOMATIC_LABEL_PREFIX
 from fidsync.repository.backfill import BackfillBatch, commit_batch, open_job
 from fidsync.repository.chain import ManifestChain
 from fidsync.repository.format.catalog import Catalog
@@ -21,6 +23,7 @@ from fidsync.repository.format.pending import PendingChanges, PendingState
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import validate_label
+from fidsync.repository.locks import set_lock
 from fidsync.repository.pins import pin_newest_manifest
 from fidsync.repository.publication import StalePlanError, check_source
 from fidsync.repository.query.scanner import Scanner
@@ -139,7 +142,14 @@ class Repository:
 
         return self.chain.commit(update)
 
-    def add_hold(self, label: str, point_id: int | None, *, move: bool = False) -> int:
+    def add_hold(
+        self,
+        label: str,
+        point_id: int | None,
+        *,
+        move: bool = False,
+        lock_end: datetime | None = None,
+    ) -> int:
         """Exempt a point, by default the newest, from retention. Return its ID.
 
         A `label` that holds another point is an error unless `move` is true.
@@ -148,11 +158,15 @@ class Repository:
 
         def update(manifest: Manifest) -> Manifest:
             held_id = self.catalog.find_point(manifest, point_id).point_id
-            if not move and manifest.holds.get(label, held_id) != held_id:
+            if (lock_end or not move) and manifest.holds.get(label, held_id) != held_id:
                 raise ConfigurationError(
                     f"label {label!r} already holds point {manifest.holds[label]}; "
                     "choose another label, or remove it with `fidsync release`"
                 )
+            if label.startswith(AUTOMATIC_LABEL_PREFIX) and label not in manifest.holds:
+                raise ConfigurationError(f"label {label!r} is reserved for automatic holds")
+            if lock_end or manifest.holds.get(label) != held_id:
+                manifest = set_lock(manifest, label, lock_end)
             return replace(manifest, holds=manifest.holds | {label: held_id})
 
         return self.chain.commit(update).holds[label]
@@ -162,7 +176,7 @@ class Repository:
 
         def update(manifest: Manifest) -> Manifest:
             holds = {name: point_id for name, point_id in manifest.holds.items() if name != label}
-            return replace(manifest, holds=holds)
+            return replace(set_lock(manifest, label, None), holds=holds)
 
         self.chain.commit(update)
 

@@ -5,7 +5,7 @@ publication. So no wall clock can expire history, and neither can an outage.
 """
 
 import itertools
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import polars as pl
 from msgspec.structs import replace
@@ -48,7 +48,11 @@ def select_expired_points(
 
 
 def prune_points(
-    repository: Repository, retention: RetentionConfig, *, dry_run: bool = False
+    repository: Repository,
+    retention: RetentionConfig,
+    *,
+    dry_run: bool = False,
+    may_prune: Callable[[int], bool] = lambda _: True,
 ) -> list[Point]:
     """Remove and return the expired points. Compaction and collection free their space later."""
     catalog = repository.catalog
@@ -84,7 +88,7 @@ def prune_points(
             prune_point_id=manifest.last_point_id,
         )
 
-    if allowed_ids:
+    if allowed_ids := set(filter(may_prune, allowed_ids)):
         repository.chain.commit(update)
     return expired
 
