@@ -2,6 +2,7 @@
 
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import find_node, load_config
+from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.rpc.server import reduce_thread_switch_interval
@@ -15,5 +16,6 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     node = find_node(config.senders, name)
     configure_logging(name)
     reduce_thread_switch_interval()
+    retain_freed_buffers()
     start_monitoring(config, node)
     Sender(config, node, open_source(config)).run()

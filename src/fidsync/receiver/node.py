@@ -8,6 +8,7 @@ from typing import Any
 
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
+from fidsync.memory import retain_freed_buffers
 from fidsync.processes import ErrorReporter
 from fidsync.receiver import messages
 from fidsync.receiver.handlers import HANDLERS
@@ -42,6 +43,7 @@ class Receiver:
     ) -> None:
         """Serve requests and maintain the repository until the process ends."""
         config, node = self._config, self._node
+        retain_freed_buffers()
         handlers: dict[type, Callable[[Any], object]] = {
             request_type: functools.partial(self._handle_request, handler)
             for request_type, handler in HANDLERS.items()

@@ -30,6 +30,11 @@ def find_predecessors(repository: Repository, request: FindPredecessors) -> dict
 def find_originals(repository: Repository, request: FindOriginals) -> dict[int, Predecessor]:
     view, files = repository.open_plan_view(request.plan_id), decode_frame(request.files)
     candidates = view.read_rows(CONTENTS, to_bitmap(files["fingerprint"]))
+    # A file that grows finds its own row.
+    pairs = files.join(candidates.group_by("fingerprint").tail(2), on="fingerprint").filter(
+        pl.col("fid") != pl.col("fid_right")
+    )
+    candidates = candidates.join(pairs, on="fingerprint", how="semi")
     if candidates.is_empty():
         return {}
     candidates = candidates.sort("point_id", "fid").group_by("fingerprint").tail(_MAX_CANDIDATES)

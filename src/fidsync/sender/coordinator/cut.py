@@ -127,13 +127,11 @@ class SourceController:
         def clear_log(shard_index: int, shard: Shard) -> None:
             if end_index := end_indexes[shard_index]:  # Index 0 would clear every record.
                 shard.clear_records(self._consumer, end_index)
-                logger.info(
-                    "records cleared", extra={"shard_index": shard_index, "end_index": end_index}
-                )
             # Above the backlog cap, `pending` rows take the place of the summaries.
             SummaryStore(shard, self._consumer).delete_summaries(published.indexes[shard_index])
 
         self._map_shards(clear_log)
+        logger.info("records cleared", extra={"end_indexes": end_indexes})
         self._source.release_unlogged_changes(published.unlogged_cursor)
 
     def destroy_snapshots(self, retained_names: Collection[str] = ()) -> set[str]:

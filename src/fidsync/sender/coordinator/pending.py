@@ -19,7 +19,7 @@ from fidsync.sender.tasks.messages import ChunkResult
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes
 
 # The work of a task, as bytes of data: that of a span itself, and of the tombstones for a hole.
-_SPAN_COST_BYTES = 8 << 10
+_SPAN_COST_BYTES = 32 << 10
 _HOLE_BYTES_PER_COST_BYTE = 16 << 10
 _MAX_TASKS_PER_HOLE = 64
 

@@ -30,7 +30,8 @@ from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.spans import select_large_changes
 
 # Below these, sending the data costs less than asking whether the backup has it.
-_MIN_COMPARED_BYTES = 512
+_MIN_COMPARED_PREFIX_BYTES = 512  # Of an append, which has probably left them unchanged.
+_MIN_COMPARED_BYTES = 16 << 10
 _MIN_SHARED_BYTES = 64 << 10
 
 
@@ -105,7 +106,9 @@ def _hash_stored_ranges(
 
     stored_ranges: _StoredRanges = {}
     overlap = pl.min_horizontal(END, "stored_size") - pl.col("offset")
-    compared = chunks.filter((overlap >= _MIN_COMPARED_BYTES) | pl.col("is_damaged"))
+    is_append = pl.col("stored_size") < END
+    min_overlap = pl.when(is_append).then(_MIN_COMPARED_PREFIX_BYTES).otherwise(_MIN_COMPARED_BYTES)
+    compared = chunks.filter((overlap >= min_overlap) | pl.col("is_damaged"))
     for fid, offset, length, digest in hash_ranges(compared, None).iter_rows():
         stored_ranges[fid, offset] = [_StoredRange(length, digest, None)]
     for point_id, successors in _group_successors(predecessors):
