@@ -1,5 +1,6 @@
 import random
 import shutil
+import threading
 
 import pytest
 from pyroaring import BitMap64
@@ -116,7 +117,7 @@ def test_all_links_are_listed(file_system, monkeypatch):
 
 
 def test_large_xattrs_limit_the_batch_but_not_one_inode(file_system, monkeypatch):
-    monkeypatch.setattr(reader, "MAX_VARIABLE_FIELD_BYTES", 100)
+    monkeypatch.setattr("fidsync.source.simulator.snapshot.MAX_VARIABLE_FIELD_BYTES", 100)
     fids = [file_system.client.mknod(name) for name in "ab"]
     file_system.client.setxattr("a", b"user.a", bytes(200))
     snapshot = take_snapshot(file_system.source)
@@ -146,6 +147,7 @@ def test_cuts_omit_a_storage_server_until_it_returns(create_file_system, storage
     assert read_content(cut.snapshot, other_fid) == b"more"
     assert len(cut.snapshot.read_inodes(BitMap64([ROOT_FID]))) == 1
     assert 0 < source.get_free_fraction() < 1
+    wait_until(lambda: source.count_bytes() == 8)
     source.destroy_snapshot(first.name)
     assert first.name not in source.list_snapshots()
 
@@ -158,6 +160,18 @@ def test_cuts_omit_a_storage_server_until_it_returns(create_file_system, storage
     assert first.name in source.list_snapshots()
     with pytest.raises(UnreachableError, match=f"omits storage server {name}"):
         read_content(cut.snapshot, home_fid)
+
+
+def test_cuts_omit_a_storage_server_whose_disk_hangs(file_system, monkeypatch):
+    monkeypatch.setattr(file_system.source._servers, "_deadline_seconds", 1.0)
+    log, is_repaired = file_system.servers["oss1"].service.database.log, threading.Event()
+    monkeypatch.setattr(log, "_mean_sync_seconds", 1.0)
+    monkeypatch.setattr(log, "_sync_file", lambda: is_repaired.wait(30))
+    with pytest.raises(UnreachableError, match="deadline"):
+        Cut(file_system.source)
+    assert Cut(file_system.source).omitted_names == ["oss1"]
+    is_repaired.set()
+    wait_until(lambda: not Cut(file_system.source).omitted_names)
 
 
 def test_rollback_of_an_omitted_server_is_an_error(file_system, tmp_path):

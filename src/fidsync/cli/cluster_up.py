@@ -6,6 +6,7 @@ from fidsync.cli.options import ClusterArgument
 from fidsync.cli.output import print_line
 from fidsync.cluster import topology
 from fidsync.cluster.launcher import LocalCluster
+from fidsync.text import parse_duration
 
 
 def _declare_count(description: str, default: int, minimum: int) -> object:
@@ -40,12 +41,32 @@ def run_command(
             metavar="URL", help="A directory or an s3:// URL.", show_default="DIR/repository"
         ),
     ] = None,
+    write_back: Annotated[
+        str | None, typer.Option(metavar="DURATION", help="Data follows CLOSE by up to this long.")
+    ] = None,
+    barrier_stops_storage: Annotated[
+        bool | None, typer.Option(help="Whether barriers block writes. Those of Lustre do not.")
+    ] = None,
+    barrier_time: Annotated[
+        str | None, typer.Option(metavar="DURATION", help="Extra time to establish a barrier.")
+    ] = None,
+    snapshot_mount_time: Annotated[
+        str | None, typer.Option(metavar="DURATION", help="Time until a snapshot is readable.")
+    ] = None,
 ) -> None:
     """Create a cluster in DIR, or start its nodes that are down. Returns when they are ready.
 
     Options that are not given keep their values. A changed option restarts the senders, the
-    receivers and the link.
+    receivers and the link. One that changes the simulator restarts its servers too.
     """
+    durations = {
+        "write_back_seconds": write_back,
+        "barrier_seconds": barrier_time,
+        "snapshot_mount_seconds": snapshot_mount_time,
+    }
+    settings = {key: parse_duration(text) for key, text in durations.items() if text is not None}
+    if barrier_stops_storage is not None:
+        settings["barrier_stops_storage"] = barrier_stops_storage
     cluster = LocalCluster(directory)
     cluster.configure(
         topology.ClusterOptions(
@@ -55,6 +76,7 @@ def run_command(
             receivers=receivers,
             backlog_cap=backlog_cap,
             repository=repository,
+            source_settings=settings,
         )
     )
     cluster.start()

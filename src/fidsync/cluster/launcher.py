@@ -71,7 +71,10 @@ class LocalCluster:
             old_settings = read_settings(self.config_path)
             settings = apply_options(old_settings, options, find_free_addresses(reserved_addresses))
             if settings != old_settings:
+                parse_config(settings, self.config_path)  # An invalid option stops no node.
                 stop_nodes([node for node in nodes if node.role not in ("mds", "oss")])
+                if settings["source"] != old_settings["source"]:
+                    stop_nodes(nodes)
                 self.write_settings(settings)
 
     def load_config(self) -> Config:

@@ -35,6 +35,7 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     receivers: int | None = None
     backlog_cap: int | None = None
     repository: str | None = None
+    source_settings: Settings = {}  # Keys of `SimulatorConfig`.
 
 
 def get_node_directory(directory: Path, name: str) -> Path:
@@ -117,6 +118,7 @@ def apply_options(
             ]
     if options.backlog_cap is not None:
         settings.setdefault("replication", {})["backlog_cap_records"] = options.backlog_cap
+    settings["source"] |= options.source_settings
     if options.repository is not None:
         settings["repository"] = resolve_location(options.repository, Path.cwd())
     return settings

@@ -9,6 +9,7 @@ from fidsync.source.errors import BarrierError
 class ServerBarrier:
     def __init__(self) -> None:
         self.generation = 0  # Of the barrier in effect, or 0.
+        self.blocks_changes = True
         self.frozen_seconds = 0.0
         self.barrier_count = 0
         self.last_generation = 0
@@ -39,5 +40,5 @@ class ServerBarrier:
 
     async def wait_for_thaw(self) -> None:
         """After this, the caller may modify the file system until its next `await`."""
-        while self.generation:
+        while self.generation and self.blocks_changes:
             await self._thawed.wait()

@@ -42,7 +42,9 @@ class Connections:
             server.close()
 
 
-def try_calls(calls: Iterable[tuple[Client, Request[ReplyT]]]) -> list[ReplyT | FidsyncError]:
+def try_calls(
+    calls: Iterable[tuple[Client, Request[ReplyT]]], deadline_seconds: float | None = None
+) -> list[ReplyT | FidsyncError]:
     """Execute `calls` concurrently, and return the reply or the error of each."""
     pending_calls: list[PendingCall[ReplyT] | FidsyncError] = []
     for server, request in calls:
@@ -53,7 +55,9 @@ def try_calls(calls: Iterable[tuple[Client, Request[ReplyT]]]) -> list[ReplyT | 
     outcomes: list[ReplyT | FidsyncError] = []
     for call in pending_calls:
         try:
-            outcomes.append(call if isinstance(call, FidsyncError) else call.receive_reply())
+            outcomes.append(
+                call if isinstance(call, FidsyncError) else call.receive_reply(deadline_seconds)
+            )
         except FidsyncError as error:
             outcomes.append(error)
     return outcomes

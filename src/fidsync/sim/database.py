@@ -5,6 +5,7 @@ All changes made between two `await` expressions go into one log frame, and are 
 
 import asyncio
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -37,7 +38,7 @@ class _Frame(msgspec.Struct, array_like=True):
 
 
 class Database:
-    def __init__(self, directory: Path, label: str) -> None:
+    def __init__(self, directory: Path, label: str, mount_seconds: float = 0) -> None:
         self._lock_descriptor = lock_disk(directory)
         self.slicer = TimeSlicer()
         self.log = SegmentLog(directory)
@@ -45,6 +46,8 @@ class Database:
         self.flush_callbacks: list[Callable[[], None]] = []  # Run before each frame is built.
         self.directory = directory
         self._label = label
+        self._mount_seconds = mount_seconds
+        self._mount_times: dict[str, float] = {}  # When each snapshot becomes readable.
         self._compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
         self._tables: dict[str, AnyTable] = {}
         self._snapshot_tables: dict[str, AnyTable] = {}
@@ -107,6 +110,8 @@ class Database:
 
     async def read_snapshot(self, name: str, items: Iterable[T]) -> AsyncIterator[list[T]]:
         """Yield `items` in slices, and fail if the snapshot is destroyed between two of them."""
+        if (delay_seconds := self._mount_times.get(name, 0) - time.monotonic()) > 0:
+            await asyncio.sleep(delay_seconds)
         async for page in self.slicer.iterate_pages(items, _ROWS_PER_SLICE):
             self.require_snapshot(name)
             yield page
@@ -194,10 +199,11 @@ class Database:
 
     def _set_snapshots(self, names: list[str]) -> None:
         for name in self.snapshots.keys() - names:
-            del self.snapshots[name]
+            del self.snapshots[name], self._mount_times[name]
             for table in self._snapshot_tables.values():
                 del table.snapshots[name]
         for name in names - self.snapshots.keys():
             for table in self._snapshot_tables.values():
                 table.create_snapshot(name)
             self.snapshots[name] = self.log.end_address
+            self._mount_times[name] = time.monotonic() + self._mount_seconds

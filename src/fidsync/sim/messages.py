@@ -11,6 +11,8 @@ from fidsync.errors import FidsyncError
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 from fidsync.sim.operations import AnyOperation, NamespaceOperation
 
+# A server that needs longer for a step of a cut counts as down. Its disk has probably hung.
+CUT_DEADLINE_SECONDS = 6.0
 DIRECTORY_BYTES = 4096
 INODE_COLUMNS = (
     "fid",
@@ -106,6 +108,7 @@ class ServerStats(msgspec.Struct):
     current_index: int = 0
     cleared_index: int = 0
     inode_count: int = 0
+    data_bytes: int = 0
     free_fraction: float = 1.0
 
 
@@ -205,6 +208,7 @@ class InodeRows(msgspec.Struct):
 class ReadInodes(CrossSiteRequest[InodeRows]):
     snapshot_name: str
     fids: bytes
+    max_variable_bytes: int
 
 
 class EntryPage(msgspec.Struct):

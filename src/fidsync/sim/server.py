@@ -30,14 +30,16 @@ async def run_server(config: Config, name: str) -> AsyncIterator[Service]:
     storage_servers = [Peer(peer.address, config.primary_tls) for peer in source.storage_servers]
     # The thread that writes the log needs the GIL several times per commit.
     sys.setswitchinterval(0.0002)
-    database = Database(Path(node.data_directory), format_label(source, node))
+    database = Database(
+        Path(node.data_directory), format_label(source, node), source.snapshot_mount_seconds
+    )
     async with aclosing(database):
         service: Service
         if node in source.metadata_servers:
             index = source.metadata_servers.index(node)
             service = MetadataService(database, source, index, metadata_servers, storage_servers)
         else:
-            service = StorageService(database, storage_servers)
+            service = StorageService(database, source, storage_servers)
         await database.commit()
         address = node.listen_address or node.address
         async with (

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
+from fidsync.config import SimulatorConfig
 from fidsync.errors import FidsyncError
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
@@ -33,10 +34,11 @@ class _LastBatch(Row, frozen=True):
 
 
 class Service(abc.ABC):
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, source: SimulatorConfig) -> None:
         self.database = database
         self.barrier = ServerBarrier()
         self.stats = ServerStats()
+        self.barrier_seconds = source.barrier_seconds
         self._last_batches = database.add_table("batches", Table[int, _LastBatch](int, _LastBatch))
         # The generations of all past snapshots, as the first of each consecutive range by its last.
         self._generation_ranges = database.add_table("generations", Table[int, int](int, int))
@@ -126,9 +128,12 @@ class Service(abc.ABC):
         results = iter(await self.execute_queries(queries) if queries else [])
         return [next(results) if outcome is None else outcome for outcome in outcomes]
 
-    def _freeze(self, request: messages.Freeze) -> FrozenState:
+    async def _freeze(self, request: messages.Freeze) -> FrozenState:
         self.barrier.freeze(request.generation, request.timeout_seconds)
-        return self.get_frozen_state()
+        state = self.get_frozen_state()
+        if self.barrier_seconds:
+            await asyncio.sleep(self.barrier_seconds)
+        return state
 
     def _create_snapshot(self, request: messages.CreateSnapshot) -> None:
         if not request.name or request.name in self.database.snapshots:

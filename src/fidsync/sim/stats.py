@@ -5,8 +5,9 @@ from contextlib import closing
 import msgspec
 
 from fidsync.config import Config
+from fidsync.errors import UnreachableError
+from fidsync.sim.connections import Connections, broadcast_request, require_replies, try_calls
 from fidsync.sim.messages import GetStats
-from fidsync.source.simulator.servers import Servers
 
 
 class ShardStats(msgspec.Struct, frozen=True):
@@ -25,8 +26,10 @@ class SimulatorStats(msgspec.Struct, frozen=True):
 
 def read_stats(config: Config) -> SimulatorStats:
     """Storage servers that are down are not counted."""
-    with closing(Servers(config)) as connections:
-        servers = connections.call_available_servers(GetStats())
+    with closing(Connections(config)) as connections:
+        servers = broadcast_request(connections.metadata_servers, GetStats())
+        outcomes = try_calls((server, GetStats()) for server in connections.storage_servers)
+    servers += require_replies(each for each in outcomes if not isinstance(each, UnreachableError))
     return SimulatorStats(
         snapshot_count=len({name for server in servers for name in server.snapshot_names}),
         inodes_read=sum(server.inodes_read for server in servers),

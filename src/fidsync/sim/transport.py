@@ -13,7 +13,6 @@ from contextlib import asynccontextmanager
 from typing import cast
 
 from fidsync.config import TlsConfig, parse_address
-from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError, UnreachableError
 from fidsync.rpc.protocol import (
     FRAME_HEADER,
@@ -26,7 +25,9 @@ from fidsync.rpc.protocol import (
     create_tls_context,
     decode_reply,
     encode_failure,
+    encode_message,
     get_reply_type,
+    require_protocol_version,
 )
 from fidsync.rpc.router import Handlers, RequestRouter, is_primary_site
 from fidsync.sim.slicing import TimeSlicer
@@ -45,6 +46,7 @@ class _FrameProtocol(asyncio.Protocol, abc.ABC):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.ssl_object = transport.get_extra_info("ssl_object")
 
     def connection_lost(self, error: Exception | None) -> None:
         self.transport = None
@@ -87,9 +89,10 @@ class _ServerConnection(_FrameProtocol):
     async def _answer_request(self, request_body: bytearray) -> None:
         self._schedule_heartbeat()
         try:
+            require_protocol_version(self.ssl_object, "the caller")
             reply = self._router.call_handler(request_body, self._is_from_primary)
             reply = await reply if inspect.iscoroutine(reply) else reply
-            kind, body = FrameKind.MESSAGE, encode_msgpack(reply)
+            kind, body = FrameKind.MESSAGE, encode_message(reply, "reply")
         except Exception as error:
             kind, body = FrameKind.FAILURE, encode_failure(error)
         self._heartbeat_timer.cancel()
@@ -161,14 +164,15 @@ class Peer:
 
     def __init__(self, address: str, tls: TlsConfig) -> None:
         self._address = address
-        self._context = create_tls_context(tls, is_server=False)
+        self._tls = tls
         self._idle_connections: list[_ClientConnection] = []
 
-    async def call(self, request: Request[ReplyT]) -> ReplyT:
-        connection = None
+    async def call(self, request: Request[ReplyT], deadline_seconds: float | None = None) -> ReplyT:
+        connection, request_body = None, encode_message(request, "request")
         try:
             connection = await self._acquire_connection()
-            kind, body = await connection.exchange_frames(encode_msgpack(request))
+            async with asyncio.timeout(deadline_seconds):
+                kind, body = await connection.exchange_frames(request_body)
         except OSError as error:
             if connection:
                 connection.close()
@@ -177,9 +181,11 @@ class Peer:
         reply_type: type[ReplyT] = get_reply_type(request.__class__)
         return decode_reply(kind, body, reply_type, self._address)
 
-    async def try_call(self, request: Request[ReplyT]) -> ReplyT | UnreachableError:
+    async def try_call(
+        self, request: Request[ReplyT], deadline_seconds: float
+    ) -> ReplyT | UnreachableError:
         try:
-            return await self.call(request)
+            return await self.call(request, deadline_seconds)
         except UnreachableError as error:
             return error
 
@@ -187,10 +193,16 @@ class Peer:
         while self._idle_connections:
             if (connection := self._idle_connections.pop()).transport:
                 return connection
+        context = create_tls_context(self._tls, is_server=False)
         async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
             _, connection = await asyncio.get_running_loop().create_connection(
-                _ClientConnection, *parse_address(self._address), ssl=self._context
+                _ClientConnection, *parse_address(self._address), ssl=context
             )
+        try:
+            require_protocol_version(connection.ssl_object, self._address)
+        except UnreachableError:
+            connection.close()
+            raise
         return connection
 
 

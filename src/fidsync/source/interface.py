@@ -160,6 +160,9 @@ class Source(Protocol):
     def count_inodes(self) -> int:
         """Return the approximate number of inodes in use, for progress estimates."""
 
+    def count_bytes(self) -> int:
+        """Return the approximate bytes of live file data, without holes, for progress estimates."""
+
     def get_free_fraction(self) -> float:
         """Return the lowest share of free space on any server that is not down."""
 

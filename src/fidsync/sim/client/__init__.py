@@ -13,7 +13,7 @@ from fidsync.config import Config
 from fidsync.sim.client.driver import Driver, T, Task
 from fidsync.sim.client.fid_api import FidApi
 from fidsync.sim.client.path_api import PathApi
-from fidsync.sim.connections import Connections
+from fidsync.sim.connections import Connections, get_simulator_config
 
 P = ParamSpec("P")
 
@@ -24,7 +24,11 @@ class SimulatorClient(Driver):
     def __init__(self, config: Config, timeout_seconds: float = 60.0) -> None:
         connections = Connections(config)
         super().__init__(connections, timeout_seconds)
-        self.fids = FidApi(len(connections.metadata_servers), len(connections.storage_servers))
+        self.fids = FidApi(
+            len(connections.metadata_servers),
+            len(connections.storage_servers),
+            get_simulator_config(config).write_back_seconds,
+        )
         self.paths = PathApi(self.fids)
 
         self.resolve_path = self._make_blocking(self.paths.resolve_path)

@@ -20,10 +20,10 @@ from fidsync.config import Config
 from fidsync.errors import ConfigurationError
 from fidsync.sim.client.driver import Task
 from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
-from fidsync.sim.connections import get_simulator_config
+from fidsync.sim.connections import Connections, broadcast_request, get_simulator_config
 from fidsync.sim.load.lab import PROJECT_COUNT, LabWorkload
 from fidsync.sim.load.workload import Profile, Workload, WorkloadSettings
-from fidsync.sim.stats import read_stats
+from fidsync.sim.messages import GetStats
 
 _RATE_PER_PROCESS = 7000
 _TICK_SECONDS = 0.01  # The changes of one tick start together, and share batches.
@@ -186,7 +186,9 @@ def _run_jobs(
 
 
 def _count_records(config: Config) -> int:
-    return sum(shard.current_index for shard in read_stats(config).shards)
+    with contextlib.closing(Connections(config)) as connections:
+        shards = broadcast_request(connections.metadata_servers, GetStats())
+    return sum(shard.current_index for shard in shards)
 
 
 def _compute_percentiles(histogram: Counter[int]) -> dict[str, float]:

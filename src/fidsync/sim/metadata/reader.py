@@ -15,7 +15,6 @@ from fidsync.sim.database import Database
 from fidsync.sim.messages import EntryPage, InodeRows, ServerStats
 from fidsync.sim.metadata.shard import Shard
 from fidsync.source.errors import BatchTooLargeError
-from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 
 ENTRIES_PER_PAGE = 100_000
 
@@ -62,7 +61,7 @@ class ShardReader:
                     xattrs = msgspec.msgpack.encode(inode.xattrs) if inode.xattrs else None
                     variable_fields.append((fid, inode.symlink_target, xattrs))
                     variable_bytes += len(inode.symlink_target or b"") + len(xattrs or b"")
-                    if variable_bytes > MAX_VARIABLE_FIELD_BYTES and len(fids) > 1:
+                    if variable_bytes > request.max_variable_bytes and len(fids) > 1:
                         raise BatchTooLargeError(f"the xattrs of {len(fids)} inodes are too large")
         self._stats.inodes_read += len(fids)
         return InodeRows(bytes(rows), variable_fields)

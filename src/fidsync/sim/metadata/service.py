@@ -32,6 +32,7 @@ LEASE_TIMEOUT_INTERVALS = 120
 _GENERATIONS_PER_START = 1 << 26
 _MAX_DESTROYED_FIDS_PER_RUN = 20_000
 _DESTROY_REQUESTS_PER_SECOND = 100
+_DESTROY_DEADLINE_SECONDS = 30.0
 
 
 class MetadataService(Service):
@@ -43,7 +44,7 @@ class MetadataService(Service):
         metadata_servers: list[Peer],
         storage_servers: list[Peer],
     ) -> None:
-        super().__init__(database)
+        super().__init__(database, source)
         clock_skew_seconds = source.metadata_servers[shard_index].clock_skew_seconds
         self._emergency_record_limit = source.emergency_record_limit
         self._storage_servers = storage_servers
@@ -203,7 +204,7 @@ class MetadataService(Service):
         for group in fids_by_home.values():
             request = messages.DestroyObjects(group, includes_striped)
             for index in list_stripe_servers(group[0], server_count)[stripes]:
-                call = self._storage_servers[index].try_call(request)
+                call = self._storage_servers[index].try_call(request, _DESTROY_DEADLINE_SECONDS)
                 tasks.append((group, asyncio.create_task(call)))
             await self.database.slicer.yield_if_due()
         striped_fids = []

@@ -51,6 +51,9 @@ class Cleaner:
                 self._live_bytes[segment] += extent.end - extent.start
                 self._fids[segment].append(fid)
 
+    def count_live_bytes(self) -> int:
+        return sum(self._live_bytes.values())
+
     @contextmanager
     def pin_live_data(self) -> Iterator[None]:
         self._pins.add(pin := object())

@@ -16,6 +16,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fidsync.changelog.fid import format_fid
+from fidsync.config import SimulatorConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import UnreachableError
 from fidsync.rpc.protocol import Request
@@ -49,8 +50,10 @@ _RANGE = struct.Struct("3q")
 
 
 class StorageService(Service):
-    def __init__(self, database: Database, storage_servers: list[Peer]) -> None:
-        super().__init__(database)
+    def __init__(
+        self, database: Database, source: SimulatorConfig, storage_servers: list[Peer]
+    ) -> None:
+        super().__init__(database, source)
         self._storage_servers = storage_servers
         self._objects = VersionedTable(database, "objects", StoredObject)
         self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
@@ -58,6 +61,7 @@ class StorageService(Service):
         self._objects.load_state()
         self._cleaner = Cleaner(database, self._objects)
         self._data_version = database.counters.get("data_version", 1)
+        self.barrier.blocks_changes = source.barrier_stops_storage
         self.barrier.last_generation = self._data_version
 
     def get_handlers(self) -> Handlers:
@@ -92,6 +96,10 @@ class StorageService(Service):
             try_query(functools.partial(self._execute_query, objects), query) for query in queries
         ]
 
+    def get_stats(self) -> messages.ServerStats:
+        self.stats.data_bytes = self._cleaner.count_live_bytes()
+        return super().get_stats()
+
     def get_frozen_state(self) -> FrozenState:
         return FrozenState()
 
@@ -101,8 +109,11 @@ class StorageService(Service):
 
     async def _relay_request(self, relayed: messages.RelayRequest) -> messages.RelayReply:
         request: Request[Any] = relayed.request
+        deadline_seconds = messages.CUT_DEADLINE_SECONDS + self.barrier_seconds
         indexes = relayed.server_indexes
-        calls = (self._storage_servers[index].try_call(request) for index in indexes)
+        calls = (
+            self._storage_servers[index].try_call(request, deadline_seconds) for index in indexes
+        )
         reply = messages.RelayReply([], {})
         for index, outcome in zip(indexes, await asyncio.gather(*calls), strict=True):
             if isinstance(outcome, UnreachableError):

@@ -85,6 +85,10 @@ class SimulatorSource:
         shards = broadcast_request(self._metadata_servers, messages.GetStats())
         return sum(shard.inode_count for shard in shards)
 
+    def count_bytes(self) -> int:
+        replies = self._servers.call_available_servers(messages.GetStats())
+        return sum(stats.data_bytes for stats in replies)
+
     def get_free_fraction(self) -> float:
         replies = self._servers.call_available_servers(messages.GetStats())
         return min(stats.free_fraction for stats in replies)

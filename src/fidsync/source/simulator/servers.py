@@ -30,7 +30,9 @@ class Servers(Connections):
 
     def __init__(self, config: Config) -> None:
         super().__init__(config)
-        names = [node.name for node in get_simulator_config(config).storage_servers]
+        source = get_simulator_config(config)
+        self._deadline_seconds = messages.CUT_DEADLINE_SECONDS + source.barrier_seconds
+        names = [node.name for node in source.storage_servers]
         self.storage_names = dict(zip(self.storage_servers, names, strict=True))
         self._storage_indexes = {server: i for i, server in enumerate(self.storage_servers)}
         self._failure_times: dict[Client, float] = {}
@@ -84,7 +86,8 @@ class Servers(Connections):
         for group in groups:
             indexes = [self._storage_indexes[server] for server in group]
             calls.append((group[0], messages.RelayRequest(indexes, cast(Any, request))))
-        outcomes = self._try_calls(calls)
+        # A relay needs the extra time to report which server missed the deadline.
+        outcomes = self._try_calls(calls, self._deadline_seconds * (1.5 if groups else 1))
         results = outcomes[: len(direct_servers)]
         reply_type = get_reply_type(request.__class__)
         for outcome in outcomes[len(direct_servers) :]:
@@ -136,10 +139,10 @@ class Servers(Connections):
         return direct_servers, [relayed_servers[start : start + size] for start in starts]
 
     def _try_calls(
-        self, calls: list[tuple[Client, Request[ReplyT]]]
+        self, calls: list[tuple[Client, Request[ReplyT]]], deadline_seconds: float | None = None
     ) -> list[ReplyT | FidsyncError]:
         start_time = time.monotonic()
-        outcomes = try_calls(calls)
+        outcomes = try_calls(calls, deadline_seconds)
         for (server, _), outcome in zip(calls, outcomes, strict=True):
             if isinstance(outcome, UnreachableError) and server in self.storage_names:
                 self._mark_down(server, start_time)

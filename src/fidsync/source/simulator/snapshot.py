@@ -50,7 +50,7 @@ class SimulatorSnapshot:
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         replies = self._servers.execute_calls(
-            (server, messages.ReadInodes(self._name, part))
+            (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
             for server, part in self._servers.split_by_shard(fids)
         )
         columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
