@@ -11,7 +11,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, format_fid, union_bitmaps
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.paths import PathFinder
+from fidsync.recovery.paths import find_paths
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.packs import read_chunk_data
@@ -83,7 +83,7 @@ def name_files(view: View, fids: BitMap64) -> dict[int, list[bytes]]:
     """Return the paths of each FID, or the FID in brackets if it has none."""
     names = {fid: [b"/" if fid == ROOT_FID else _name_fid(fid)] for fid in fids}
     with suppress(CorruptDataError, StoreError):  # Reported as a damaged run or structure.
-        for fid, paths in PathFinder().find_paths(view, fids).items():
+        for fid, paths in find_paths(view, fids).items():
             names[fid] = list(paths.values())
     return names
 

@@ -95,7 +95,9 @@ class Verifier:
             manifest, runs = self._check_metadata(stored_manifest)
             view = self._open_view(manifest)
             is_readable = not list_damage(view)
-            handle = ViewHandle(self._repository.store.url, manifest.sequence, view.point_id)
+            handle = ViewHandle(
+                self._repository.store.url, manifest.sequence, view.point_id, manifest.lost_keys
+            )
             get_problems = start_structure_check(handle, self._pool) if is_readable else Problems
             self._scrubber.check_chunks(runs, view if is_single_point else None, self._pool)
             problems: Problems = {}

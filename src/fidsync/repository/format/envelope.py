@@ -12,7 +12,12 @@ from fidsync.repository.format.manifest import (
     UnsupportedFormatError,
     parse_sequence,
 )
-from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
+from fidsync.repository.store.base import (
+    Store,
+    compute_checksum,
+    require_plaintext,
+    verify_checksum,
+)
 from fidsync.repository.store.redundancy import COPY_PREFIX
 
 SUPPORTED_FEATURES: frozenset[str] = frozenset()
@@ -41,6 +46,7 @@ def encode_manifest(store: Store, manifest: Manifest) -> tuple[Manifest, bytes]:
 
 def verify_envelope(key: str, data: bytes) -> bytes:
     """Return the body of the manifest object `key`, which can be either copy."""
+    require_plaintext(data)
     description = f"object {key}"
     envelope = decode_json(data, _Envelope, description)
     body = bytes(envelope.manifest)
