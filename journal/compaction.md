@@ -68,3 +68,21 @@ threshold of 12% dead bytes, and under random overwrites that rewrote each byte 
 The first long soak used the default load, whose data grows, so it could not show whether memory was
 flat. It now has its own stationary writer. The object count rose from 659 to 875 in its last
 stage, while points came 19% faster; retention is by time, so that is the likely cause, not confirmed.
+
+## Backfill jobs
+
+A job commits rows with an old point ID, so the levels are no longer ordered by age. The version filter
+never relied on that order, only on knowing all older rows. It now keeps tombstones from the job's point on,
+or from the last point if that is partial, because a job can open while the merge runs. Level 0 counted
+distinct point IDs, which would have let a job's batches reach 128 runs; it counts commits now.
+
+The random model caught the removal of the tombstone rule, but not that of the rule for a `pending` tombstone
+with the ID of its live row. That has its own test.
+
+## Key ranges
+
+Runs of level 1 spanned all keys, so one table allowed one merge into level 2 at a time. Outputs are now split
+at up to 7 FIDs. Exact quantiles would move with every merge, and stored bounds would need a policy for
+changing them. Each bound is instead the number with the most trailing zero bits near its quantile. When one
+does move, the runs across it merge one at a time and are split again. A test shows concurrent merges of one
+table; the gain in throughput is not measured.

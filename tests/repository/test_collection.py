@@ -18,7 +18,7 @@ from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
-from fidsync.repository.store.redundancy import failed_keys
+from fidsync.repository.store.redundancy import failed_keys, put_redundant
 from tests.repository.model import (
     KEEP_NOTHING,
     History,
@@ -264,7 +264,7 @@ def test_files_in_different_runs_still_share_a_repacked_chunk(repository, small_
 def test_packs_of_a_damaged_run_are_kept_and_the_damage_is_reported(repository):
     delete_files(repository, publish_files(repository, [1, 2]), [1])
     damaged_key = list_runs(repository)[0].object_key
-    repository.store.put(damaged_key, b"damaged")
+    put_redundant(repository.store, damaged_key, b"damaged")
     prune_points(repository, KEEP_NOTHING)
     tasks = create_maintenance(repository)
     for step in (tasks.reclaim_space, tasks.check_integrity):
