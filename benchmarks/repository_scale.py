@@ -24,7 +24,7 @@ import typer
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
-from fidsync.repository.format.manifest import encode_manifest, generate_key
+from fidsync.repository.format.manifest import generate_key, get_manifest_key
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, TABLES
 from fidsync.repository.maintenance import compaction
@@ -153,7 +153,13 @@ class Benchmark:
             run_count = len(manifest.inline_runs) + sum(
                 page.live_flags.count("1") for page in manifest.run_pages
             )
-            samples.append((len(encode_manifest(manifest)), run_count, peak_bytes))
+            samples.append(
+                (
+                    len(self.repository.store.get(get_manifest_key(manifest.sequence))),
+                    run_count,
+                    peak_bytes,
+                )
+            )
         end_time = time.monotonic()
         idle_seconds = self.wait_for_compaction()
         totals = self.repository.read_manifest().totals

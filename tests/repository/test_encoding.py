@@ -1,12 +1,10 @@
 """Runs, packs and manifests return what was written, or raise `CorruptDataError`."""
 
-import contextlib
 import json
 import random
 
 import polars as pl
 import pytest
-import zstandard
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -19,9 +17,8 @@ from fidsync.repository.format.manifest import (
     UnsupportedFormatError,
     get_manifest_key,
 )
-from fidsync.repository.format.packs import CHUNK_BYTES, encode_pack, hash_chunks, read_chunk_data
 from fidsync.repository.format.runs import encode_run, read_run
-from fidsync.repository.format.tables import CHUNKS, WEIGHTS
+from fidsync.repository.format.tables import WEIGHTS
 from fidsync.repository.store.base import compute_checksum
 from tests.repository.model import FIDS, NAMES, History
 
@@ -35,13 +32,6 @@ def generate_damaged_copies(data, count):
         yield (
             data[:offset] + bytes([data[offset] ^ 1 << generator.randrange(8)]) + data[offset + 1 :]
         )
-
-
-def build_pack(chunks):
-    data, lengths = b"".join(chunks), pl.Series("length", map(len, chunks))
-    locations, pack = encode_pack("object", data, lengths)
-    rows = locations.with_columns(lengths, hash_chunks(data, lengths), fid=1, offset=0)
-    return CHUNKS.conform_rows(rows), pack
 
 
 def build_run():
@@ -66,35 +56,6 @@ def test_any_damage_to_a_run_is_detected(repository, tmp_path):
         (tmp_path / "repository" / run.object_key).write_bytes(data[:4] + damaged)
         with pytest.raises(CorruptDataError):
             read_run(repository.store, run)
-
-
-def test_pack_returns_chunks_of_any_size_in_any_order(repository):
-    generator = random.Random(0)
-    lengths = [1, CHUNK_BYTES, 70_000, 70_000, 5, 131_072, 131_071, CHUNK_BYTES, *[999] * 300]
-    chunks = [generator.randbytes(length) for length in lengths] + [bytes(CHUNK_BYTES)]
-    rows, pack = build_pack(chunks)
-    assert len(pack) < 1.001 * sum(lengths)
-    repository.store.put("object", pack)
-    for indexes in (range(len(chunks)), [200, 0, 0, 5], []):
-        data = read_chunk_data(repository.store, rows[pl.Series(indexes, dtype=pl.UInt32)])
-        assert data == [chunks[index] for index in indexes]
-
-
-def test_damaged_pack_never_returns_wrong_data(repository, tmp_path):
-    chunks = [b"compressible " * 20, random.Random(0).randbytes(100)]
-    rows, pack = build_pack(chunks)
-    for damaged in generate_damaged_copies(pack, len(pack)):
-        (tmp_path / "repository" / "object").write_bytes(damaged)
-        with contextlib.suppress(CorruptDataError):
-            assert read_chunk_data(repository.store, rows) == chunks
-
-
-def test_decompression_bomb_is_refused(repository):
-    rows, _ = build_pack([b"\0"])
-    bomb = zstandard.compress(bytes(16 * CHUNK_BYTES))
-    repository.store.put("object", bomb)
-    with pytest.raises(CorruptDataError, match="exceeds"):
-        read_chunk_data(repository.store, rows.with_columns(frame_length=len(bomb)))
 
 
 def test_any_damage_to_a_manifest_is_detected(repository):

@@ -1,7 +1,12 @@
-"""Packs: file data as concatenated zstd frames, located and verified through `chunks` rows."""
+"""Packs: file data as concatenated frames, located and verified through `chunks` rows.
+
+A trailer lists the chunks too, so that a pack can be understood without any other object.
+"""
 
 import contextlib
+import io
 import itertools
+import struct
 from collections.abc import Iterator
 from typing import cast
 
@@ -9,19 +14,28 @@ import numpy as np
 import polars as pl
 import zstandard
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from fidsync.changelog.fid import format_fid
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
+from fidsync.repository.format.arrays import split_by_size
+from fidsync.repository.format.frames import MalformedFrameError, decode_frame, encode_frames
 from fidsync.repository.format.tables import BLOCK_BYTES, LOCATION_SCHEMA
-from fidsync.repository.store.base import HASH_BYTES, ObjectMissingError, Store
+from fidsync.repository.store.base import HASH_BYTES, ObjectMissingError, ObjectRange, Store
 
 CHUNK_BYTES = BLOCK_BYTES
 # Small chunks share a frame: they compress better, and one read still decompresses little.
 SHARED_FRAME_BYTES = 128 << 10
 
-_MAX_FRAME_BYTES = BLOCK_BYTES + SHARED_FRAME_BYTES
+# Appends share smaller frames, because reading a log decodes one frame for each of its appends.
+_APPEND_FRAME_BYTES = 16 << 10
+_READ_BATCH_BYTES = 16 << 20
 _MAX_READ_GAP_BYTES = 256 << 10  # Reading across a smaller gap is cheaper than another request.
+
+_TRAILER_MAGIC = 0x184D2A50  # That of a skippable zstd frame.
+_TRAILER_COLUMN_COUNT = 4
+_MAX_TRAILER_BYTES = 256 << 20
 
 _Errors = tuple[type[Exception], ...]
 
@@ -38,27 +52,38 @@ def encode_pack(
     key: str, data: Buffer, chunks: pl.DataFrame | pl.Series
 ) -> tuple[pl.DataFrame, bytes]:
     """Compress the consecutive `RANGE_SCHEMA` chunks of `data`. Return locations and the pack."""
-    lengths = chunks if isinstance(chunks, pl.Series) else chunks["length"]
-    chunk_lengths = lengths.cast(pl.Int64).to_numpy()
-    chunk_starts = np.cumsum(chunk_lengths) - chunk_lengths
-    starts_frame = np.diff(chunk_starts // SHARED_FRAME_BYTES, prepend=-1) > 0
-    starts_frame |= chunk_lengths >= SHARED_FRAME_BYTES
-    frame_indexes = np.cumsum(starts_frame) - 1
-    frame_starts = chunk_starts[starts_frame]
+    if isinstance(chunks, pl.Series):
+        chunks = chunks.to_frame("length").with_columns(fid=0, offset=0)
+    fids, offsets, lengths = (
+        chunks[name].to_numpy().astype(np.int64) for name in ("fid", "offset", "length")
+    )
+    weights = np.where(offsets > 0, SHARED_FRAME_BYTES // _APPEND_FRAME_BYTES, 1) * lengths
+    starts_frame = np.diff((weights.cumsum() - weights) // SHARED_FRAME_BYTES, prepend=-1) > 0
+    starts_frame |= weights >= SHARED_FRAME_BYTES
 
-    view = memoryview(data)
-    compressor = zstandard.ZstdCompressor(level=1)
-    bounds = itertools.pairwise([*frame_starts.tolist(), len(view)])
-    frames = [compressor.compress(view[start:end]) for start, end in bounds]
-    frame_lengths = np.array([len(frame) for frame in frames], np.int64)
-    locations = {
-        "pack_key": pl.repeat(key, len(lengths), eager=True),
-        "pack_data_bytes": np.full(len(lengths), len(view)),
-        "frame_offset": (np.cumsum(frame_lengths) - frame_lengths)[frame_indexes],
-        "frame_length": frame_lengths[frame_indexes],
-        "offset_in_frame": chunk_starts - frame_starts[frame_indexes],
-    }
-    return pl.DataFrame(locations, LOCATION_SCHEMA), b"".join(frames)
+    pack = io.BytesIO()  # Unlike a list of frames, it lets each frame reuse the last one's memory.
+    frames = encode_frames(data, (lengths.cumsum() - lengths)[starts_frame])
+    frame_lengths = np.zeros_like(lengths)
+    frame_lengths[starts_frame] = list(map(pack.write, frames))
+    pack.write(
+        _encode_trailer(np.stack([np.diff(fids, prepend=0), offsets, lengths, frame_lengths]))
+    )
+    return _locate_chunks(key, lengths, frame_lengths), pack.getvalue()
+
+
+def list_pack_chunks(key: str, pack: Buffer) -> pl.DataFrame:
+    """Return the range and the location of each chunk, as they were passed to `encode_pack`."""
+    frame = pack[-4 - int.from_bytes(pack[-4:], "little") : -4]
+    try:
+        if zstandard.frame_content_size(frame) > _MAX_TRAILER_BYTES:
+            raise ValueError(f"its content exceeds {_MAX_TRAILER_BYTES} bytes")
+        planes = np.frombuffer(zstandard.decompress(frame), np.uint8)
+        columns = planes.reshape(_TRAILER_COLUMN_COUNT, 8, -1).mT.copy().view("<i8")[:, :, 0]
+    except (zstandard.ZstdError, ValueError) as error:
+        raise CorruptDataError(f"pack {key} has no valid trailer: {error}") from error
+    fid_deltas, offsets, lengths, frame_lengths = columns
+    ranges = {"fid": fid_deltas.cumsum().astype(np.uint64), "offset": offsets, "length": lengths}
+    return pl.DataFrame(ranges).hstack(_locate_chunks(key, lengths, frame_lengths))
 
 
 def expand_slices(chunks: pl.DataFrame) -> pl.DataFrame:
@@ -92,6 +117,29 @@ def read_intact_chunks(store: Store, chunks: pl.DataFrame) -> list[bytes | None]
     return _read_chunks(store, chunks, ignored_errors=(CorruptDataError, ObjectMissingError))
 
 
+def _encode_trailer(columns: NDArray[np.int64]) -> bytes:
+    planes = columns.astype("<i8", copy=False)[:, :, None].view(np.uint8).mT
+    frame = zstandard.ZstdCompressor(level=1, write_checksum=True).compress(planes.copy().data)
+    header = struct.pack("<II", _TRAILER_MAGIC, len(frame) + 4)
+    return header + frame + struct.pack("<I", len(frame))
+
+
+def _locate_chunks(
+    key: str, lengths: NDArray[np.int64], frame_lengths: NDArray[np.int64]
+) -> pl.DataFrame:
+    """`frame_lengths` is 0 for each chunk that is not the first of its frame."""
+    first_indexes = np.maximum.accumulate(np.arange(len(lengths)) * (frame_lengths > 0))
+    starts = lengths.cumsum() - lengths
+    locations = {
+        "pack_key": pl.repeat(key, len(lengths), eager=True),
+        "pack_data_bytes": np.full(len(lengths), lengths.sum()),
+        "frame_offset": (frame_lengths.cumsum() - frame_lengths)[first_indexes],
+        "frame_length": frame_lengths[first_indexes],
+        "offset_in_frame": starts - starts[first_indexes],
+    }
+    return pl.DataFrame(locations, LOCATION_SCHEMA)
+
+
 def _read_chunks(store: Store, chunks: pl.DataFrame, ignored_errors: _Errors) -> list[bytes | None]:
     frame_columns = ["pack_key", "frame_offset", "frame_length"]
     rows = chunks.select(
@@ -102,7 +150,7 @@ def _read_chunks(store: Store, chunks: pl.DataFrame, ignored_errors: _Errors) ->
         pl.col("offset_in_chunk").fill_null(0),
         "length",
     )
-    rows = rows.with_row_index().sort(frame_columns)
+    rows = rows.with_row_index().sort(*frame_columns, "offset_in_frame")
     if any(column.has_nulls() for column in rows):
         raise CorruptDataError("a live row of table chunks has no location, length or hash")
     frames = rows.group_by(frame_columns, maintain_order=True).len()
@@ -110,12 +158,16 @@ def _read_chunks(store: Store, chunks: pl.DataFrame, ignored_errors: _Errors) ->
     results: list[bytes | None] = [None] * chunks.height
     contents = _read_frames(store, frames, ignored_errors)
     for content, chunk_count in zip(contents, frames["len"], strict=True):
+        verified_chunk = None  # The slices of one chunk are consecutive.
         for row in itertools.islice(slices, chunk_count):
             index, start, chunk_length, expected_hash, offset_in_chunk, length = row
-            chunk = content[start : start + chunk_length]
-            data = chunk[offset_in_chunk : offset_in_chunk + length]
-            if len(data) == length and blake3(chunk).digest(HASH_BYTES) == expected_hash:
-                results[index] = data
+            if verified_chunk != (start, chunk_length, expected_hash):
+                chunk = memoryview(content)[start : start + chunk_length]
+                if len(chunk) != chunk_length or blake3(chunk).digest(HASH_BYTES) != expected_hash:
+                    continue
+                verified_chunk = start, chunk_length, expected_hash
+            if 0 <= offset_in_chunk <= offset_in_chunk + length <= chunk_length:
+                results[index] = content[start + offset_in_chunk : start + offset_in_chunk + length]
     return results
 
 
@@ -129,25 +181,28 @@ def _read_frames(store: Store, frames: pl.DataFrame, ignored_errors: _Errors) ->
         previous_key, previous_end = key, offset + length
         requests[-1][1].append((offset, previous_end))
 
-    decompressor = zstandard.ZstdDecompressor()
-    for key, bounds in requests:
-        base, data = bounds[0][0], memoryview(b"")
-        with contextlib.suppress(*ignored_errors):
-            data = memoryview(store.get_range(key, base, bounds[-1][1] - base))
+    ranges = [(key, bounds[0][0], bounds[-1][1] - bounds[0][0]) for key, bounds in requests]
+    responses = _fetch_ranges(store, ranges, ignored_errors)
+    for (key, bounds), response in zip(requests, responses, strict=True):
+        base, data = bounds[0][0], memoryview(response)
         for start, end in bounds:
             content = b""
             with contextlib.suppress(*ignored_errors):
-                # The combined request fails on a truncated pack, whose first frames are intact.
+                # A combined request fails on a truncated pack, whose first frames are intact.
                 frame = data[start - base : end - base] or store.get_range(key, start, end - start)
-                content = _decompress_frame(decompressor, frame, key)
+                try:
+                    content = decode_frame(frame)
+                except MalformedFrameError as error:
+                    raise CorruptDataError(f"pack {key} is corrupt: {error}") from error
             yield content
 
 
-def _decompress_frame(decompressor: zstandard.ZstdDecompressor, frame: Buffer, key: str) -> bytes:
-    try:
-        # The decompressor allocates whatever size the frame header declares.
-        if zstandard.frame_content_size(frame) > _MAX_FRAME_BYTES:
-            raise zstandard.ZstdError(f"frame content exceeds {_MAX_FRAME_BYTES} bytes")
-        return decompressor.decompress(frame)
-    except zstandard.ZstdError as error:
-        raise CorruptDataError(f"pack {key} is corrupt: {error}") from error
+def _fetch_ranges(
+    store: Store, ranges: list[ObjectRange], ignored_errors: _Errors
+) -> Iterator[bytes]:
+    """Yield the content of `ranges`. That of a whole batch is empty after an ignored error."""
+    for batch in split_by_size(np.array([length for _, _, length in ranges]), _READ_BATCH_BYTES):
+        responses = [b""] * len(ranges[batch])
+        with contextlib.suppress(*ignored_errors):
+            responses = store.get_ranges(ranges[batch])
+        yield from responses

@@ -45,7 +45,9 @@ _PACK_USAGE_SCHEMA = pl.Schema(
 UInt63 = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
 
 
-class Bounds(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+class Bounds(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
+):
     """The inclusive key and point ranges of some rows."""
 
     first_row_key: Key = msgspec.field(name="first_key")

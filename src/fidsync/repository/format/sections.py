@@ -6,10 +6,8 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from fidsync.errors import CorruptDataError
-from fidsync.repository.store.base import Store, StoreError, compute_checksum
+from fidsync.repository.store.base import ObjectRange, Store, StoreError, compute_checksum
 from fidsync.repository.store.redundancy import read_redundant
-
-_ObjectRange = tuple[str, int, int]  # Key, offset and length.
 
 
 class Section(msgspec.Struct, frozen=True, array_like=True):
@@ -30,7 +28,7 @@ def read_sections(store: Store, sections: Sequence[tuple[str, Section]]) -> list
 
 
 def read_verified_ranges(
-    store: Store, ranges: Sequence[_ObjectRange], is_intact: Callable[[int, bytes], bool]
+    store: Store, ranges: Sequence[ObjectRange], is_intact: Callable[[int, bytes], bool]
 ) -> list[bytes]:
     """Return the content of `ranges`. `is_intact` receives an index in `ranges`, and its data."""
 

@@ -1,19 +1,34 @@
 """Finding the names of FIDs through the parent index."""
 
+import contextlib
+
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap
+from fidsync.errors import CorruptDataError
 from fidsync.repository.format.tables import ENTRIES, PARENTS
 from fidsync.repository.query.view import View
+from fidsync.repository.store.base import ObjectMissingError
 
 
 def read_links(view: View, fids: BitMap64) -> pl.DataFrame:
     """Return the `ENTRY_SCHEMA` rows of all links to `fids`."""
-    if view.manifest.has_parent_index:
-        pages = iter([view.lookup_entries(view.read_rows(PARENTS, fids))])
-    else:
-        pages = view.scan_table(ENTRIES)
-    is_requested = is_in_bitmap(fids)
-    links = ENTRIES.concat_rows([page.filter(is_requested) for page in pages])
-    return links.select(ENTRY_SCHEMA.names())
+    links = view.lookup_entries(_read_hints(view, fids))
+    return links.filter(is_in_bitmap(fids)).select(ENTRY_SCHEMA.names())
+
+
+def _read_hints(view: View, fids: BitMap64) -> pl.DataFrame:
+    """Return the keys of at least the entries that link to `fids`."""
+    if view.manifest.has_parent_index or not fids:
+        with contextlib.suppress(CorruptDataError, ObjectMissingError):  # The scrub reports it.
+            return view.read_rows(PARENTS, fids)
+    scanner = view.scanner
+    return ENTRIES.concat_rows(
+        [
+            scanner.read_group(run, group).decode_rows().filter(is_in_bitmap(matches))
+            for run in view.list_runs(ENTRIES)
+            for group in scanner.open_run(run).groups
+            if (matches := scanner.read_child_fids(run, group) & fids)
+        ]
+    )

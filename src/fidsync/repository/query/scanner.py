@@ -9,7 +9,9 @@ from collections.abc import Callable, Iterable, Iterator
 
 import cachetools
 import polars as pl
+from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import PENDING, Key, Table
@@ -23,6 +25,7 @@ CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
 
 _FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
 _ROW_CACHE_BYTES = 256 << 20
+_CHILD_FID_CACHE_BYTES = 256 << 20
 _CACHED_RUN_SET_COUNT = 4
 
 BoundsFilter = Callable[[Bounds], bool]
@@ -51,6 +54,7 @@ class Scanner:
             _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
         )
         self._groups = RunCache[CachedGroup](_ROW_CACHE_BYTES, lambda group: group.memory_bytes)
+        self._child_fids = RunCache[BitMap64](_CHILD_FID_CACHE_BYTES, _measure_bitmap)
         self._run_sets = cachetools.LRUCache[object, RunSet](_CACHED_RUN_SET_COUNT)
         self._used_run_sets = weakref.WeakSet[RunSet]()  # Cached, or held by a view.
         self._lock = threading.Lock()
@@ -68,7 +72,8 @@ class Scanner:
                 self._run_sets[key] = run_set
                 self._used_run_sets.add(run_set)
                 checksums = set[str]().union(*(item.checksums for item in self._used_run_sets))
-            for cache in (self._readers, self._groups, self.blocks.indexes, self.blocks.filters):
+            caches = self._readers, self._groups, self._child_fids
+            for cache in (*caches, self.blocks.indexes, self.blocks.filters):
                 cache.retain_runs(checksums)
         return run_set
 
@@ -79,6 +84,14 @@ class Scanner:
         return self._groups.get(run, group.index) or self._groups.put(
             run, CachedGroup(lambda: self.open_run(run), group), group.index
         )
+
+    def read_child_fids(self, run: Run, group: RowGroup) -> BitMap64:
+        """Return the `fid` column of a row group of `entries`."""
+        if (fids := self._child_fids.get(run, group.index)) is None:
+            reader = self.open_run(run)
+            column = reader.decode_fids([group], reader.fetch_groups([group]), "fid")
+            fids = self._child_fids.put(run, to_bitmap(pl.Series(column)), group.index)
+        return fids
 
     def scan_versions(
         self,
@@ -135,6 +148,10 @@ class Scanner:
         if is_consecutive and (len(groups) > 2 or not use_cache):
             return [self.open_run(run).read_groups(groups)]
         return [self.read_group(run, group).decode_rows() for group in groups]
+
+
+def _measure_bitmap(fids: BitMap64) -> int:
+    return 2 * len(fids.serialize()) + 512
 
 
 def sort_versions(table: Table, rows: pl.DataFrame) -> pl.DataFrame:
