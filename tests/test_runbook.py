@@ -13,6 +13,7 @@ import pytest
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.support.cli import build_command, start_fidsync
@@ -133,6 +134,16 @@ def test_outage_and_accidental_deletion(create_cluster, runbook, tmp_path):
     assert (tmp_path / "recovered/run2.nc").read_bytes() == b"pressure"
     runbook.run_next_block("Accidental deletion")
 
+    with SimulatorClient(cluster.config) as client:
+        cluster.kill_node("oss1")
+        client.mkdir("/project")
+        client.symlink("target", "/project/link")
+    runbook.run_next_block("Partial points", PROJECT="/project")
+    assert (tmp_path / "project/link").is_symlink()
+    cluster.start_nodes()
+    for section in ("Storage server down", "Damaged repository", "Full repository"):
+        runbook.run_next_block(section)
+
 
 def test_corrupt_newest_manifest(create_cluster, runbook, tmp_path):
     # Only `sync` takes a cut, so that the last publication is known.
@@ -147,11 +158,11 @@ def test_corrupt_newest_manifest(create_cluster, runbook, tmp_path):
     # The collector may have appended a copy of the manifest that published the point.
     while (manifest := repository.read_manifest()).last_point_id == lost_point_id:
         key = get_manifest_key(manifest.sequence)
-        repository.store.delete(key)
-    repository.store.put(key, b"corrupt")
+        repository.store.delete_objects([key, get_copy_key(key)])
+    put_redundant(repository.store, key, b"corrupt")
     assert key in cluster.run("points", expected_exit_code=1).stderr
 
-    runbook.run_next_block("Corrupt newest manifest", MANIFEST=key)
+    runbook.run_next_block("Corrupt newest manifest")
     cluster.start_nodes()
     runbook.run_next_block("Corrupt newest manifest")
     assert repository.read_manifest().newest_point.point_id > lost_point_id

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import duckdb
+import numpy as np
 import pytest
 
 from fidsync.recovery.restore import restore_point
@@ -15,6 +16,7 @@ from fidsync.repository.store.base import open_store
 from fidsync.repository.store.redundancy import get_copy_key
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
+from tests.recovery.model import Model
 from tests.repository.cluster_fixture import configure_cluster
 from tests.repository.format_fixture import FIXTURE_DIRECTORY
 from tests.repository.test_scrub import run_scrub
@@ -94,12 +96,43 @@ def assert_points_equal(url, expected_trees, output_directory):
         assert_trees_equal(destination, expected, ignored_fields=["uid", "gid"])
 
 
-def test_documented_duckdb_query_lists_the_newest_point(tmp_path, expected_trees, monkeypatch):
+def read_as_documented(directory, extracted_path, monkeypatch):
+    """Return the size of each path of the newest point, and the data of `extracted_path`."""
     page = (Path(__file__).parents[2] / "docs" / "repository-format.md").read_text()
-    monkeypatch.chdir(tmp_path / "repository")
-    with duckdb.connect(config={"autoinstall_known_extensions": False}) as connection:
-        rows = connection.execute(re.search("```sql(.*?)```", page, re.DOTALL)[1]).fetchall()
-    sizes = {path[1:] or b".": size for path, size in rows}
-    expected = expected_trees[max(expected_trees)]
-    assert sizes.keys() == expected.keys()
-    assert sizes[b"hard-link"] == expected[b"hard-link"]["size"]
+    blocks, namespace = dict(re.findall(r"```(\w+)(.*?)```", page, re.DOTALL)), {}
+    exec(blocks["python"], namespace)
+    monkeypatch.chdir(directory)
+    output_path = directory.parent / "extracted"
+    with (
+        duckdb.connect(config={"autoinstall_known_extensions": False}) as connection,
+        output_path.open("wb") as output,
+    ):
+        rows = connection.execute(blocks["sql"]).fetchall()
+        [(size, fid)] = [(size, fid) for path, size, fid in rows if path == extracted_path]
+        namespace["extract_file"](connection, fid, size, output)
+    return {path[1:] or b".": size for path, size, _ in rows}, output_path.read_bytes()
+
+
+def test_public_libraries_read_format_1(tmp_path, expected_trees, monkeypatch):
+    sizes, data = read_as_documented(tmp_path / "repository", b"/hard-link", monkeypatch)
+    assert sizes.keys() == expected_trees[max(expected_trees)].keys()
+    assert_points_equal(str(tmp_path / "repository"), expected_trees, tmp_path)
+    assert data == (tmp_path / str(max(expected_trees)) / "hard-link").read_bytes()
+
+
+def test_public_libraries_read_format_2(repository, small_limits, monkeypatch):
+    model = Model(repository)
+    model.add_sample_tree()
+    expected = bytearray(np.sin(np.arange(300_000) / 1000).tobytes())
+    model.add_file("array", bytes(expected))
+    model.publish()
+    for offset, data in [(5000, b"header"), (len(expected), b"appended")]:
+        model["array"].write_extent(offset, data)
+        expected[offset : offset + len(data)] = data
+        model.publish()
+    paths = model.list_paths()
+    model.pending = {model.add_file("pending"): 1}
+    model.publish()
+    sizes, data = read_as_documented(Path(repository.store.url), b"/array", monkeypatch)
+    assert sizes.keys() == paths.keys()
+    assert data == expected
