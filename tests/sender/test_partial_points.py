@@ -35,9 +35,9 @@ def client(cluster):
 
 
 def test_small_file_overtakes_a_burst(cluster, client, tmp_path):
-    burst_bytes, initial_bytes = 48 << 20, count_sent_bytes(cluster)
+    burst_bytes, initial_bytes = 96 << 20, count_sent_bytes(cluster)
     original_rate = cluster.get_link_settings().bytes_per_second
-    cluster.set_link(bytes_per_second=2 << 20)
+    cluster.set_link(bytes_per_second=4 << 20)
     end_index = read_stats(cluster.config).shards[0].current_index
     client.write_file("/output/burst", random.Random(1).randbytes(burst_bytes))
     wait_until(lambda: read_manifest(cluster).backfill)
@@ -54,6 +54,19 @@ def test_small_file_overtakes_a_burst(cluster, client, tmp_path):
     assert burst_bytes < count_sent_bytes(cluster) - initial_bytes < 1.01 * burst_bytes
     client.unlink("/output/burst")
     wait_until(lambda: read_stats(cluster.config).snapshot_count == 0)
+
+
+def test_window_ends_if_the_link_slows_down_during_a_pack(cluster, client):
+    original_rate = cluster.get_link_settings().bytes_per_second
+    cluster.set_link(bytes_per_second=25_000)  # Three packs of 1 MiB take longer than `sync` waits.
+    try:
+        client.write_file("/output/slow", random.Random(2).randbytes(24 << 20))
+        sync_cluster(cluster, b"/home")
+        assert not read_manifest(cluster).last_point.is_complete
+    finally:
+        cluster.set_link(bytes_per_second=original_rate)
+    client.unlink("/output/slow")
+    sync_cluster(cluster)
 
 
 def test_unreadable_file_stays_pending_until_it_is_repaired(cluster, client):

@@ -25,7 +25,7 @@ class DirtySet(msgspec.Struct, frozen=True):
     removed: BitMap64  # They lost their last link. Lustre does not report every such FID.
     written: BitMap64  # Their data probably changed.
     touched: BitMap64  # Their data may have changed, but probably did not.
-    truncated: BitMap64  # Their data changes after the record, possibly after the cut.
+    truncated: BitMap64  # All their data is probably new.
     migrations: dict[int, int]  # Old FID to new FID.
     renamed: BitMap64 = default_to_empty()
 

@@ -77,14 +77,15 @@ class Uplink:
 
     def put_object(self, key: str, data: bytes) -> None:
         start_time = time.monotonic()
-        self._wait_for_bandwidth(len(data))
-        self.call(PutObject(key, compute_checksum(data), memoryview(data)))
-        duration = time.monotonic() - start_time
-        if duration > 2 * _TARGET_UPLOAD_SECONDS:
-            self.pack_bytes = max(
-                int(self.pack_bytes * _TARGET_UPLOAD_SECONDS / duration), BLOCK_BYTES
-            )
-        elif duration < _TARGET_UPLOAD_SECONDS / 2 and len(data) > self.pack_bytes // 8:
+        try:
+            self._wait_for_bandwidth(len(data))
+            self.call(PutObject(key, compute_checksum(data), memoryview(data)))
+        finally:
+            duration = time.monotonic() - start_time
+            if duration > 2 * _TARGET_UPLOAD_SECONDS:
+                pack_bytes = int(self.pack_bytes * _TARGET_UPLOAD_SECONDS / duration)
+                self.pack_bytes = max(pack_bytes, BLOCK_BYTES)
+        if duration < _TARGET_UPLOAD_SECONDS / 2 and len(data) > self.pack_bytes // 4:
             self.pack_bytes = min(self.pack_bytes * 2, _MAX_PACK_BYTES)
 
     def _wait_for_bandwidth(self, byte_count: int) -> None:

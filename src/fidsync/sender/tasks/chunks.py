@@ -1,5 +1,6 @@
 """The chunk task: sends the data in some spans, except what the backup is proved to have."""
 
+import contextlib
 import functools
 from typing import NamedTuple
 
@@ -24,7 +25,7 @@ from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.store.base import HASH_BYTES
-from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
 from fidsync.sender.tasks.digests import MIN_INDEXED_FILE_BYTES, read_fingerprints
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.spans import select_large_changes
@@ -47,7 +48,7 @@ _StoredRanges = dict[tuple[int, int], list[_StoredRange]]  # By the FID and offs
 
 
 def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
-    spans = decode_frame(task.spans)
+    spans, deadline = decode_frame(task.spans), context.backup.read_clock() + task.max_seconds
     unavailable_fids = context.snapshot.select_unavailable(to_bitmap(spans["fid"]))
     all_chunks = split_ranges(spans.filter("has_data"), BLOCK_BYTES)
     chunks = all_chunks.filter(~is_in_bitmap(unavailable_fids))
@@ -55,14 +56,16 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     stored_ranges = _hash_stored_ranges(context, chunks, predecessors)
 
     unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
-    for batch in context.split_batches(chunks, task.max_seconds):
+    for batch in context.split_batches(chunks, deadline):
         read_chunks = functools.partial(_read_chunks, context, batch)
         (batch, data), failed_fids = read_readable_files(
             to_bitmap(batch["fid"]) - unreadable_fids, read_chunks
         )
         unreadable_fids |= failed_fids
-        copied.append(batch)
-        added += _send_chunks(context, batch[RANGE_SCHEMA.names()], data, stored_ranges)
+        ranges = batch[RANGE_SCHEMA.names()]
+        with contextlib.suppress(UploadTimeoutError):
+            added += _send_chunks(context, ranges, data, stored_ranges, deadline)
+            copied.append(batch)
 
     remaining, holes = spans.clear(), spans.filter(~pl.col("has_data"))
     if sum(map(len, copied)) < len(all_chunks):
@@ -120,7 +123,11 @@ def _hash_stored_ranges(
 
 
 def _send_chunks(
-    context: TaskContext, chunks: pl.DataFrame, data: memoryview, stored_ranges: _StoredRanges
+    context: TaskContext,
+    chunks: pl.DataFrame,
+    data: memoryview,
+    stored_ranges: _StoredRanges,
+    deadline: float,
 ) -> list[pl.DataFrame]:
     """Return the new `chunks` rows. The bytes for which there is none are unchanged."""
     lengths, hashes = chunks["length"].to_numpy(), hash_chunks(data, chunks["length"]).to_list()
@@ -164,7 +171,7 @@ def _send_chunks(
             length=lengths - known_lengths,
             hash=pl.Series(hashes, dtype=pl.Binary),
         )
-        frames.append(context.write_pack(missing[indexes], data))
+        frames.append(context.write_pack(missing[indexes], data, deadline))
     return frames
 
 

@@ -1,5 +1,6 @@
 """One execution of a task on a sender: its view of both sites, and its outputs."""
 
+import threading
 from collections.abc import Callable, Iterator
 from typing import Protocol, TypeVar
 
@@ -9,16 +10,29 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.encoding import Buffer
-from fidsync.errors import CorruptDataError
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver.tasks import TaskOutput, WindowId
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack
 from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.rpc.cancellation import (
+    CancellationToken,
+    CancelledError,
+    cancellation_scope,
+    check_cancellation,
+)
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Source
 
 T = TypeVar("T")
+
+# A pack is sized for half a second, but the link can slow down while it is sent.
+_UPLOAD_GRACE_SECONDS = 4.0
+
+
+class UploadTimeoutError(FidsyncError):
+    """A pack was abandoned, because its window's budget was spent."""
 
 
 class Backup(Protocol):
@@ -48,12 +62,11 @@ class TaskContext(TaskOutput):
             raise CorruptDataError(f"source returned {len(data)} bytes, expected {expected_length}")
         return memoryview(data)
 
-    def split_batches(self, chunks: pl.DataFrame, max_seconds: float) -> Iterator[pl.DataFrame]:
-        """Yield about one pack of `chunks` at a time, and no second one after `max_seconds`.
+    def split_batches(self, chunks: pl.DataFrame, deadline: float) -> Iterator[pl.DataFrame]:
+        """Yield about one pack of `chunks` at a time, and no second one after `deadline`.
 
         The chunks of one block are in one batch, so a block is copied or deferred as a whole.
         """
-        deadline = self.backup.read_clock() + max_seconds
         lengths, fids = chunks["length"].to_numpy(), chunks["fid"].to_numpy()
         blocks = chunks["offset"].to_numpy() // BLOCK_BYTES
         starts = np.cumsum(lengths) - lengths
@@ -65,11 +78,23 @@ class TaskContext(TaskOutput):
             yield chunks[index:end_index]
             index = end_index
 
-    def write_pack(self, chunks: pl.DataFrame, data: Buffer) -> pl.DataFrame:
+    def write_pack(self, chunks: pl.DataFrame, data: Buffer, deadline: float) -> pl.DataFrame:
         """Store the concatenated `data` of `chunks`, and return them with their locations."""
         key = generate_key(self.window.plan_id, "pack")
         locations, pack = encode_pack(key, data, chunks)
-        self._upload_object(key, pack)
+        token = CancellationToken()
+        seconds = max(deadline - self.backup.read_clock(), 0) + _UPLOAD_GRACE_SECONDS
+        timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX / 2), token.cancel)
+        timer.daemon = True
+        timer.start()
+        try:
+            with cancellation_scope(token):
+                self._upload_object(key, pack)
+        except CancelledError:
+            check_cancellation()  # The whole task may have been cancelled.
+            raise UploadTimeoutError(f"pack {key} was not stored within {seconds:.1f} s") from None
+        finally:
+            timer.cancel()
         self.counters["data_bytes"] += len(data)
         return chunks.hstack(locations)
 

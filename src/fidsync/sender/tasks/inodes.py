@@ -20,7 +20,7 @@ from fidsync.sender.tasks.actions import (
     has_action,
     select_lookup_fids,
 )
-from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
 from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.spans import list_spans
@@ -132,11 +132,13 @@ def _replace_files(
     """Write one row per file that hides all its older chunks. Return how many `files` have one."""
     reset = {"offset": pl.lit(0, pl.Int64), "resets_file": pl.lit(True)}
     chunks, stored = files.select("fid", length="size").with_columns(**reset), []
-    with contextlib.suppress(UnreadableFileError):  # A chunk task will find the file.
-        for batch in context.split_batches(chunks, max_seconds) if max_seconds else ():
+    deadline = context.backup.read_clock() + max_seconds
+    # Chunk tasks copy the remaining files, and find an unreadable one.
+    with contextlib.suppress(UnreadableFileError, UploadTimeoutError):
+        for batch in context.split_batches(chunks, deadline) if max_seconds else ():
             data = context.read_data(batch)
             batch = batch.with_columns(hash_chunks(data, batch["length"]))
-            stored.append(context.write_pack(batch, data))
+            stored.append(context.write_pack(batch, data, deadline))
     context.write_rows(CHUNKS, *stored, _create_tombstones(emptied_fids).with_columns(**reset))
     return sum(map(len, stored))
 

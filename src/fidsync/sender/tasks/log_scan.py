@@ -37,7 +37,6 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
         flagged_directories |= flagged.directories
         dirty_sets.append(flagged)
     dirty = union_dirty_sets(dirty_sets)
-    recheck_fids |= dirty.truncated
     sample_keys = _write_weights(context, compute_weights(records))
     return ScanResult(
         context.runs, context.stats, sample_keys, [dirty], flagged_directories, recheck_fids
