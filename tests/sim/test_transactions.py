@@ -40,7 +40,9 @@ def assert_cut_is_consistent(source, name, indexes):
         [*directories, *(parent for parent, _, fid in entries if fid in directories)]
     )
     assert dict(inodes.select("fid", "link_count").rows()) == link_counts
-    parent_fids = snapshot.list_parents(BitMap64([fid for _, _, fid in entries]))
+    parent_fids = BitMap64(
+        snapshot.list_links(BitMap64([fid for _, _, fid in entries]))["parent_fid"]
+    )
     assert set(parent_fids) == {parent_fid for parent_fid, _, _ in entries}
 
 

@@ -194,7 +194,9 @@ def test_snapshot_lists_entries_and_parents(site, tree):
     expected = [(root_fid, name.encode(), fid) for name, fid in fids.items() if name != "unlinked"]
     expected.append((fids["remote"], UNUSUAL_NAME, fids["file"]))
     assert sorted(pl.concat(pages).rows()) == sorted(expected)
-    parents = tree.before.list_parents(BitMap64([fids["file"], fids["unlinked"]]))
+    parents = BitMap64(
+        tree.before.list_links(BitMap64([fids["file"], fids["unlinked"]]))["parent_fid"]
+    )
     assert parents == BitMap64([root_fid, fids["remote"]])
     assert tree.before.resolve_migrations(parents | BitMap64([ROOT_FID])) == {}
 

@@ -8,6 +8,7 @@ import uvloop
 
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, find_node, load_config
+from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.disk import format_disk
@@ -27,6 +28,7 @@ def run_command(
     if should_format:
         format_disk(source, find_node(source.metadata_servers + source.storage_servers, name))
     configure_logging(name)
+    retain_freed_buffers()
     # A full collection would traverse every table row while all requests wait.
     gc.set_threshold(20_000, 20, 1 << 30)
     # Each mapped log segment holds a file descriptor.

@@ -27,7 +27,7 @@ TableT = TypeVar("TableT", bound=AnyTable)
 
 MIN_CHECKPOINT_INTERVAL_ROWS = 200_000
 
-_PAYLOAD_BYTES_PER_ROW = 1024  # Recovery reads this much in the time that it replays one row.
+_PAYLOAD_BYTES_PER_ROW = 8192  # Recovery skips payloads, but cleaning needs a checkpoint.
 _ROWS_PER_SLICE = 1000
 
 
@@ -98,12 +98,12 @@ class Database:
             changes = {table_name: list(table.snapshots[name].copy_rows())}
             self.log.append_frame(self._encode_frame(self.snapshots, name, changes))
 
-    async def destroy_snapshot(self, name: str) -> None:
+    def destroy_snapshot(self, name: str) -> None:
+        """A crash before the next commit brings the snapshot back, with all its data."""
         self._log_changes()  # Pending payloads belong to the frame of their changes.
         if name in self.snapshots:
             self._set_snapshots([other for other in self.snapshots if other != name])
             self.log.append_frame(self._encode_frame(self.snapshots, None, {}))
-        await self.commit()
 
     def require_snapshot(self, name: str) -> None:
         self.snapshots[name]

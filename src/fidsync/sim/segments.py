@@ -6,6 +6,7 @@ the high bits and the file offset in the low bits.
 """
 
 import asyncio
+import ctypes
 import logging
 import mmap
 import os
@@ -20,6 +21,7 @@ from typing import BinaryIO
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
 from fidsync.files import sync_directory
+from fidsync.sim.operations import create_os_error
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +31,8 @@ OFFSET_BITS = 32
 _MAX_INLINE_WRITE_BYTES = 256 << 10
 _MAX_INLINE_SYNC_SECONDS = 0.0005  # A thread's measurement includes its wait for the GIL.
 _OFFSET_MASK = (1 << OFFSET_BITS) - 1
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_PUNCH_HOLE_MODE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _HEADER = struct.Struct("<III")  # Payload length, body length, CRC-32 of both.
 
 
@@ -60,7 +64,7 @@ class SegmentLog:
             raise CorruptDataError(f"a log segment is missing from {self._directory}")
         for segment in segments:
             with self._get_path(segment).open("r+b") as file:
-                data = memoryview(file.read())
+                data = memoryview(file.read()) if segment == segments[-1] else _map_file(file)
                 offset = 0
                 while frame := _parse_frame(data[offset:], is_last=segment == segments[-1]):
                     yield frame
@@ -116,7 +120,7 @@ class SegmentLog:
         mapping = self._mappings.get(segment)
         if mapping is None or len(mapping) < offset + length:
             with self._get_path(segment).open("rb") as file:
-                mapping = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+                mapping = _map_file(file)
             if len(mapping) < offset + length:
                 raise CorruptDataError(f"{file.name} ends before offset {offset + length}")
             self._mappings[segment] = mapping
@@ -126,12 +130,12 @@ class SegmentLog:
         """Free the whole pages of each address and length. `segment` must not be the last."""
 
         def punch_holes() -> None:
-            with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            with path.open("r+b") as file:
                 for address, length in ranges:
                     padding = -address % mmap.PAGESIZE
                     aligned_length = (length - padding) // mmap.PAGESIZE * mmap.PAGESIZE
                     offset = (address & _OFFSET_MASK) + padding
-                    mapping.madvise(mmap.MADV_REMOVE, offset, aligned_length)
+                    _punch_hole(file.fileno(), offset, aligned_length)
 
         path = self._get_path(segment)
         await asyncio.to_thread(punch_holes)
@@ -194,6 +198,19 @@ class SegmentLog:
             os.fdatasync(self._file.fileno())
             duration = time.monotonic() - start_time
             self._mean_sync_seconds = 0.95 * self._mean_sync_seconds + 0.05 * duration
+
+
+def _map_file(file: BinaryIO) -> memoryview:
+    size = os.fstat(file.fileno()).st_size
+    return memoryview(mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ) if size else b"")
+
+
+def _punch_hole(descriptor: int, offset: int, length: int) -> None:
+    """Unlike `mmap.madvise`, this releases the GIL."""
+    if _LIBC.fallocate(
+        descriptor, _PUNCH_HOLE_MODE, ctypes.c_int64(offset), ctypes.c_int64(length)
+    ):
+        raise create_os_error(ctypes.get_errno())
 
 
 def _get_allocated_bytes(path: Path) -> int:

@@ -128,12 +128,12 @@ class Service(abc.ABC):
         results = iter(await self.execute_queries(queries) if queries else [])
         return [next(results) if outcome is None else outcome for outcome in outcomes]
 
-    async def _freeze(self, request: messages.Freeze) -> FrozenState:
+    def _freeze(self, request: messages.Freeze) -> FrozenState | Awaitable[FrozenState]:
         self.barrier.freeze(request.generation, request.timeout_seconds)
+        if self.barrier.blocks_changes:
+            self.database.slicer.pause_slices()
         state = self.get_frozen_state()
-        if self.barrier_seconds:
-            await asyncio.sleep(self.barrier_seconds)
-        return state
+        return asyncio.sleep(self.barrier_seconds, state) if self.barrier_seconds else state
 
     def _create_snapshot(self, request: messages.CreateSnapshot) -> None:
         if not request.name or request.name in self.database.snapshots:
@@ -156,6 +156,7 @@ class Service(abc.ABC):
     async def _thaw(self, request: messages.Thaw) -> float | None:
         """Make the cut durable only after the thaw, so that clients do not wait for the disk."""
         frozen_seconds = self.barrier.thaw(request.generation)
+        self.database.slicer.resume_slices()
         await self.database.commit()
         return frozen_seconds
 

@@ -8,11 +8,12 @@ import abc
 import asyncio
 import inspect
 import weakref
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Iterable
 from contextlib import asynccontextmanager
 from typing import cast
 
 from fidsync.config import TlsConfig, parse_address
+from fidsync.encoding import Buffer
 from fidsync.errors import ConfigurationError, UnreachableError
 from fidsync.rpc.protocol import (
     FRAME_HEADER,
@@ -32,17 +33,20 @@ from fidsync.rpc.protocol import (
 from fidsync.rpc.router import Handlers, RequestRouter, is_primary_site
 from fidsync.sim.slicing import TimeSlicer
 
-_BYTES_PER_SLICE = 512 << 10
+_BYTES_PER_SLICE = 256 << 10
+_SMALL_FRAME_BYTES = 32 << 10
 
 
-class _FrameProtocol(asyncio.Protocol, abc.ABC):
+class _FrameProtocol(asyncio.BufferedProtocol, abc.ABC):
     def __init__(self) -> None:
         self.transport: asyncio.Transport | None = None
         self._loop = asyncio.get_running_loop()
-        self._buffer = bytearray()
+        # TLS decrypts into this. A frame that does not fit gets a buffer of its own.
+        self._buffer = bytearray(_SMALL_FRAME_BYTES)
+        self._received_length = 0
 
     @abc.abstractmethod
-    def receive_frame(self, kind: int, body: bytearray) -> None: ...
+    def receive_frame(self, kind: int, body: memoryview) -> None: ...
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -51,24 +55,34 @@ class _FrameProtocol(asyncio.Protocol, abc.ABC):
     def connection_lost(self, error: Exception | None) -> None:
         self.transport = None
 
-    def data_received(self, data: bytes) -> None:
-        self._buffer += data
-        while len(self._buffer) >= FRAME_HEADER.size:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return memoryview(self._buffer)[self._received_length :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._received_length += nbytes
+        while self._received_length >= FRAME_HEADER.size:
             kind, length = FRAME_HEADER.unpack_from(self._buffer)
             end = FRAME_HEADER.size + length
+            received = memoryview(self._buffer)[: self._received_length]
             if length > MAX_FRAME_BYTES:
                 self.close()
-            if len(self._buffer) < end:
+            elif end > len(self._buffer):
+                self._replace_buffer(received, end)
+            if len(received) < end:
                 return
-            body, self._buffer = self._buffer, self._buffer[end:]
-            del body[end:], body[: FRAME_HEADER.size]
+            self._replace_buffer(received[end:], _SMALL_FRAME_BYTES)
+            body = received[FRAME_HEADER.size : end]
             self.receive_frame(kind, body)
+
+    def _replace_buffer(self, received: memoryview, capacity: int) -> None:
+        self._buffer, self._received_length = bytearray(capacity), len(received)
+        self._buffer[: len(received)] = received
 
     def close(self) -> None:
         if self.transport:
             self.transport.abort()
 
-    def _write_bytes(self, data: bytes) -> None:
+    def _write_bytes(self, data: Buffer) -> None:
         if self.transport and not self.transport.is_closing():
             self.transport.write(data)
 
@@ -83,20 +97,32 @@ class _ServerConnection(_FrameProtocol):
         super().connection_made(transport)
         self._is_from_primary = is_primary_site(transport.get_extra_info("peercert"))
 
-    def receive_frame(self, kind: int, body: bytearray) -> None:
-        self._task = self._loop.create_task(self._answer_request(body))
-
-    async def _answer_request(self, request_body: bytearray) -> None:
-        self._schedule_heartbeat()
+    def receive_frame(self, kind: int, body: memoryview) -> None:
+        """Answer at once if possible: a task would wait for the loop's next iteration."""
         try:
             require_protocol_version(self.ssl_object, "the caller")
-            reply = self._router.call_handler(request_body, self._is_from_primary)
-            reply = await reply if inspect.iscoroutine(reply) else reply
-            kind, body = FrameKind.MESSAGE, encode_message(reply, "reply")
+            reply = self._router.call_handler(cast(bytearray, body), self._is_from_primary)
+            if inspect.iscoroutine(reply):
+                self._task = self._loop.create_task(self._await_reply(reply))
+            else:
+                self._send_frame(FrameKind.MESSAGE, encode_message(reply, "reply"))
         except Exception as error:
-            kind, body = FrameKind.FAILURE, encode_failure(error)
+            self._send_frame(FrameKind.FAILURE, encode_failure(error))
+
+    async def _await_reply(self, reply: Awaitable[object]) -> None:
+        self._schedule_heartbeat()
+        try:
+            self._send_frame(FrameKind.MESSAGE, encode_message(await reply, "reply"))
+        except Exception as error:
+            self._send_frame(FrameKind.FAILURE, encode_failure(error))
         self._heartbeat_timer.cancel()
+
+    def _send_frame(self, kind: FrameKind, body: bytes) -> None:
         self._write_bytes(FRAME_HEADER.pack(kind, len(body)) + body[:_BYTES_PER_SLICE])
+        if len(body) > _BYTES_PER_SLICE:
+            self._task = self._loop.create_task(self._send_remainder(memoryview(body)))
+
+    async def _send_remainder(self, body: memoryview) -> None:
         for offset in range(_BYTES_PER_SLICE, len(body), _BYTES_PER_SLICE):
             await self._slicer.yield_if_due()
             self._write_bytes(body[offset : offset + _BYTES_PER_SLICE])
@@ -139,16 +165,16 @@ async def serve_requests(
 class _ClientConnection(_FrameProtocol):
     def __init__(self) -> None:
         super().__init__()
-        self._frames = asyncio.Queue[tuple[int, bytearray] | None]()
+        self._frames = asyncio.Queue[tuple[int, memoryview] | None]()
 
-    def receive_frame(self, kind: int, body: bytearray) -> None:
+    def receive_frame(self, kind: int, body: memoryview) -> None:
         self._frames.put_nowait((kind, body))
 
     def connection_lost(self, error: Exception | None) -> None:
         super().connection_lost(error)
         self._frames.put_nowait(None)
 
-    async def exchange_frames(self, body: bytes) -> tuple[int, bytearray]:
+    async def exchange_frames(self, body: bytes) -> tuple[int, memoryview]:
         self._write_bytes(FRAME_HEADER.pack(FrameKind.MESSAGE, len(body)) + body)
         while True:
             async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
@@ -179,7 +205,7 @@ class Peer:
             raise UnreachableError(f"no reply from {self._address}: {error!r}") from error
         self._idle_connections.append(connection)
         reply_type: type[ReplyT] = get_reply_type(request.__class__)
-        return decode_reply(kind, body, reply_type, self._address)
+        return decode_reply(kind, bytearray(body), reply_type, self._address)
 
     async def try_call(
         self, request: Request[ReplyT], deadline_seconds: float

@@ -117,9 +117,6 @@ class Snapshot(Protocol):
         the other FIDs do not depend on it. No server is called while all are available.
         """
 
-    def list_parents(self, fids: BitMap64) -> BitMap64:
-        """Return the directories that contain a link to any of `fids`."""
-
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         """Map the old or new FID of each partly migrated directory in `fids` to its new FID.
 

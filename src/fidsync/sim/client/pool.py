@@ -10,6 +10,7 @@ from functools import cached_property, partial
 from typing import Self, TypeVar
 
 from fidsync.config import Config
+from fidsync.memory import retain_freed_buffers
 from fidsync.processes import create_process_pool, translate_worker_loss
 from fidsync.sim.client import SimulatorClient
 
@@ -65,6 +66,7 @@ class ClientPool:
 def _set_worker(worker: Worker) -> None:
     global _worker
     _worker = worker
+    retain_freed_buffers()
 
 
 def _call_function(function: Callable[[Worker], T]) -> T:

@@ -41,7 +41,7 @@ from fidsync.sim.transport import Peer
 from fidsync.sim.versions import VersionedTable
 from fidsync.source.errors import UnreadableFileError
 
-_BYTES_PER_SLICE = 1 << 20
+_BYTES_PER_SLICE = 256 << 10
 _DESTRUCTIONS_PER_SLICE = 300
 _MERGE_BLOCK_BYTES = 128 << 10
 _EMPTY_OBJECT = StoredObject()

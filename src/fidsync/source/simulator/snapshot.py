@@ -125,9 +125,6 @@ class SimulatorSnapshot:
         generations = dict.fromkeys(shards, decode_cursor(cursor).generation)
         return self._servers.list_changed_fids(self._name, generations)
 
-    def list_parents(self, fids: BitMap64) -> BitMap64:
-        return to_bitmap(self.list_links(fids)["parent_fid"])
-
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         values = np.frombuffer(fids.to_array(), np.int64)
         return self._list_ranges(values, np.full_like(values, -1))
