@@ -11,7 +11,8 @@ def test_hold_release_and_prune(create_cluster):
     history = History(repository)
     history.publish_windows(4)
 
-    assert cluster.run_json("hold", "audit", "--point", 2) == {"label": "audit", "point_id": 2}
+    expected = {"label": "audit", "point_id": 2, "locked_until": None}
+    assert cluster.run_json("hold", "audit", "--point", 2) == expected
     assert "already holds point 2" in cluster.run("hold", "audit", expected_exit_code=2).stderr
     manifest = repository.read_manifest()
     assert "would be pruned: 2" in cluster.run("prune", "--dry-run").stdout

@@ -6,6 +6,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from fidsync.repository.chain import KEPT_MANIFEST_COUNT
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance import runner as maintenance
 from fidsync.repository.maintenance.retention import prune_points
@@ -86,12 +87,18 @@ def test_receivers_maintain_a_repository_beside_a_writer_and_a_reader(store_url,
     monkeypatch.setattr(levels, "MIN_RECLAIM_INTERVAL_SECONDS", 0)
     repository = Repository.open(store_url, create=True)
     history, errors = History(repository), set()
+
+    def count_keys(prefix):
+        return len(repository.store.list_keys(prefix))
+
     with run_receivers(store_url, [1, 2], 3, errors.add):  # Receiver 0 is dead.
         for _ in range(10):
             history.publish_windows()
             history.check_points()
         wait_until(lambda: len(list_runs(repository)) == 3)
-        wait_until(lambda: len(repository.store.list_keys("")) < 24)
+        wait_until(lambda: count_keys("data/") + count_keys("manifests/") < 24)
+        wait_until(lambda: count_keys("copies/") == 3 + KEPT_MANIFEST_COUNT)
+        wait_until(lambda: count_keys("ledger/") == 2 and count_keys("pins/") == 0)
     history.check_points(Repository.open(store_url))
     assert errors == {None}
 

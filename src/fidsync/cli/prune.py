@@ -7,10 +7,11 @@ import typer
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_table
-from fidsync.config import load_config
+from fidsync.config import RetentionConfig, load_config
 from fidsync.recovery.times import format_time
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.maintenance.runner import Maintenance
+from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
 
 
@@ -22,6 +23,9 @@ def run_command(
     reclaim: Annotated[
         bool, typer.Option(help="Free their space now, which reads every table in full.")
     ] = True,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Do not ask before pruning points that receivers keep.")
+    ] = False,
     is_json: JsonOption = False,
 ) -> None:
     """Remove the recovery points that the retention policy no longer keeps.
@@ -32,7 +36,13 @@ def run_command(
     config = load_config(config_path)
     repository = Repository.open(config.repository)
     repository.store.initialize()  # Refuses storage on which deletion is unsafe.
-    points = prune_points(repository, config.retention, dry_run=dry_run)
+    points = prune_points(repository, config.retention, dry_run=True)
+    if not dry_run:
+        expired_ids = {point.point_id for point in points}
+        if not is_confirmed:
+            _confirm_shorter_retention(repository, config.retention, expired_ids)
+        expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
+        points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
     deleted_count = 0
     if reclaim and not dry_run:
         deleted_count = Maintenance(repository, None, threading.Event()).reclaim_space()
@@ -47,3 +57,19 @@ def run_command(
         print(f"Points that would be pruned: {len(points):,}.")
     else:
         print(f"Points pruned: {len(points):,}. Objects deleted: {deleted_count:,}.")
+
+
+def _confirm_shorter_retention(
+    repository: Repository, retention: RetentionConfig, expired_ids: set[int]
+) -> None:
+    recorded = repository.read_manifest().retention
+    if recorded is None or recorded == retention:
+        return
+    usual_points = prune_points(repository, recorded, dry_run=True)
+    if extra_ids := expired_ids - {point.point_id for point in usual_points}:
+        typer.confirm(
+            "This retention is shorter than the receivers'. Points that they keep and this command "
+            f"would remove permanently: {len(extra_ids):,}. Prune them?",
+            abort=True,
+            err=True,
+        )

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Set
 
 import polars as pl
+from msgspec.structs import replace
 
 from fidsync.config import RetentionConfig
 from fidsync.errors import CorruptDataError, FidsyncError
@@ -35,6 +36,7 @@ from fidsync.repository.maintenance.levels import (
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.maintenance.scrub import Scrub
+from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError
@@ -69,6 +71,7 @@ class Maintenance:
         self._next_collection_time = 0.0
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
+        self._has_recorded_retention = False
         self._start_sequence = repository.chain.last_read_sequence
         self._damaged_inputs: tuple[Set[str], FidsyncError] | None = None
 
@@ -151,6 +154,14 @@ class Maintenance:
             held_bytes = sum(segment.held_bytes for segment in stats.ledger.state.segments)
             if held_bytes != self._fenced_held_bytes and (not held_bytes or self._fence_if_full()):
                 self._fenced_held_bytes = held_bytes
+
+    def apply_retention(self, retention: RetentionConfig) -> None:
+        """Prune only points whose successors have been examined for mass changes."""
+        repository = self._repository
+        if not self._has_recorded_retention:  # `fidsync prune` compares its own with it.
+            repository.chain.commit(lambda manifest: replace(manifest, retention=retention))
+            self._has_recorded_retention = True
+        prune_points(repository, retention, may_prune=detect_mass_changes(repository))
 
     def clean_chain(self) -> None:
         """Cancel abandoned compactions and delete old manifests."""
@@ -283,7 +294,7 @@ def run_maintenance(
         ("compaction", lambda _: compact_runs("compaction", False), 1),
         ("garbage collection", maintenance.collect_if_due, 1),
         ("manifest cleanup", lambda _: maintenance.clean_chain(), 2),
-        ("retention", lambda _: prune_points(repository, retention), 2),
+        ("retention", lambda _: maintenance.apply_retention(retention), 2),
         ("integrity check", lambda _: maintenance.check_integrity(), 2),
     ]
     # Every task is safe to abandon at any time.
