@@ -5,8 +5,10 @@ import os
 import stat
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from unittest import mock
+
+from msgspec.structs import replace
 
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
@@ -26,7 +28,7 @@ from tests.faults.model import (
     encode_path,
     get_client_name,
     hash_stripes,
-    list_excluded_fids,
+    is_excluded,
     normalize_time,
 )
 from tests.faults.tables import PointContents, ViewTables, affects_point
@@ -184,11 +186,12 @@ class PointReader:
 def compare_restored_tree(directory, expected, exclude_patterns=()):
     """Return the differences between a restored copy of the checked subtree and the model."""
     actual = {}
-    excluded_fids = list_excluded_fids(expected, exclude_patterns)
+    paths = [p for p in expected if get_client_name(p) and not is_excluded(p, exclude_patterns)]
+    link_counts = Counter(expected[path].fid for path in paths)
     expected = {
-        path: entry
-        for path, entry in expected.items()
-        if get_client_name(path) and not (entry.fid in excluded_fids and stat.S_ISREG(entry.mode))
+        path: replace(entry, link_count=entry.link_count and link_counts[entry.fid])
+        for path in paths
+        for entry in [expected[path]]
     }
     for file_path in directory.rglob("*"):
         path = f"{CHECKED_ROOT}/{decode_path(bytes(file_path.relative_to(directory)))}"
