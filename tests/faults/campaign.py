@@ -41,6 +41,7 @@ def parse_arguments():
         action="store_true",
         help="no faults that would lower the rate of the load",
     )
+    add_argument("--lustre", action="store_true", help="write-back; a slow barrier of shards only")
     add_argument("--rare-paths", action="store_true", help="many small tasks; inline log writes")
     for name in ("shards", "storage_nodes", "senders", "receivers"):
         add_argument(f"--{name.replace('_', '-')}", type=int, default=getattr(TrialOptions, name))
@@ -114,6 +115,7 @@ def run_campaign(arguments, directory, stack):
             repository=repository_url and f"{repository_url}/{directory.name}-seed{seed}",
             spares_source=arguments.spare_source,
             uses_volumes=can_mount_volumes() and not arguments.spare_source,
+            behaves_like_lustre=arguments.lustre,
             forces_rare_paths=arguments.rare_paths,
         )
         seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed

@@ -96,7 +96,7 @@ def list_windows(events):
     return sorted(windows, key=lambda window: window[0].start_ns)
 
 
-def check_consistency(events, _config):
+def check_consistency(events, config):
     trees = defaultdict(list)  # The distinct results of reading each point.
     for event, tree in scan_point_trees(events):
         if event.is_complete and (paths := list_pending_paths(tree)):
@@ -111,7 +111,7 @@ def check_consistency(events, _config):
     # A point has several cuts if the source was idle, and must equal the source at each of them.
     for cut, window in list_windows(events):
         for tree in trees[window.point_id]:
-            if mismatch := find_mismatch(tree, cut, replays):
+            if mismatch := find_mismatch(tree, cut, replays, config.source.barrier_stops_storage):
                 yield f"point {window.point_id} at cut {cut.snapshot_name}: {mismatch}"
 
 
@@ -164,7 +164,7 @@ def check_path_rules(events, _config):
                 yield f"excluded {paths[:3]} were read at the cut of point {window.point_id}"
 
 
-def find_mismatch(tree, cut, replays):
+def find_mismatch(tree, cut, replays, barrier_stops_storage):
     intervals = [(cut.start_ns, cut.time_ns)]
     omitted = {path: entry for path, entry in tree.items() if entry.omission}
     client_files = defaultdict(dict)
@@ -173,6 +173,8 @@ def find_mismatch(tree, cut, replays):
     for client_name, replay in replays.items():
         files, model_states = client_files[client_name], replay.list_states(cut)
         states = [s._replace(tree=apply_omissions(s.tree, omitted)) for s in model_states]
+        if not barrier_stops_storage:
+            states = accept_concurrent_writes(files, states)
         matches = [(state.start_ns, state.end_ns) for state in states if state.tree == files]
         matches += [
             (after.start_ns, before.end_ns)
@@ -190,6 +192,30 @@ def find_mismatch(tree, cut, replays):
         if not intervals:
             return f"the files of client {client_name} are not from the same moment as the others"
     return None
+
+
+def accept_concurrent_writes(files, states):
+    """Give `states` the data of each of `files` whose stripes all existed during the cut.
+
+    Without a barrier, each storage server takes its snapshot at a moment of its own.
+    """
+    versions, accepted = defaultdict(list), defaultdict(dict)
+    for entry in (entry for state in states for entry in state.tree.values()):
+        versions[entry.fid].append(entry)
+    for entry in files.values():
+        candidates = versions[entry.fid]
+        hashes = (version.stripe_hashes for version in (entry, *candidates))
+        if (
+            entry.mtime_ns in {version.mtime_ns for version in candidates}
+            and min(v.size for v in candidates) <= entry.size <= max(v.size for v in candidates)
+            and all(a in expected for a, *expected in itertools.zip_longest(*hashes, fillvalue=""))
+        ):
+            names = ("size", "mtime_ns", "stripe_hashes")
+            accepted[entry.fid] = {name: getattr(entry, name) for name in names}
+    return [
+        state._replace(tree={path: replace(e, **accepted[e.fid]) for path, e in state.tree.items()})
+        for state in states
+    ]
 
 
 def is_partial_write(tree, before, after, omitted):

@@ -133,8 +133,8 @@ class Probes:
             return call
 
         @wrap_function(PendingCall, "receive_reply")
-        def receive_reply(original, call, *arguments):
-            reply = original(call, *arguments)
+        def receive_reply(original, call, *arguments, **options):
+            reply = original(call, *arguments, **options)
             self._reach_step(f"reply to {call.request_name}")
             return reply
 
@@ -148,9 +148,9 @@ class Probes:
 
     def _probe_simulator_requests(self):
         @wrap_function(Peer, "call")
-        async def call_peer(original, peer, request):
+        async def call_peer(original, peer, request, *arguments, **options):
             self._reach_step(f"send {get_request_name(request)}")
-            reply = await original(peer, request)
+            reply = await original(peer, request, *arguments, **options)
             self._reach_step(f"reply to {get_request_name(request)}")
             return reply
 

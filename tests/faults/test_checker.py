@@ -17,6 +17,7 @@ CONFIG = SimpleNamespace(
     replication=ReplicationConfig(),
     retention=RetentionConfig(keep_all_seconds=60),
     monitoring=MonitoringConfig(),
+    source=SimpleNamespace(barrier_stops_storage=True),
     senders=["sender0"],
 )
 
@@ -104,6 +105,25 @@ def test_write_in_progress_may_lack_whole_stripes(cut_start, written_bytes, expe
     part = create_operation("first", 3, 6, "write", "file", length=written_bytes)
     events = [create, write, *create_point(1, cut_start, cut_start + 1)]
     assert list_violated_promises(*events, create_point_read(1, [create, part])) == expected
+
+
+@pytest.mark.parametrize(("cut_start", "expected"), [(2, []), (5, ["consistency"])])
+def test_storage_without_a_barrier_may_lack_only_writes_during_the_cut(
+    cut_start, expected, monkeypatch
+):
+    create = create_operation("first", 0, 1, "create", "file")
+    write = create_operation("first", 3, 4, "write", "file", length=10)
+    mkdir = create_operation("first", 6, 7, "mkdir", "later")
+    events = [
+        create,
+        write,
+        mkdir,
+        *create_point(1, cut_start, 8),
+        create_point_read(1, [create, mkdir]),
+    ]
+    assert list_violated_promises(*events) == ["consistency"]
+    monkeypatch.setattr(CONFIG.source, "barrier_stops_storage", False)
+    assert list_violated_promises(*events) == expected
 
 
 NOW = 100 * SECOND

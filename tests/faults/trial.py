@@ -31,6 +31,12 @@ from tests.support.cli import run_fidsync, start_fidsync
 
 RECOVERY_TIMEOUT_SECONDS = 120
 IDLE_ENTRY_COUNT = 40
+LUSTRE_SETTINGS = {
+    "write_back_seconds": 1,
+    "barrier_stops_storage": False,
+    "barrier_seconds": 0.1,
+    "snapshot_mount_seconds": 0.3,
+}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,6 +52,7 @@ class TrialOptions:
     repository: str | None = None
     spares_source: bool = False  # No faults of its servers, and the default interval between cuts.
     uses_volumes: bool = False
+    behaves_like_lustre: bool = False
     forces_rare_paths: bool = False
     planted_bug: str | None = None
     replication_settings: dict = dataclasses.field(default_factory=dict)
@@ -82,9 +89,12 @@ def choose_settings(options, generator):
     }
     if not options.spares_source:
         replication |= {"min_interval_seconds": 0.5, "max_frozen_fraction": 0.5}
+    source = {"report_changed_ranges": generator.random() < 0.7}
+    if options.behaves_like_lustre:
+        source |= LUSTRE_SETTINGS
     return {
         "replication": replication | options.replication_settings,
-        "source": {"report_changed_ranges": generator.random() < 0.7},
+        "source": source,
         "retention": {"keep_all_seconds": 20},
         "monitoring": {"max_point_age_seconds": 3},
     }

@@ -53,6 +53,7 @@ DATA_ACTIONS = {
     "create_file": 1,
     "rewrite_file": 4,
     "append_to_file": 3,
+    "write_by_path": 1,
     "truncate_file": 3,
     "rewrite_checkpoint": 2,
 }
@@ -120,6 +121,12 @@ class RecordingClient:
             handles[handle_id] = client.open(path, os.O_RDWR | flags, value)
             return handles[handle_id].fid
 
+        def write_data():
+            if path:  # With a write-back cache, the data follows the CLOSE record.
+                client.write_file(path, generate_data(operation), offset=operation.offset)
+            else:
+                client.write(handles[handle_id], operation.offset, generate_data(operation))
+
         calls = {
             "mkdir": lambda: client.mkdir(path, value, operation.shard_index),
             "symlink": lambda: client.symlink(target, path),
@@ -130,9 +137,7 @@ class RecordingClient:
             "rename": lambda: client.rename(path, target),
             "open": lambda: open_file(0),
             "close": lambda: client.close_file(handles.pop(handle_id)),
-            "write": lambda: client.write(
-                handles[handle_id], operation.offset, generate_data(operation)
-            ),
+            "write": write_data,
             "truncate": lambda: client.truncate(path, operation.length),
             "chmod": lambda: client.chmod(path, value),
             "chown": lambda: client.chown(path, value, value + 1),
@@ -257,6 +262,10 @@ class RandomClient(RecordingClient):
         handle_id = self._open_file("open", self._choose_path(stat.S_IFREG))
         self._append_data(handle_id)
         self.execute_operation("close", handle_id=handle_id)
+
+    def write_by_path(self):
+        path, offset = self._choose_path(stat.S_IFREG), self._choose_offset()
+        self.execute_operation("write", path, offset=offset, length=4096, value=offset)
 
     def write_large_file(self):
         """Rewrite or recreate one of two files, often with the data of the other."""

@@ -96,9 +96,9 @@ def list_directories_in_a_job():  # 6
             job, repository = request.batch.job, executor._repository
             entries = executor._source.get_snapshot_state(job.snapshot_name).entries
             output = TaskOutput(WindowId(job.job_id, job.point_id, ""), executor.put_object)
-            unread_fids = repository.open_plan_view(job.job_id).manifest.position.unread_fids
-            rows = [entry for entry in entries if entry[0] in unread_fids]
-            output.write_rows(ENTRIES, pl.DataFrame(rows, ENTRIES.schema.names()[:3], orient="row"))
+            output.write_rows(
+                ENTRIES, pl.DataFrame(entries, ENTRIES.schema.names()[:3], orient="row")
+            )
             repository.chain.commit(
                 lambda base: add_runs(
                     repository.catalog, base, base.clock_ns, job.job_id, job.point_id, output.runs
@@ -117,8 +117,7 @@ def ignore_renames_out_of_pending_subtrees():  # 7
         return original(walk, metadata._replace(inodes=inode_result))
 
     def find_moved_subtrees(_original, _steps, _snapshot, directories, *_arguments):
-        nonlocal renamed_fids
-        renamed_fids = directories
+        renamed_fids.update(directories)
         return BitMap64(), BitMap64()
 
     renamed_fids = BitMap64()

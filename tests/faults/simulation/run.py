@@ -37,7 +37,13 @@ from tests.faults.data_faults import choose_path_rules
 from tests.faults.model import CHECKED_ROOT, STRIPE_BYTES, Operation
 from tests.faults.reader import PointReader
 from tests.faults.report import create_report, print_violations
-from tests.faults.simulation.scheduler import Coroutine, LocalExecutor, VirtualClock, yield_control
+from tests.faults.simulation.scheduler import (
+    SLOW_PACK_SECONDS,
+    Coroutine,
+    LocalExecutor,
+    VirtualClock,
+    yield_control,
+)
 from tests.faults.simulation.source import FAILING_SERVER, MemorySource, MemoryStore
 from tests.faults.tables import ParquetTables
 
@@ -59,19 +65,12 @@ FAULTS = {
     "request_resync": 0.5,
     "damage_object": 1,
 }
-WORKLOADS = {
-    "data": workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
-    "few_files": {
-        "rewrite_checkpoint": 2,
-        "rewrite_file": 4,
-        "append_to_file": 2,
-        "truncate_file": 2,
-        "create_file": 0.5,
-    },
-    "attributes": workload.ATTRIBUTE_ACTIONS,
-    "namespace": workload.NAMESPACE_ACTIONS | {"rewrite_file": 2},
-    "mixed": workload.CLIENT_PROFILES["mixed"][1],
-}
+WORKLOADS = [
+    workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
+    workload.DATA_ACTIONS | {"create_file": 0.5},
+    workload.NAMESPACE_ACTIONS | {"rewrite_file": 2},
+    workload.CLIENT_PROFILES["mixed"][1],
+]
 # With these, a few small files make several tasks, batches and levels.
 THRESHOLDS = {
     "fidsync.sender.coordinator.pending._SPAN_COST_BYTES": 512 << 10,
@@ -126,7 +125,16 @@ class ObservedStore(MemoryStore):
 
 
 class Simulation:
-    def __init__(self, seed, clock, fault_names=None, workload_name=None, **settings):
+    def __init__(
+        self,
+        seed,
+        clock,
+        fault_names=None,
+        actions=None,
+        pack_bytes=None,
+        keep_all_seconds=None,
+        **settings,
+    ):
         self.history = history.MemoryHistory()
         self.repository_lock = contextlib.nullcontext()
         self._clock = clock
@@ -134,7 +142,10 @@ class Simulation:
         if fault_names is None:
             fault_names = [name for name in FAULTS if generator.random() < 0.5]
         self._weights = STEPS | {name: FAULTS[name] for name in fault_names}
-        self._actions = WORKLOADS[workload_name or generator.choice(list(WORKLOADS))]
+        self._actions = generator.choice(WORKLOADS) if actions is None else actions
+        if keep_all_seconds is None:
+            keep_all_seconds = generator.choice([0, 0, 10])
+        self.before_barrier = self.after_barrier = self._perform_action
         default_settings = {
             "min_interval_seconds": generator.choice([0.1, 0.1, 5]),
             "backlog_cap_records": 20,
@@ -144,18 +155,20 @@ class Simulation:
         }
         self._config = SimpleNamespace(
             replication=ReplicationConfig(**default_settings | settings),
-            retention=RetentionConfig(generator.choice([0, 0, 10]), 0, 0),
+            retention=RetentionConfig(keep_all_seconds, 0, 0),
             monitoring=MonitoringConfig(generator.choice([10, 300])),
+            source=SimpleNamespace(barrier_stops_storage=True),
             paths=PathsConfig(),
             senders=["sender0", "sender1"],
         )
-        self._source = MemorySource(
-            random.Random(seed), self.history.record_event, self._delay_barrier
+        self.source = MemorySource(
+            random.Random(seed), self.history.record_event, self._run_clients
         )
         self._store = ObservedStore(self.history.record_event)
         self._repository = self.open_repository()
         self._repository.chain.initialize()
-        self._executor = LocalExecutor(self._source, self._repository, clock, random.Random(seed))
+        self._executor = LocalExecutor(self.source, self._repository, clock, random.Random(seed))
+        self._executor.pack_bytes = pack_bytes or generator.choice([1, 1, 20_000, 12 << 20])
         self._maintenance = Maintenance(self._repository, 0, threading.Event())
         self._reader = PointReader(self, ParquetTables(), has_only_checked_files=True)
         self._damager = ObjectDamager(self, random.Random(seed))
@@ -185,23 +198,42 @@ class Simulation:
 
     def finish_replication(self):
         """End all faults, and require a complete point without orphaned rows."""
-        self._source.unreadable_fids, self._source.unavailable_servers = set(), []
+        self.source.unreadable_fids, self.source.unavailable_servers = set(), []
         self._executor.seconds_per_pack = 0.01
         if self._former_cycle:
             self._former_cycle.kill_coroutine()
+        self._reader.read_new_points(range(UNTIL_END))
         self.scrub_repository()
         self._start_sync()
         for _ in range(MAX_RECOVERY_CYCLES):
             self.run_coordinator(UNTIL_END)
-            for job in self._jobs:
-                job.run_steps(UNTIL_END)
-            self._reader.read_new_points()
+            self.finish_jobs()
             self._poll_sync()
             if not self._sync:
                 self._reader.read_all_points()
+                self._executor.seconds_per_pack = SLOW_PACK_SECONDS
                 return
         message = f"no recovery point in {MAX_RECOVERY_CYCLES} cycles: {self._last_error!r}"
         self.history.record_event(history.PromiseViolated("recovery", message))
+
+    def run_cycle(self):
+        """Replicate one whole window, and return the manifest."""
+        self._start_coroutine(self._coordinator.run_cycle).run_steps(UNTIL_END)
+        self._reader.read_new_points()
+        return self._repository.read_manifest()
+
+    def run_job_until(self, request_type):
+        self._executor.last_request = None
+        while not isinstance(self._executor.last_request, request_type):
+            assert not self._jobs[-1].is_finished
+            self._jobs[-1].run_steps(1)
+
+    def finish_jobs(self):
+        self._reader.read_new_points()
+        for job in self._jobs:
+            if not job.is_finished:
+                job.run_steps(UNTIL_END)
+                self._reader.read_new_points(range(UNTIL_END))
 
     def kill_coroutines(self):
         for coroutine in self._coroutines:
@@ -218,7 +250,7 @@ class Simulation:
 
     def change_files(self):
         for _ in range(self._random.choice([1, 2, 6])):
-            self._client.perform_action(self._actions)
+            self._perform_action()
 
     def run_coordinator(self, step_count=None):
         if self._former_cycle and self._random.random() < 0.3:
@@ -236,11 +268,13 @@ class Simulation:
         if self._jobs:
             self._random.choice(self._jobs).run_steps(self._choose_step_count())
 
-    def run_maintenance(self):
+    def run_maintenance(self, step_count=None):
         maintenance, repository = self._maintenance, self._repository
 
         def compact_runs():
-            pruned = repository.read_manifest() if self._random.random() < 0.5 else None
+            pruned = (
+                repository.read_manifest() if step_count or self._random.random() < 0.5 else None
+            )
             while maintenance.compact_once(pruned=pruned):
                 pass
 
@@ -248,13 +282,15 @@ class Simulation:
             self._compaction = self._start_coroutine(compact_runs)
         with contextlib.suppress(FidsyncError):
             prune_points(repository, self._config.retention)
-            self._compaction.run_steps(self._choose_step_count())
+            self._compaction.run_steps(step_count or self._choose_step_count())
             maintenance.clean_chain()
             maintenance.collect_garbage()
         if self._random.random() < 0.5:
             self.scrub_repository()
 
     def scrub_repository(self):
+        if not self.history.read_events(history.ObjectDamaged):
+            return
         scrub = Scrub(self._repository, 0, 1, threading.Event())  # A new one starts a whole pass.
         with contextlib.suppress(FidsyncError):
             scrub.check_metadata()
@@ -274,39 +310,39 @@ class Simulation:
         self._executor.seconds_per_pack = self._random.choice([0.01, 0.5, 2])
 
     def toggle_unreadable_files(self):
-        fids = [i.fid for i in self._client.model.inodes.values() if stat.S_ISREG(i.mode)]
-        count = 0 if self._source.unreadable_fids else min(len(fids), 3)
-        self._source.unreadable_fids = set(self._random.sample(fids, count))
+        fids = [i.fid for i in self.client.model.inodes.values() if stat.S_ISREG(i.mode)]
+        count = 0 if self.source.unreadable_fids else min(len(fids), 3)
+        self.source.unreadable_fids = set(self._random.sample(fids, count))
 
     def toggle_storage_server(self):
-        source = self._source
+        source = self.source
         source.unavailable_servers = [] if source.unavailable_servers else [FAILING_SERVER]
 
-    def change_path_rules(self):
-        self._config.paths = PathsConfig(**choose_path_rules(self._random))
+    def change_path_rules(self, rules=None):
+        self._config.paths = PathsConfig(**rules or choose_path_rules(self._random))
         self.replace_coordinator(is_killed=True)
         self.history.record_event(history.RulesChanged(self._config.paths.exclude))
 
     def lose_records(self):
-        shard = self._random.choice(self._source.shards)
+        shard = self._random.choice(self.source.shards)
         if self._random.random() < 0.5:
             shard.deregister_consumer("fidsync")
         else:
             shard.boot_id += "0"
 
     def enforce_cap(self):
-        for index, shard in enumerate(self._source.shards):
+        for index, shard in enumerate(self.source.shards):
             BacklogLimiter(shard, index, self._config.replication, True).enforce_cap()
 
     def request_resync(self):
-        start_ns, source = time.monotonic_ns(), self._source
+        start_ns, source = time.monotonic_ns(), self.source
         fid = source.model.inodes[self._random.choice(["/", workload.IDLE_DIRECTORY])].fid
         SourceState(source, "fidsync").request_resync(fid)
         self.history.record_event(history.IdleResyncRequested(start_ns, len(source.idle_fids)))
         self._start_sync()
 
     def damage_object(self):
-        damager, idle_fids = self._damager, self._source.idle_fids
+        damager, idle_fids = self._damager, self.source.idle_fids
         self._random.choice(
             [
                 damager.damage_one_copy,
@@ -317,20 +353,24 @@ class Simulation:
 
     def _create_files(self, seed):
         for path in (CHECKED_ROOT, workload.IDLE_DIRECTORY, *SHARED_DIRECTORIES):
-            self._source.apply_operation(Operation("mkdir", path, value=0o755))
-        idle = MemoryClient("idle", self._source, self.history, [workload.IDLE_DIRECTORY], seed)
-        self._source.idle_fids = idle.create_idle_subtree(entry_count=5)
-        self._client = MemoryClient("main", self._source, self.history, SHARED_DIRECTORIES, seed)
+            self.source.apply_operation(Operation("mkdir", path, value=0o755))
+        idle = MemoryClient("idle", self.source, self.history, [workload.IDLE_DIRECTORY], seed)
+        self.source.idle_fids = idle.create_idle_subtree(entry_count=5)
+        self.client = MemoryClient("main", self.source, self.history, SHARED_DIRECTORIES, seed)
         for _ in range(20):
-            self._client.perform_action(self._actions)
+            self._perform_action()
 
-    def _delay_barrier(self):
-        """Clients keep working between the preparation of a cut and its barrier."""
-        self._client.perform_action(self._actions)
+    def _perform_action(self):
+        if self._actions:
+            self.client.perform_action(self._actions)
+
+    def _run_clients(self, is_before_barrier):
+        """Clients keep working during the rest of a cut."""
+        self.before_barrier() if is_before_barrier else self.after_barrier()
         yield_control()
 
     def _create_coordinator(self):
-        return Coordinator(self._config, self._source, self._executor, lambda *_: self._executor)
+        return Coordinator(self._config, self.source, self._executor, lambda *_: self._executor)
 
     def _start_coroutine(self, function):
         def run_function():

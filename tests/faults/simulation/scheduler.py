@@ -10,6 +10,7 @@ from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as SENDER_HANDLERS
 
 RUNNING_TASK_COUNT = 3
+SLOW_PACK_SECONDS = 0.5
 
 
 class VirtualClock:
@@ -88,12 +89,14 @@ class LocalExecutor:
     """Executes requests and tasks in this process. Other coroutines can run before each."""
 
     def __init__(self, source, repository, clock, generator):
-        self.pack_bytes = generator.choice([1, 1, 20_000, 12 << 20])
-        self.seconds_per_pack = 0.5
+        self.pack_bytes = 12 << 20
+        self.last_request = None
+        self.seconds_per_pack = SLOW_PACK_SECONDS
         self._source, self._repository = source, repository
         self._clock, self._random = clock, generator
 
     def call(self, request):
+        self.last_request = request
         yield_control()
         handler = RECEIVER_HANDLERS[type(request)]
         if self._random.random() < 0.03:  # The reply is lost, and the request is repeated.

@@ -130,7 +130,7 @@ class MemoryShard:
 
 
 class MemorySource:
-    def __init__(self, generator, record_event, delay_barrier):
+    def __init__(self, generator, record_event, run_clients):
         self.shards = [MemoryShard(index, record_event) for index in range(SHARD_COUNT)]
         self.record_event = record_event
         self.reports_changed_ranges = generator.random() < 0.7
@@ -138,7 +138,7 @@ class MemorySource:
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
         self.model = Model()
         self.model.inodes["/"] = Inode(ROOT_FID, stat.S_IFDIR | 0o755)
-        self._random, self._delay_barrier = generator, delay_barrier
+        self._random, self._run_clients = generator, run_clients
         self._version = 0  # Counts operations.
         self._changes = {ROOT_FID: (0, time.time_ns())}  # The version and time of the last one.
         self._writes = defaultdict(tuple)  # Version, start and end offset, and whether it has data.
@@ -181,7 +181,7 @@ class MemorySource:
         return created_fid
 
     def freeze(self, _timeout_seconds):
-        self._delay_barrier()
+        self._run_clients(is_before_barrier=True)
         indexes = [len(shard.records) for shard in self.shards]
         return Barrier(0, indexes, unavailable_servers=self.unavailable_servers)
 
@@ -229,6 +229,7 @@ class MemorySource:
         return BitMap64(inode.fid for inode in self.model.open_inodes.values())
 
     def thaw(self, _barrier):
+        self._run_clients(is_before_barrier=False)
         return 0.0
 
     def release_unlogged_changes(self, _cursor):
