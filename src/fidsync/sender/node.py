@@ -121,8 +121,8 @@ class Sender:
                 self._check_coordinator()
                 if is_cut_due:
                     coordinator.run_cycle()
-                else:
-                    coordinator.continue_backfill()
+                elif not coordinator.continue_work():
+                    return  # The error of the last cycle remains.
         except (messages.NotCoordinatorError, messages.PausedError, StalePlanError, CancelledError):
             self._cycle_error = None
             self._recover_from_failure()

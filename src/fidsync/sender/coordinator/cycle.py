@@ -96,18 +96,21 @@ class Coordinator:
             self._state.complete_resync_requests(plan.resync_request_ids)
         self._release_source(state)
 
-    def continue_backfill(self) -> None:
-        """Call between two cuts, after a job has stopped."""
+    def continue_work(self) -> bool:
+        """Do what needs no new cut, after a failure or a job. Return whether it published."""
         state = self._read_state()
         self._answer_requests(state)  # Before the job's snapshot is released.
-        state = self.jobs.supervise_job(state, self.release_snapshots(state))
+        snapshot_names = self.release_snapshots(state)
+        if state.plan and state.plan.cut.snapshot_name in snapshot_names:
+            self.run_cycle()
+            return True
+        state = self.jobs.supervise_job(state, snapshot_names)
         if self._has_time_for_job():
             state = self._start_job(state)
         if state.position:
             self._state.publication.update_value(lambda old: advance_publication(old, state, None))
             self._release_source(state)
-        if not state.backfill:
-            self.sync_requests.request_new_cut()
+        return False
 
     def release_snapshots(self, state: ReplicationState | None = None) -> set[str]:
         """Destroy the snapshots that `state` does not use, and return the others."""

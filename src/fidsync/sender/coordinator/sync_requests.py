@@ -62,11 +62,6 @@ class SyncRequests:
             self._is_interrupted = True
             self._condition.notify_all()
 
-    def request_new_cut(self) -> None:
-        """Let each unanswered request advance another cut."""
-        for entry in self._list_unanswered():
-            entry.snapshot_name = None
-
     def assign_cut(self, snapshot_name: str) -> None:
         """Call before the cut begins."""
         for entry in self._list_unanswered():
@@ -95,6 +90,9 @@ class SyncRequests:
                     snapshot_name = snapshot_names.get(complete_point_id, "")
                     if snapshot_name or not entry.request.keep_snapshot:
                         entry.reply = SyncReply(complete_point_id, snapshot_name)
+            if self._job and not job:  # What the job has left needs another cut.
+                for entry in self._list_unanswered():
+                    entry.snapshot_name = None
             self._job, self._cut_name = job, cut_name
             self._condition.notify_all()
 

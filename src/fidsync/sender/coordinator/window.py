@@ -59,7 +59,7 @@ def replicate_window(
     results = (inodes, metadata.entries, data.chunks)
     total = TaskResult(output.runs).merge_results(TaskResult(r.runs, r.stats) for r in results)
 
-    is_idle = base is not None and not (total.runs or state.damage) and _has_same_scope(plan, base)
+    is_idle = not total.runs and _may_refresh_point(plan, state)
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -153,9 +153,14 @@ def _compare_changed_directories(
         metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
 
 
-def _has_same_scope(plan: Plan, base: ResumePosition) -> bool:
+def _may_refresh_point(plan: Plan, state: ReplicationState) -> bool:
+    # A partial point keeps its counts after its job was abandoned, so only a new one can complete.
+    can_complete = state.complete_point_id == state.last_point_id or state.backfill is not None
     return (
-        plan.cut.indexes == base.cut.indexes
+        (base := state.position) is not None
+        and can_complete
+        and not state.damage
+        and plan.cut.indexes == base.cut.indexes
         and plan.cut.unavailable_servers == base.cut.unavailable_servers
         and plan.exclude_patterns == base.exclude_patterns
         and plan.point_id == base.point_id + 1
