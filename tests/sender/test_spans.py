@@ -102,3 +102,4 @@ def test_large_hole_is_divided_into_bounded_number_of_tasks():
         return len(partition_spans(compute_spans([(0, length, [], [])]), 128 << 20))
 
     assert [count_tasks(length) for length in (1 << 30, 1 << 44, 1 << 62)] == [1, 8, 64]
+    assert count_tasks(MAX_FILE_BYTES) == 1  # The tail of a file whose old size is unknown.

@@ -114,7 +114,9 @@ class SpanQueue:
         index = min(int(costs.cumsum().searchsorted(task_bytes)), len(head) - 1)
         fid, offset, length, has_data = head.row(index)[:4]
         free_bytes = max(task_bytes - int(costs[:index].sum()), 1)
-        end = offset + min(length, free_bytes * (1 if has_data else self._hole_divisor))
+        end = offset + length
+        if has_data or end < MAX_FILE_BYTES:
+            end = min(end, offset + free_bytes * (1 if has_data else self._hole_divisor))
         end += -end % BLOCK_BYTES
         while index + 1 < len(self.spans):
             next_fid, next_offset, next_length = self.spans.row(index + 1)[:3]
