@@ -57,6 +57,19 @@ def test_listing_is_sorted_and_matches_any_prefix(store):
     assert store.list_keys("a/1") == keys[:4]
     assert store.list_keys("a/1/") == keys[1:3]
     assert store.list_keys("absent/") == []
+    for index, key in enumerate(keys):
+        assert store.list_keys("a", start_after=key) == keys[index + 1 :]
+
+
+def test_bulk_reads_and_deletions(store):
+    for key in "abc":
+        store.put(key, key.encode() + b"123")
+    assert store.get_ranges([("c", 0, 2), ("a", 1, 3), ("c", 3, 1)]) == [b"c1", b"123", b"3"]
+    assert store.get_clipped_ranges([("a", 2, 100), ("b", 0, 1)]) == [b"23", b"b"]
+    with pytest.raises(CorruptDataError, match="no range"):
+        store.get_ranges([("a", 0, 1), ("b", 2, 100)])
+    store.delete_objects(["a", "absent", "c"])
+    assert [key for key in "abc" if key in store.list_keys("")] == ["b"]
 
 
 @pytest.mark.parametrize("key", ["../outside", "/absolute", "a//b", "a/./b", "", "a\0b"])
@@ -106,6 +119,13 @@ class FaultyProxy(http.server.BaseHTTPRequestHandler):
 
     def forward_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.requests.append(self)
+        if reply := self.server.override_reply(self):
+            status, headers = reply
+            self.send_response_only(status)
+            for name, value in headers.items():
+                self.send_header(name, value)
+            return self.end_headers()
         connection = http.client.HTTPConnection(self.server.upstream)
         connection.request(self.command, self.path, body, dict(self.headers))
         reply = connection.getresponse()
@@ -127,8 +147,9 @@ def proxy(s3_url, monkeypatch):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FaultyProxy) as server:
         server.upstream = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
         server.lost_reply_count, server.ignores_conditions = 0, False
+        server.requests, server.override_reply = [], lambda _request: None
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
-        threading.Thread(target=server.serve_forever).start()
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
         yield server
         server.shutdown()
 
@@ -143,6 +164,45 @@ def test_s3_server_that_ignores_create_if_absent_is_refused(s3_url, proxy):
     proxy.ignores_conditions = True
     with pytest.raises(StoreError, match="does not honor create-if-absent"):
         open_store(s3_url).initialize()
+
+
+def test_minio_with_erasure_coding_is_refused_unless_fixed(s3_url, proxy, monkeypatch):
+    health_reply = 200, {"X-Minio-Write-Quorum": "3"}
+    proxy.override_reply = lambda request: request.path == "/minio/health/cluster" and health_reply
+    with pytest.raises(ConfigurationError, match="can overwrite a commit"):
+        open_store(s3_url).initialize()
+    monkeypatch.setenv("FIDSYNC_MINIO_HAS_QUORUM_FIX", "1")
+    open_store(s3_url).initialize()
+
+
+def test_s3_uploads_have_the_checksum_that_object_lock_requires(s3_url, proxy):
+    store = open_store(s3_url)
+    store.put("a", b"data")
+    store.create("b", b"data")
+    assert ["x-amz-checksum-sha256" in request.headers for request in proxy.requests] == [True] * 2
+
+
+def test_s3_read_outlasts_throttling(s3_url, proxy):
+    store = open_store(s3_url)
+    store.put("key", b"data")
+    # The client's default is to give up after 11 requests.
+    proxy.override_reply = lambda _request: len(proxy.requests) <= 12 and (503, {})
+    assert store.get("key") == b"data"
+
+
+def test_s3_create_ends_if_the_conflicting_object_never_appears(s3_url, proxy):
+    statuses = {"PUT": 412, "HEAD": 404}
+    proxy.override_reply = lambda request: (
+        len(proxy.requests) < 50 and (statuses[request.command], {})
+    )
+    with pytest.raises(StoreError, match="cannot write key"):
+        open_store(s3_url).create("key", b"data")
+
+
+def test_missing_bucket_is_not_a_missing_object(s3_url):
+    with pytest.raises(StoreError, match="bucket does not exist") as raised:
+        open_store("s3://absent/prefix").get("key")
+    assert raised.type is StoreError
 
 
 def test_s3_errors_name_their_cause(s3_url, monkeypatch):

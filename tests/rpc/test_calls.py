@@ -1,10 +1,13 @@
 import random
+import shutil
 import socket
 import ssl
 import struct
 import time
+from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.cluster.certificates import create_certificates, get_tls_config
@@ -16,7 +19,9 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import (
     FrameKind,
+    MessageTooLargeError,
     Ping,
+    ProtocolVersionError,
     Request,
     create_tls_context,
     receive_frame,
@@ -49,13 +54,6 @@ def raise_error(_request):
 
 
 HANDLERS = {Echo: echo_data, Fail: raise_error, CountFids: lambda request: len(request.fids)}
-
-
-@pytest.fixture(scope="module")
-def tls(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("rpc") / "certificates"
-    create_certificates(directory)
-    return get_tls_config(directory, "primary")
 
 
 @pytest.fixture
@@ -135,6 +133,48 @@ def test_corrupted_request_is_executed_or_rejected_as_malformed(server, tls):
             failure_count += kind == FrameKind.FAILURE
             assert kind == FrameKind.MESSAGE or b"request is malformed" in reply
     assert failure_count > 500
+
+
+def test_oversized_reply_is_an_error_that_names_the_limit(tls, monkeypatch):
+    monkeypatch.setattr("fidsync.rpc.protocol.MAX_FRAME_BYTES", 1000)
+    with (
+        closing(Server("127.0.0.1:0", tls, {Echo: lambda _: bytes(2000)})) as server,
+        pytest.raises(MessageTooLargeError, match=r"reply .* exceeds the limit of 1000 bytes"),
+    ):
+        create_client(server.port, tls).call(Echo(b""))
+
+
+@pytest.mark.parametrize("is_server_old", [False, True])
+def test_peer_of_another_release_is_refused(tmp_path, is_server_old):
+    create_certificates(tmp_path)
+    tls, requests = get_tls_config(tmp_path, "primary"), []
+    old_context = create_tls_context(tls, is_server=is_server_old)
+    old_context.set_alpn_protocols([])  # Release 0.1 names no protocol.
+    with closing(Server("127.0.0.1:0", tls, {Fail: requests.append})) as server:
+        if is_server_old:
+            with pytest.raises(ProtocolVersionError, match="install the same release"):
+                create_client(server.port, tls).call(Fail())
+        else:
+            with open_connection(server, old_context) as connection:
+                send_frame(connection, FrameKind.MESSAGE, encode_msgpack(Fail()))
+                assert b"install the same release" in receive_frame(connection)[1]
+    assert not requests
+
+
+def test_replaced_certificates_are_used_without_a_restart(tmp_path):
+    create_certificates(tmp_path / "active")
+    create_certificates(tmp_path / "new")
+    shutil.copytree(tmp_path / "active", tmp_path / "old")
+    active, new, old = (get_tls_config(tmp_path / n, "primary") for n in ("active", "new", "old"))
+    with closing(Server("127.0.0.1:0", active, {})) as server:
+        client = create_client(server.port, active)
+        shutil.copy(new.certificate_file, active.certificate_file)  # Does not match the key yet.
+        create_client(server.port, old).call(Ping())
+        shutil.copytree(tmp_path / "new", tmp_path / "active", dirs_exist_ok=True)
+        create_client(server.port, new).call(Ping())
+        client.call(Ping())
+        with pytest.raises(UnreachableError):  # It trusts the server, but has the old certificate.
+            create_client(server.port, replace(old, ca_file=new.ca_file)).call(Ping())
 
 
 def test_pool_fails_over_and_readmits_server(server, tls):

@@ -297,3 +297,29 @@ def test_listing_reports_the_error_of_close(tmp_path, monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(OSError, match="a stripe was skipped"):
         patch.setattr(os, "close", close_with_error)
         list(llapi.read_directory(str(tmp_path)))
+
+
+def test_boot_id_follows_the_mount_count_and_not_the_agent(
+    start_agents, captured_node, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("fidsync.source.lustre.agent.state.StateService.list_keys", lambda *_: [])
+    (tmp_path / "osd-zfs/lab-MDT0000").unlink()
+    (tmp_path / "osd-zfs/lab-MDT0000").mkdir()
+    (tmp_path / "osd-zfs/lab-MDT0000/force_sync").touch()
+
+    def read_boot_id():
+        with open_source(start_agents(create_handlers("lab", tmp_path))) as source:
+            return source.shards[0].get_log_state(CONSUMER).boot_id
+
+    assert (boot_id := read_boot_id()) == read_boot_id()
+    (tmp_path / "mdt/lab-MDT0000/instance").write_text("8")
+    assert read_boot_id() != boot_id
+
+
+def test_space_is_that_of_the_targets_datasets(start_agents, captured_node, monkeypatch):
+    def list_dataset(*arguments):
+        return "90\t10\t70\n" if arguments[-1] == "ost1/ost1" else "20\t80\t5\n"
+
+    monkeypatch.setattr("fidsync.source.lustre.agent.service.run_tool", list_dataset)
+    with open_source(start_agents(captured_node.handlers)) as source:
+        assert (source.get_free_fraction(), source.count_bytes()) == (0.1, 75)

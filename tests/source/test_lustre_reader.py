@@ -1,12 +1,72 @@
-"""The agent's handling of stripes whose attributes the client has not fetched."""
+"""The agent's snapshot reader, on local files and mock attributes."""
 
+import os
 import stat
 from types import SimpleNamespace
 from unittest import mock
 
+import polars as pl
 import pytest
+from pyroaring import BitMap64
 
-from fidsync.source.lustre.agent.reader import stat_descriptor
+from fidsync.changelog.columns import INODE_SCHEMA
+from fidsync.changelog.fid import format_fid, parse_fid
+from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.reader import (
+    SnapshotReader,
+    merge_nearest_extents,
+    stat_descriptor,
+)
+from tests.changelog.capture import CAPTURE_DIRECTORY
+
+FIDS = BitMap64(parse_fid(f"0x200000404:{object_id}:0") for object_id in (1, 2))
+
+
+@pytest.fixture
+def reader(tmp_path, monkeypatch):
+    """A reader of two directories, whose attributes are those of `reader.status`."""
+    for fid in FIDS:
+        (tmp_path / f".lustre/fid/[{format_fid(fid)}]").mkdir(parents=True)
+    reader, status = SnapshotReader(tmp_path, mock.Mock()), tmp_path.stat()
+    fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
+    reader.status = SimpleNamespace(**fields)
+    monkeypatch.setattr(reader, "_stat_inode", lambda _fid: reader.status)
+    yield reader
+    reader.close()
+
+
+def test_times_outside_64_bits_of_nanoseconds_are_clamped(reader):
+    reader.status.st_mtime_ns = 13_569_465_600 * 10**9  # The year 2400.
+    reader.status.st_atime_ns = -(2**62) * 10**9
+    rows = reader.read_inodes(messages.ReadInodes("name", FIDS))
+    inodes = pl.DataFrame(rows, INODE_SCHEMA, orient="row")
+    assert inodes["atime_ns", "mtime_ns"].rows() == [(1 - 2**63, 2**63 - 1)] * 2
+
+
+def test_large_attributes_are_refused_only_in_a_batch(reader, monkeypatch):
+    monkeypatch.setattr("fidsync.source.lustre.agent.reader.MAX_VARIABLE_FIELD_BYTES", 100)
+    monkeypatch.setattr(os, "listxattr", mock.Mock(return_value=["user.large"]))
+    monkeypatch.setattr(os, "getxattr", mock.Mock(return_value=bytes(200)))
+    with pytest.raises(BatchTooLargeError):
+        reader.read_inodes(messages.ReadInodes("name", FIDS))
+    assert len(reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))) == 1
+
+
+def test_links_name_the_directory_of_a_stripe(reader, monkeypatch):
+    value = (CAPTURE_DIRECTORY / "node/link.bin").read_bytes()
+    stripe_fid, parent_fid = parse_fid("0x2c0000405:0x1:0x0"), parse_fid("0x200000404:0x69:0x0")
+    monkeypatch.setattr(reader, "_find_visible_fid", lambda fid: 7 if fid == stripe_fid else fid)
+    monkeypatch.setattr(os, "getxattr", mock.Mock(side_effect=[value, value[:30]]))
+    request = messages.ListLinks("name", FIDS[:1])
+    assert reader.list_links(request) == [(7, b"f", FIDS[0]), (parent_fid, b"long-name", FIDS[0])]
+    with pytest.raises(UnreadableFileError, match=format_fid(FIDS[0])):
+        reader.list_links(request)
+
+
+def test_merged_extents_keep_the_largest_holes():
+    extents = [(1, offset, 2) for offset in (0, 3, 100, 104, 107)]
+    assert merge_nearest_extents(extents) == [(1, 0, 5), (1, 100, 9)]
 
 
 def create_status(link_count, ctime_ns):

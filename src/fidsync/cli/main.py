@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.output import ExitCode, print_error
-from fidsync.cli.parsing import StrictCommand
+from fidsync.cli.parsing import CommandGroup, StrictCommand
 from fidsync.errors import ConfigurationError, FidsyncError
 
 # Help panel to command to summary. A name that prefixes other names is a command group.
@@ -72,14 +72,16 @@ COMMANDS = {
 
 def create_app(arguments: list[str]) -> typer.Typer:
     """Import only the command that `arguments` select; the columnar libraries load slowly."""
-    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    app = typer.Typer(
+        cls=CommandGroup, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
+    )
     app.callback()(_declare_global_options)
     groups = {"": app}
     for panel, summaries in COMMANDS.items():
         for name, summary in summaries.items():
             group_name, _, command_name = name.rpartition(" ")
             if any(other.startswith(f"{name} ") for other in summaries):
-                groups[name] = typer.Typer(no_args_is_help=True)
+                groups[name] = typer.Typer(cls=CommandGroup, no_args_is_help=True)
                 app.add_typer(groups[name], name=name, help=summary, rich_help_panel=panel)
                 continue
             register = groups[group_name].command(

@@ -4,7 +4,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from typer.core import TyperCommand, TyperOption
+from typer.core import TyperCommand, TyperGroup, TyperOption
 
 from fidsync.errors import ConfigurationError
 
@@ -12,13 +12,14 @@ from fidsync.errors import ConfigurationError
 _FILE_NAME_METAVARS = {"DIR", "FILE", "PATH", "PATTERN", "URL"}
 
 
+class CommandGroup(TyperGroup):
+    def get_params(self, ctx: Any) -> list[Any]:
+        return _hide_flag_types(super().get_params(ctx))
+
+
 class StrictCommand(TyperCommand):
-    def get_params(self, ctx: Any) -> Any:
-        parameters = super().get_params(ctx)
-        for parameter in parameters:
-            if isinstance(parameter, TyperOption) and parameter.is_flag:
-                parameter.metavar = ""  # In place of `<bool>`, which suggests a value.
-        return parameters
+    def get_params(self, ctx: Any) -> list[Any]:
+        return _hide_flag_types(super().get_params(ctx))
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
         """Refuse a repeated option, whose last value would win, and text that is not UTF-8."""
@@ -32,6 +33,13 @@ class StrictCommand(TyperCommand):
                 for item in value if isinstance(value, list | tuple) else [value]:
                     require_utf8(name, str(item))
         return super().parse_args(ctx, args)
+
+
+def _hide_flag_types(parameters: list[Any]) -> list[Any]:
+    for parameter in parameters:
+        if isinstance(parameter, TyperOption) and parameter.is_flag:
+            parameter.metavar = ""  # In place of `<bool>`, which suggests a value.
+    return parameters
 
 
 def _is_repeatable(option: TyperOption) -> bool:

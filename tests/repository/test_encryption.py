@@ -1,0 +1,109 @@
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.repository.store.base import open_store
+from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.keyring import create_key_file
+
+SEGMENT_BYTES = 16 << 10
+STORED_SEGMENT_BYTES = SEGMENT_BYTES + 32
+
+
+def open_encrypted(backend, key_path):
+    if not key_path.exists():
+        create_key_file(key_path)
+    return EncryptedStore(backend, key_path)
+
+
+@pytest.fixture
+def backend(tmp_path):
+    return open_store(str(tmp_path / "store"))
+
+
+@pytest.fixture
+def store(backend, tmp_path):
+    store = open_encrypted(backend, tmp_path / "key")
+    store.initialize()
+    return store
+
+
+@pytest.mark.parametrize(("key", "segment_bytes"), [("a", SEGMENT_BYTES), ("a.pack", 128 << 10)])
+def test_objects_and_ranges_round_trip(store_url, tmp_path, key, segment_bytes):
+    store = open_encrypted(open_store(store_url), tmp_path / "key")
+    store.initialize()
+    bounds = [0, 1, segment_bytes - 1, segment_bytes, segment_bytes + 1, 2 * segment_bytes]
+    for size in bounds:
+        store.put(key, data := random.Random(size).randbytes(size))
+        assert store.get(key) == data
+        pairs = [(start, end) for start in bounds for end in bounds if start < end <= size]
+        ranges = [(key, start, end - start) for start, end in pairs]
+        assert store.get_ranges(ranges) == [data[start:end] for start, end in pairs]
+        for offset, length in [(size, 1), (0, size + 1), (9 * segment_bytes, 1), (-1, 2), (0, 0)]:
+            with pytest.raises(CorruptDataError, match="no range"):
+                store.get_range(key, offset, length)
+
+
+def test_every_modification_is_detected(store, backend):
+    data = bytes(2 * SEGMENT_BYTES + 5)
+    versions = []
+    for key in ("other", "key", "key"):
+        store.put(key, data)
+        versions.append(backend.get(key))
+    other_object, previous, stored = versions
+    first_end, second_end = 8 + STORED_SEGMENT_BYTES, 8 + 2 * STORED_SEGMENT_BYTES
+    modified_objects = [
+        other_object,
+        data,
+        stored + b"x",
+        previous[:first_end] + stored[first_end:],
+        stored[:8] + stored[first_end:second_end] + stored[8:first_end] + stored[second_end:],
+        *(stored[:end] for end in (0, 8, 9, first_end, second_end, second_end + 20, -1)),
+    ]
+    for index in (0, 8, 100, first_end - 1, first_end, len(stored) - 1):
+        modified_objects.append(stored[:index] + bytes([stored[index] ^ 1]) + stored[index + 1 :])
+    for modified in modified_objects:
+        backend.put("key", modified)
+        with pytest.raises(CorruptDataError, match="object key is corrupt"):
+            store.get("key")
+    assert store.get_range("key", 1, SEGMENT_BYTES) == data[:SEGMENT_BYTES]
+    with pytest.raises(CorruptDataError, match="segment 2"):
+        store.get_range("key", 2 * SEGMENT_BYTES, 1)
+
+
+def test_concurrent_receivers_create_one_master_key(backend, tmp_path):
+    stores = [open_encrypted(backend, tmp_path / f"key{index % 2}") for index in range(8)]
+    with ThreadPoolExecutor(len(stores)) as executor:
+        calls = {store: executor.submit(store.initialize) for store in stores}
+    opened = [store for store, call in calls.items() if not call.exception()]
+    assert len(opened) == 4
+    assert len({store.keyring.get_master_key() for store in opened}) == 1
+
+
+@pytest.mark.parametrize("prefix", ["encryption/slots/", "copies/encryption/slots/"])
+@pytest.mark.parametrize("damaged_slot", [None, b"", b"x" * 40, b"x" * 41])
+def test_damaged_copy_of_the_master_key_is_repaired(store, backend, tmp_path, prefix, damaged_slot):
+    store.put("key", b"data")
+    [slot_key] = backend.list_keys(prefix)
+    slot = backend.get(slot_key)
+    backend.delete(slot_key)
+    if damaged_slot is not None:
+        backend.put(slot_key, damaged_slot)
+    assert open_encrypted(backend, tmp_path / "key").get("key") == b"data"
+    assert backend.get(slot_key) == slot
+
+
+def test_key_is_refused_for_an_unencrypted_repository(repository, tmp_path):
+    keys = repository.store.list_keys("")
+    with pytest.raises(ConfigurationError, match="is not encrypted"):
+        open_encrypted(repository.store, tmp_path / "key").initialize()
+    assert repository.store.list_keys("") == keys
+
+
+@pytest.mark.parametrize("content", [b"", b"password", b"\xff" * 64])
+def test_malformed_key_file_is_refused(backend, tmp_path, content):
+    (tmp_path / "key").write_bytes(content)
+    with pytest.raises(ConfigurationError, match="64 hexadecimal digits"):
+        open_encrypted(backend, tmp_path / "key")
