@@ -12,7 +12,7 @@ from tests.faults.simulation.run import FAULTS, WORKLOADS, create_simulation, ru
 PLANTED_BUGS = {
     scenarios.change_files_during_a_job: {
         bugs.write_files_of_the_job: "consistency",
-        bugs.resolve_later_ranges: "consistency",
+        bugs.resolve_later_ranges: "pending_records",
         bugs.give_job_rows_a_later_point_id: "consistency",
         bugs.drop_tombstones_during_a_job: "consistency",
         bugs.prune_the_point_of_a_job: "retention",
@@ -21,7 +21,7 @@ PLANTED_BUGS = {
         bugs.commit_collected_packs: "damage",
         bugs.clear_records_of_pending_files: "pending_records",
     },
-    scenarios.resume_a_superseded_job: {bugs.accept_batches_of_fenced_jobs: "consistency"},
+    scenarios.resume_a_superseded_job: {bugs.accept_batches_of_fenced_jobs: "pending_records"},
     scenarios.unlink_in_an_unlisted_directory: {bugs.list_directories_in_a_job: "consistency"},
     scenarios.rename_out_of_an_unlisted_directory: {
         bugs.ignore_renames_out_of_pending_subtrees: "consistency"

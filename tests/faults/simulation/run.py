@@ -194,6 +194,7 @@ class Simulation:
             self._poll_sync()
 
     def find_violations(self):
+        self._reader.read_new_points(range(UNTIL_END))
         return check_history(self.history.read_events(), self._config)
 
     def finish_replication(self):

@@ -49,6 +49,7 @@ def change_files_during_a_job(simulation):
     simulation.run_job_until(CommitBackfill)
     simulation.run_maintenance(UNTIL_END)
     simulation.finish_jobs()
+    simulation.run_cycle()
     simulation.run_maintenance(UNTIL_END)
 
 
@@ -59,6 +60,7 @@ def resume_a_superseded_job(simulation):
     simulation.source.snapshots.clear()
     open_job(simulation, "file")
     simulation.finish_jobs()
+    simulation.run_cycle()
 
 
 def unlink_in_an_unlisted_directory(simulation):
