@@ -27,6 +27,11 @@ def test_light_commands_do_not_import_the_columnar_libraries(name):
     assert not module_names & {"polars", "pyarrow"}
 
 
+def test_directory_name_that_toml_cannot_store_is_an_error(tmp_path):
+    result = run_fidsync("cluster", "up", b"\xff", cwd=tmp_path, expected_exit_code=2)
+    assert "cannot be encoded as utf-8" in result.stderr
+
+
 def test_an_error_is_one_escaped_line(tmp_path):
     result = run_fidsync("cluster", "ps", tmp_path / "a\n\x1b[2J", expected_exit_code=2)
     assert result.stderr.startswith(rf"error: {tmp_path}/a\n\x1b[2J was not created")

@@ -63,7 +63,7 @@ def test_partly_migrated_directory_has_one_fid(lustre_site):
     entries = pl.concat(snapshot.list_directories(fids))
     expected = [(new_fid, name.encode(), site.get_fid(f"{directory}/{name}")) for name in names]
     assert sorted(entries.rows()) == sorted(expected)
-    assert snapshot.list_parents(BitMap64(entries["fid"])) == BitMap64([new_fid])
+    assert set(snapshot.list_links(BitMap64(entries["fid"]))["parent_fid"]) == {new_fid}
     client.call(workload.complete_migration, client.get_path(directory), 1)
 
 
@@ -116,7 +116,7 @@ def test_path_beyond_path_max_is_no_error(lustre_site):
         snapshot = site.source.open_snapshot(site.create_snapshot())
     finally:
         site.client.run_command("rm", "-r", path)
-    [stripe_fid] = snapshot.list_parents(BitMap64([fid]))
+    [stripe_fid] = snapshot.list_links(BitMap64([fid]))["parent_fid"]
     assert snapshot.resolve_migrations(BitMap64([fid, stripe_fid])) == {stripe_fid: 0}
 
 

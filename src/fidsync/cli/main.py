@@ -118,6 +118,10 @@ def main() -> None:
         os.environ.setdefault(variable, "1")
     try:
         create_app(sys.argv[1:])(prog_name="fidsync")
+    except UnicodeEncodeError as error:  # A file name that must be stored as text, as in TOML.
+        line = error.object.split("\n")[error.object.count("\n", 0, error.start)]
+        print_error(f"'{line}' cannot be encoded as {error.encoding}")
+        sys.exit(ExitCode.USAGE)
     except (FidsyncError, OSError) as error:
         print_error(str(error))
         sys.exit(ExitCode.USAGE if isinstance(error, ConfigurationError) else ExitCode.FAILURE)

@@ -49,9 +49,6 @@ class LustreSnapshot:
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
         return BitMap64()  # A cut requires every target.
 
-    def list_parents(self, fids: BitMap64) -> BitMap64:
-        return BitMap64(self.list_links(fids)["parent_fid"])
-
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         replies = self._read_batches(messages.ResolveMigrations, fids)
         return {old: new for reply in replies for old, new in reply.items()}
