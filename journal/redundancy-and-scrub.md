@@ -20,7 +20,13 @@ reopens a race that was already decided.
 The rejected options were ruled out by these interleavings, and were not built. Runs, pages and FID
 sets have unique keys, so their copies are written concurrently.
 
-MEASUREMENTS
+| Empty manifest in a directory; three alternating runs on 2 loaded cores | 0.1 | Two copies |
+|---|---|---|
+| Commit, median wall time (ms) | 5.7, 3.8, 3.7 | 13.1, 8.9, 17.1 |
+| Commit, CPU (ms) | 1.4, 1.4, 1.4 | 2.9, 2.9, 3.3 |
+| Reading the newest manifest, CPU (ms) | 0.08, 0.09, 0.10 | 0.14, 0.15, 0.14 |
+
+Not tried: a directory store could sync both temporary files concurrently, and order only the links.
 
 Decoded manifests are cached, but each use still fetches the bytes and compares them. A cache keyed by
 sequence number alone would serve a wrong base after a rollback of the storage, which reuses numbers.
