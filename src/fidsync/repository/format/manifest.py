@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
-from fidsync.encoding import encode_json
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.garbage import GarbageState
@@ -179,10 +178,6 @@ def close_writers(manifest: Manifest) -> Manifest:
     """Fence the open plan and the backfill job. What they have not committed becomes garbage."""
     pending = manifest.pending.close_job()
     return replace(manifest, plan=None, plan_id=None, backfill=None, pending=pending)
-
-
-def encode_manifest(manifest: Manifest) -> bytes:
-    return encode_json(manifest)
 
 
 def get_manifest_key(sequence: int) -> str:
