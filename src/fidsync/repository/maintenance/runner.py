@@ -33,6 +33,7 @@ from fidsync.repository.maintenance.levels import (
     ReclaimGoal,
     choose_merge,
 )
+from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.maintenance.scrub import Scrub
@@ -282,6 +283,11 @@ def run_maintenance(
             if name in errors:
                 return  # So that an earlier error of this task is cleared.
 
+    def build_parent_index(_is_idle: bool) -> None:
+        while not stop.is_set() and extend_parent_index(repository, node_index):
+            if "parent index" in errors:
+                return
+
     def poll_manifest() -> None:
         nonlocal has_claims
         has_claims = bool(chain.read_newest().compactions)
@@ -295,6 +301,7 @@ def run_maintenance(
         ("garbage collection", maintenance.collect_if_due, 1),
         ("manifest cleanup", lambda _: maintenance.clean_chain(), 2),
         ("retention", lambda _: maintenance.apply_retention(retention), 2),
+        ("parent index", build_parent_index, 2),
         ("integrity check", lambda _: maintenance.check_integrity(), 2),
     ]
     # Every task is safe to abandon at any time.
