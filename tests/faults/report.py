@@ -41,7 +41,6 @@ class Report:
             self.longest_intervals[name] = max(interval, self.longest_intervals.get(name, interval))
 
     def print_summary(self):
-        print(f"steps without a fault: {sorted(self.discovered_steps - self.faulted_steps)}")
         print(f"steps with a fault: {len(self.faulted_steps)} of {len(self.discovered_steps)}")
         print(f"faults by type: {dict(self.fault_counts.most_common())}")
         for name, value in [*self.maxima.items(), *self.totals.items()]:

@@ -21,6 +21,7 @@ from fidsync.repository.maintenance import collector, retention, versions
 from fidsync.repository.publication import add_runs
 from fidsync.sender.backlog import limiter
 from fidsync.sender.coordinator import backfill, cut, cycle, sync_requests, window
+from fidsync.sender.coordinator import walk as walk_module
 from fidsync.sender.tasks import inodes
 from tests.faults.simulation.scheduler import LocalExecutor
 
@@ -123,6 +124,7 @@ def ignore_renames_out_of_pending_subtrees():  # 7
     renamed_fids = BitMap64()
     with (
         patch_function(window, "visit_inodes", visit_inodes),
+        patch_function(walk_module, "visit_inodes", visit_inodes),
         patch_function(window, "find_moved_subtrees", find_moved_subtrees),
     ):
         yield

@@ -260,7 +260,7 @@ class Simulation:
             is_between_cuts = self._has_job_ended and self._random.random() < 0.5
             coordinator, self._has_job_ended = self._coordinator, False
             self._cycle = self._start_coroutine(
-                coordinator.continue_backfill if is_between_cuts else coordinator.run_cycle
+                coordinator.continue_work if is_between_cuts else coordinator.run_cycle
             )
         self._cycle.run_steps(step_count or self._choose_step_count())
 

@@ -64,10 +64,11 @@ def resume_a_superseded_job(simulation):
 
 
 def unlink_in_an_unlisted_directory(simulation):
-    simulation.client.create_symlink(get_path("unlinked"))
+    for name in ("a", "a/b", "a/b/removed"):
+        simulation.client.create_directory(get_path(name, 1))
     simulation.run_cycle()
     open_job(simulation, "file")
-    simulation.client.execute_operation("unlink", get_path("unlinked"))
+    simulation.client.execute_operation("rmdir", get_path("a/b/removed", 1))
     while simulation.run_cycle().position.walk:
         pass
 
