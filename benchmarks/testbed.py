@@ -27,7 +27,7 @@ from tests.support.cluster import Cluster
 from tests.support.waiting import wait_until
 
 SAMPLE_INTERVAL_SECONDS = 0.1
-TIMEOUT_SECONDS = 600
+TIMEOUT_SECONDS = 1200
 REPLICATOR_ROLES = ("sender", "receiver")
 
 
@@ -138,7 +138,7 @@ class Testbed(Cluster):
             cut_time_ns = self.read_newest_point().cut_time_ns
             ages.append(time.time() - cut_time_ns / 1e9)
 
-        with _call_periodically(take_sample, SAMPLE_INTERVAL_SECONDS):
+        with call_periodically(take_sample, SAMPLE_INTERVAL_SECONDS):
             yield ages
 
     @contextlib.contextmanager
@@ -162,7 +162,7 @@ class Testbed(Cluster):
 
         start_time = time.time()
         start_cpu_seconds = {process: _sum_cpu_seconds(process) for process in processes}
-        with _call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
+        with call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
             yield resources
         seconds = time.time() - start_time
         cores = defaultdict(list)
@@ -234,7 +234,7 @@ def restrict_cores(cores):
 
 
 @contextlib.contextmanager
-def _call_periodically(function, interval_seconds):
+def call_periodically(function, interval_seconds):
     stop = threading.Event()
 
     def run_loop():

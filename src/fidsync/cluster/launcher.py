@@ -51,7 +51,7 @@ _CONCURRENT_START_COUNT = 64
 
 class LocalCluster:
     def __init__(self, directory: Path) -> None:
-        self.directory = directory.resolve()
+        self.directory = Path(os.path.realpath(directory))
         self.config_path = self.directory / "fidsync.toml"
         self._link_state_path = self.directory / "link.json"
 
