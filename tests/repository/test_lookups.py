@@ -16,6 +16,7 @@ from fidsync.repository.format.runs import RunReader, RunWriter
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.query.view import View
+from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 
 
@@ -96,7 +97,10 @@ def test_entries_of_a_large_directory_are_found_by_name(repository, requests, pr
     rows = pl.DataFrame(
         {"parent_fid": 256, "name": [prefix + b"%d" % fid for fid in range(3000)]}
     ).with_row_index("fid")
-    view = open_view(repository, [store_run(repository, ENTRIES, rows)])
+    view = open_view(
+        repository,
+        [store_run(repository, ENTRIES, rows), store_run(repository, ENTRIES, rows[0], 0, 4)],
+    )
     keys = ENTRIES.conform_rows(rows)
     assert view.lookup_entries(keys[1234])["fid"].to_list() == [1234]
     assert len(requests) <= 3 or len(prefix) > 120
@@ -146,6 +150,27 @@ def test_damage_is_read_from_the_copy_or_reported(repository, part):
     repository.store.put(get_copy_key(run.object_key), data)
     with pytest.raises(CorruptDataError, match=run.object_key):
         read_fids()
+
+
+def test_small_runs_are_read_once_and_a_lost_one_fails_only_its_keys(
+    repository, requests, monkeypatch
+):
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1000)
+    live_runs = [
+        store_run(repository, INODES, {"fid": range(start, start + 10)}, level=0)
+        for start in (20, 0, 10)
+    ]
+    view = open_view(repository, live_runs)
+    for fids in (range(0, 30, 3), range(5, 25)):
+        assert view.read_inodes(BitMap64(fids))["fid"].to_list() == list(fids)
+    assert len(requests) == len(live_runs)
+
+    for key in (live_runs[0].object_key, get_copy_key(live_runs[0].object_key)):
+        repository.store.delete(key)
+    view = open_view(repository, live_runs)
+    assert len(view.read_inodes(BitMap64(range(20)))) == 20
+    with pytest.raises(ObjectMissingError, match=live_runs[0].object_key):
+        view.read_inodes(BitMap64(range(21)))
 
 
 def test_row_groups_stay_small_where_xattrs_are_large(repository):

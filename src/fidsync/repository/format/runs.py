@@ -94,6 +94,7 @@ class Run(Bounds, frozen=True, kw_only=True):
     footer_checksum: str
     pack_key_range: tuple[str, str] | None = None  # Inclusive bounds of the referenced packs.
     fid_set: bytes | None = None  # The serialized `fids`.
+    memory_bytes: int = 0  # Of the decoded rows. Unknown in format 1.
     pack_usage: Section | None = None
     block_index: Section | None = None
     key_filter: Section | None = None
@@ -197,7 +198,7 @@ class RunWriter:
         self._buffer.seek(groups_end)
         pack_key_range = pack_usage = block_index = key_filter = None
         if self._pack_usage:
-            usage = sum_pack_usage(self._pack_usage).sort("pack_key")
+            usage = _sum_by_pack(pl.concat(self._pack_usage).lazy()).sort("pack_key").collect()
             pack_key_range = usage["pack_key"][0], usage["pack_key"][-1]
             columns = encode_msgpack([column.to_list() for column in usage])
             pack_usage = self._write_section(zstandard.compress(columns, 1))
@@ -221,6 +222,7 @@ class RunWriter:
             footer_checksum=compute_checksum(footer),
             pack_key_range=pack_key_range,
             fid_set=self._fids.serialize() if self._fids else None,
+            memory_bytes=sum(group.memory_bytes for group in self._groups),
             pack_usage=pack_usage,
             block_index=block_index,
             key_filter=key_filter,

@@ -78,6 +78,8 @@ class BlockReader:
         for rows in self._read_blocks(table, requests, seeds, ranges.fids):
             found_fids.append(rows.to_series(0).to_numpy())
             yield rows
+        if ranges.probes is None:
+            return
         hit_counts = _count_fids_by_run(np.concat(found_fids), runs)
         for run, cached, block_count, hit_count in zip(
             runs, indexes, block_counts, hit_counts, strict=True

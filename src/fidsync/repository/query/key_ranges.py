@@ -75,7 +75,7 @@ def select_fids(rows: pl.DataFrame, fids: Fids) -> pl.DataFrame:
     starts, ends = column.searchsorted(fids, "left"), column.searchsorted(fids, "right")
     if (starts[1:] == ends[:-1]).all():
         return rows.slice(int(starts[0]) if len(fids) else 0, int((ends - starts).sum()))
-    return rows[_expand_spans(starts, ends)]
+    return rows[pl.Series(_expand_spans(starts, ends).astype(np.uint32))]
 
 
 def _expand_spans(starts: NDArray[np.intp], ends: NDArray[np.intp]) -> NDArray[np.intp]:

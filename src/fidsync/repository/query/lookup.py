@@ -1,6 +1,6 @@
 """Finding the versions of a batch of keys in all runs of a table."""
 
-import itertools
+import dataclasses
 from collections.abc import Iterator
 
 import numpy as np
@@ -8,10 +8,12 @@ import polars as pl
 
 from fidsync.repository.format.arrays import clip_fids, drop_duplicates, match_fids
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import Table
+from fidsync.repository.format.tables import ENTRIES, Table
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
-from fidsync.repository.query.run_set import Tier
+from fidsync.repository.query.run_set import Tier, is_small
 from fidsync.repository.query.scanner import Scanner
+
+MIN_MERGING_RANGE_COUNT = 4  # Fewer lookups, as of a path, decode only the row groups they need.
 
 
 def lookup_versions(
@@ -38,7 +40,9 @@ def lookup_versions(
             for run, span in tier.find_runs(open_ranges)
             if run.min_point_id <= point_id and open_ids[span].min() <= run.max_point_id
         ]
-        for rows in _search_runs(scanner, table, spans, open_ranges, point_id):
+        if table is ENTRIES and tier is tiers[-1]:  # Its filters are the largest, and save least.
+            open_ranges = dataclasses.replace(open_ranges, probes=None)
+        for rows in _search_runs(scanner, table, tier, spans, open_ranges, point_id):
             yield rows
             if table.has_resets or len(table.key_columns) == 1:
                 point_ids = rows["point_id"].to_numpy()
@@ -50,16 +54,30 @@ def lookup_versions(
 
 
 def _search_runs(
-    scanner: Scanner, table: Table, spans: list[tuple[Run, slice]], ranges: KeyRanges, point_id: int
+    scanner: Scanner,
+    table: Table,
+    tier: Tier,
+    spans: list[tuple[Run, slice]],
+    ranges: KeyRanges,
+    point_id: int,
 ) -> Iterator[pl.DataFrame]:
-    return itertools.chain(
-        scanner.blocks.search_runs(table, [item for item in spans if item[0].block_index], ranges),
-        *(
-            _search_row_groups(scanner, run, ranges[span], point_id)
-            for run, span in spans
-            if not run.block_index
-        ),
+    other_spans = [(run, span) for run, span in spans if not is_small(run)]
+    is_worth_merging = len(other_spans) < len(spans) and len(ranges.fids) >= MIN_MERGING_RANGE_COUNT
+    # If a run is damaged, searching them singly fails only the lookups that need it.
+    if (
+        is_worth_merging
+        and tier.small_runs
+        and (merged := scanner.small_runs.merge_runs(table, tier.small_runs)) is not None
+    ):
+        spans = other_spans
+        if (rows := select_fids(merged, drop_duplicates(ranges.fids))).height:
+            yield rows
+    yield from scanner.blocks.search_runs(
+        table, [item for item in spans if item[0].block_index], ranges
     )
+    for run, span in spans:
+        if not run.block_index:
+            yield from _search_row_groups(scanner, run, ranges[span], point_id)
 
 
 def _search_row_groups(

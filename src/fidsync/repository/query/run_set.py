@@ -8,8 +8,13 @@ from fidsync.repository.format.runs import Run
 from fidsync.repository.format.search_keys import encode_row_keys
 from fidsync.repository.format.tables import Table
 from fidsync.repository.query.key_ranges import KeyRanges
+from fidsync.repository.query.small_runs import MAX_MERGED_BYTES
 
 _LAST_UNSORTED_LEVEL = 1
+
+
+def is_small(run: Run) -> bool:
+    return run.memory_bytes > 0 and not run.block_index
 
 
 class Tier:
@@ -21,6 +26,9 @@ class Tier:
         self._last_keys = encode_row_keys([run.last_row_key for run in self._runs])
         self.min_point_id = min(run.min_point_id for run in runs)
         self.max_point_id = max(run.max_point_id for run in runs)
+        small_runs = [run for run in self._runs if is_small(run)]
+        fits_in_memory = sum(run.memory_bytes for run in small_runs) <= MAX_MERGED_BYTES
+        self.small_runs = small_runs if fits_in_memory else []
 
     def find_runs(self, ranges: KeyRanges) -> list[tuple[Run, slice]]:
         """Return each run that overlaps some of `ranges`, with the span of those."""

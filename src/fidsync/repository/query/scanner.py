@@ -18,6 +18,7 @@ from fidsync.repository.format.tables import PENDING, Key, Table
 from fidsync.repository.query.block_reader import BlockReader
 from fidsync.repository.query.cache import RunCache
 from fidsync.repository.query.run_set import RunSet
+from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
 
 BATCH_MEMORY_BYTES = 16 << 20
@@ -49,6 +50,7 @@ class Scanner:
 
     def __init__(self, store: Store) -> None:
         self.blocks = BlockReader(store)
+        self.small_runs = SmallRunMerger(store)
         self._store = store
         self._readers = RunCache[RunReader](
             _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
@@ -72,7 +74,7 @@ class Scanner:
                 self._run_sets[key] = run_set
                 self._used_run_sets.add(run_set)
                 checksums = set[str]().union(*(item.checksums for item in self._used_run_sets))
-            caches = self._readers, self._groups, self._child_fids
+            caches = self._readers, self._groups, self._child_fids, self.small_runs.tables
             for cache in (*caches, self.blocks.indexes, self.blocks.filters):
                 cache.retain_runs(checksums)
         return run_set

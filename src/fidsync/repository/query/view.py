@@ -203,7 +203,7 @@ def _drop_tombstones(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
 
 def _filter_rows(rows: pl.DataFrame, mask: NDArray[np.bool_]) -> pl.DataFrame:
     # A Polars query costs 0.1 ms even on one row, which would dominate a cached lookup.
-    return rows if mask.all() else rows[np.flatnonzero(mask)]
+    return rows if mask.all() else rows[pl.Series(mask.nonzero()[0].astype(np.uint32))]
 
 
 def _combine_frames(frames: Iterable[pl.DataFrame], row_count: int) -> Iterator[pl.DataFrame]:

@@ -1,0 +1,60 @@
+"""The small runs of a window, decoded and searched as one table.
+
+A window has dozens of them. Singly, they would cost mostly the fixed overhead of each call.
+"""
+
+import contextlib
+import threading
+from collections.abc import Sequence
+
+import polars as pl
+
+from fidsync.errors import CorruptDataError
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.sections import Section, read_sections
+from fidsync.repository.format.tables import TABLES, Table
+from fidsync.repository.query.cache import RunCache
+from fidsync.repository.store.base import Store, StoreError
+
+MAX_MERGED_BYTES = 32 << 20
+
+_CACHE_BYTES = 256 << 20
+_READ_ERRORS = CorruptDataError, StoreError, pl.exceptions.PolarsError, pl.exceptions.PanicException
+
+
+class SmallRunMerger:
+    """Thread-safe."""
+
+    def __init__(self, store: Store) -> None:
+        self.tables = RunCache[tuple[Sequence[Run], pl.DataFrame]](
+            _CACHE_BYTES, lambda item: sum(run.memory_bytes for run in item[0])
+        )
+        self._store = store
+        self._locks = {name: threading.Lock() for name in TABLES}
+
+    def merge_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame | None:
+        """Return the rows of `runs` sorted by FID, or None if any of them is unreadable."""
+        if (rows := self._get_cached(runs)) is not None:
+            return rows
+        # All tasks of a window ask for the runs of the previous one at the same time.
+        with self._locks[table.name], contextlib.suppress(*_READ_ERRORS):
+            if (rows := self._get_cached(runs)) is None:
+                _, rows = self.tables.put(runs[0], (runs, self._read_runs(table, runs)))
+        return rows
+
+    def _get_cached(self, runs: Sequence[Run]) -> pl.DataFrame | None:
+        item = self.tables.get(runs[0])
+        return item[1] if item and item[0] == runs else None
+
+    def _read_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame:
+        objects = [(run.object_key, Section(0, run.size, run.checksum)) for run in runs]
+        rows = pl.scan_parquet(read_sections(self._store, objects), schema=table.schema)
+        merged = rows.sort(table.key_columns[0]).collect().rechunk()
+        point_ids = merged["point_id"].to_numpy()
+        first_id, last_id = (
+            min(run.min_point_id for run in runs),
+            max(run.max_point_id for run in runs),
+        )
+        if not (len(point_ids) and first_id <= point_ids.min() <= point_ids.max() <= last_id):
+            raise CorruptDataError("a run has a point ID outside its range")
+        return merged
