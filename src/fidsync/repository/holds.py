@@ -1,4 +1,4 @@
-"""Holds, which exempt points from retention, and the automatic hold before a mass deletion."""
+"""Hold labels, and the automatic hold before a large loss of entries in the whole tree."""
 
 import itertools
 from collections.abc import Iterator
@@ -6,10 +6,10 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError
+from fidsync.repository.automatic_holds import add_automatic_hold
 from fidsync.repository.format.manifest import Manifest, MassDeletion, Point
 
 MAX_LABEL_LENGTH = 100
-MASS_DELETION_LABEL_PREFIX = "mass-deletion-"
 # An `rm -rf` spans many windows, so the loss is measured from the peak within this interval.
 MASS_DELETION_INTERVAL_NS = 600 * 10**9
 
@@ -46,17 +46,13 @@ def hold_before_mass_deletion(manifest: Manifest, points: Iterator[Point]) -> Ma
     peak = max(candidates, key=lambda point: point.entry_count)
     if not is_mass_deletion(peak.entry_count, newest.entry_count):
         return manifest
+    manifest, label = add_automatic_hold(manifest, all_points, peak.point_id)
     deletion = MassDeletion(
-        hold_label=f"{MASS_DELETION_LABEL_PREFIX}{peak.point_id}",
+        hold_label=label,
         held_point_id=peak.point_id,
         held_entry_count=peak.entry_count,
         point_id=newest.point_id,
         entry_count=newest.entry_count,
         clock_ns=newest.clock_ns,
     )
-    holds = manifest.holds | {deletion.hold_label: peak.point_id}
-    if not peak.is_complete:
-        earlier = (p for p in all_points if p.point_id < peak.point_id)
-        if complete := next((point for point in earlier if point.is_complete), None):
-            holds[f"{MASS_DELETION_LABEL_PREFIX}{complete.point_id}"] = complete.point_id
-    return replace(manifest, holds=holds, mass_deletion=deletion)
+    return replace(manifest, mass_deletion=deletion)

@@ -88,6 +88,12 @@ def compare_files(files: pl.DataFrame, view: View) -> pl.DataFrame:
     )
 
 
+def add_name_stems(entries: pl.DataFrame) -> pl.DataFrame:
+    """Also return each entry without its last extension, which ransomware tends to add."""
+    stems = pl.Series([name.rpartition(b".")[0] for name in entries["name"]], dtype=pl.Binary)
+    return pl.concat([entries, entries.with_columns(name=stems)])
+
+
 def estimate_overwritten_fraction(
     store: Store, base: View, view: View, files: pl.DataFrame
 ) -> float:

@@ -61,7 +61,7 @@ class ChangeCounters:
     rows: pl.DataFrame = dataclasses.field(default_factory=_SCHEMA.to_frame)
 
     def add_window(self, base: Point, point: Point, counts: pl.DataFrame) -> None:
-        """Add the `COUNT_SCHEMA` rows of the changes between two consecutive points."""
+        """Add the `COUNT_SCHEMA` rows of the changes between two points."""
         counts = counts.group_by(Scope._fields).agg(pl.sum("added_count"))
         rows = self.rows.filter(pl.col("expiry_clock_ns") > base.clock_ns)
         added, previous = pl.col("added_count"), pl.col("change_count").fill_null(0)
@@ -71,9 +71,10 @@ class ChangeCounters:
         limit = pl.when("includes_recent").then(recent_limit).otherwise(old_limit)
         lifetime_ns = (pl.col("expiry_clock_ns") - point.clock_ns).fill_null(0)
         lifetime_ns += added.clip(0, 10**6) * _LIFETIME_PER_CHANGE_NS
-        changed = counts.join(rows, on=Scope._fields, how="left").select(
+        joined = counts.join(rows, on=Scope._fields, how="left")
+        changed = joined.filter((added > 0) | (previous > 0)).select(
             *Scope._fields,
-            change_count=previous + added,
+            change_count=(previous + added).clip(0),
             due_count=pl.col("due_count").fill_null(limit / 2),  # The sample may be too small.
             base_point_id=pl.col("base_point_id").fill_null(base.point_id),
             burst_point_id=pl.when(added > previous)

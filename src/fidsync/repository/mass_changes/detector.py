@@ -8,6 +8,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -15,12 +16,16 @@ import polars as pl
 from msgspec.structs import asdict
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.repository.automatic_holds import hold_before_mass_change
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.mass_change import MassChange
+from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.changes import (
     FID_HASH,
+    add_name_stems,
     compare_files,
     list_changed_fids,
     select_files,
@@ -32,8 +37,14 @@ from fidsync.repository.mass_changes.counters import (
     read_counters,
     write_counters,
 )
-from fidsync.repository.mass_changes.subtree import MIN_RECENT_LOSS_COUNT, SubtreeComparison
+from fidsync.repository.mass_changes.subtree import (
+    MIN_RECENT_LOSS_COUNT,
+    MIN_RECENT_LOSS_FRACTION,
+    Scope,
+    SubtreeComparison,
+)
 from fidsync.repository.query.directories import join_first_links, read_parent_directories
+from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
@@ -41,10 +52,13 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_SAMPLED_ENTRY_COUNT = 4000  # Of the whole tree, at least.
-# Of 500 changed files, fewer than half of the expected 31 are sampled with a probability of 0.001.
+# Of the smallest mass change. The probability that fewer than half as many are sampled is 0.001.
+_MIN_SAMPLE_COUNT = 32
 _MAX_OLD_SAMPLING_INTERVAL = 16
+# Jobs create a file for every one or two that they delete or rewrite, so their subtrees count 0.
+_CREATION_WEIGHT = -2
 _WINDOWS_PER_STEP = 64
+_WINDOWS_PER_COMPARISON = 16
 _RECOUNT_INTERVAL_NS = 3600 * 10**9  # Without a cursor.
 
 
@@ -81,6 +95,7 @@ def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
 def _examine_windows(
     repository: Repository, counters: ChangeCounters, points: list[Point], retained: list[Point]
 ) -> None:
+    points = _select_compared_points(points)
     interval = min(*map(_get_sampling_interval, points), _MAX_OLD_SAMPLING_INTERVAL)
     windows = _apply_to_views(
         repository, points[-1:], lambda view: list_changed_fids(view, points, interval)
@@ -100,21 +115,36 @@ def _examine_windows(
         counters.point_id = point.point_id
 
 
+def _select_compared_points(points: list[Point]) -> list[Point]:
+    """Skip most points, because a comparison has a fixed cost.
+
+    Those after a large growth stay, or the new files could be lost without being seen.
+    """
+    indexes = {*range(0, len(points), _WINDOWS_PER_COMPARISON), len(points) - 1}
+    for index, (base, point) in enumerate(itertools.pairwise(points), start=1):
+        if point.entry_count > base.entry_count * (1 + MIN_RECENT_LOSS_FRACTION):
+            indexes |= {index, index + 1}
+    return [point for index, point in enumerate(points) if index in indexes]
+
+
 def _count_changes(fids: BitMap64, old_interval: int, base: View, view: View) -> pl.DataFrame:
     """Return `COUNT_SCHEMA` rows for the changes of which `fids` are one in `old_interval`."""
     interval = _get_sampling_interval(base.point)
     is_sampled = FID_HASH % interval == 0
-    files = select_files(base, base.read_inodes(fids)).filter(is_sampled | pl.col("is_old"))
+    base_files = select_files(base, base.read_inodes(fids))
+    is_counted = is_sampled & ~is_in_bitmap(base.point.open_fids & fids)  # Logs are open.
+    files = base_files.filter(is_counted | pl.col("is_old"))
     if files.is_empty() or (files := compare_files(files, view).filter("is_changed")).is_empty():
         return COUNT_SCHEMA.to_frame()
-    counts = (
-        join_first_links(base, files)
-        .group_by("parent_fid")
-        .agg(
-            pl.sum("is_old").cast(pl.Int64) * old_interval,
-            is_sampled.sum().cast(pl.Int64) * interval,
-        )
+    changed = join_first_links(base, files).select(
+        "parent_fid",
+        old_count=pl.col("is_old").cast(pl.Int64) * old_interval,
+        total_count=is_counted.cast(pl.Int64) * interval,
     )
+    new_fids = select_fids(to_series(fids - to_bitmap(base_files["fid"])).to_frame(), is_sampled)
+    created = _select_new_names(base, read_links(view, new_fids))
+    created = created.select("parent_fid", old_count=0, total_count=_CREATION_WEIGHT * interval)
+    counts = pl.concat([changed, created], how="vertical_relaxed").group_by("parent_fid").sum()
     directories = read_parent_directories(base, counts)
     rows = [
         (fid, includes_recent, count)
@@ -124,6 +154,12 @@ def _count_changes(fids: BitMap64, old_interval: int, base: View, view: View) ->
         for fid in directories[parent_fid].fids
     ]
     return pl.DataFrame(rows, COUNT_SCHEMA, orient="row")
+
+
+def _select_new_names(base: View, links: pl.DataFrame) -> pl.DataFrame:
+    names = add_name_stems(links)
+    replacements = names.join(base.lookup_entries(names), on=ENTRIES.key_columns, how="semi")
+    return links.join(replacements, on="fid", how="anti")
 
 
 def _examine_subtree(
@@ -161,7 +197,8 @@ def _examine_subtree(
 
 def _get_sampling_interval(point: Point) -> int:
     """Return a power of 2, so that a sparser sample is a subset of a denser one."""
-    return 1 << max(point.entry_count // _SAMPLED_ENTRY_COUNT, 1).bit_length() - 1
+    loss_count = Scope(ROOT_FID, includes_recent=True).get_min_loss_count(point)
+    return 1 << int(math.log2(loss_count / _MIN_SAMPLE_COUNT))
 
 
 def _find_retained_point(points: list[Point], point_id: int) -> Point:

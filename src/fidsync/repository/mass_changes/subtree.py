@@ -22,6 +22,7 @@ from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.changes import (
     FID_HASH,
+    add_name_stems,
     compare_files,
     estimate_overwritten_fraction,
     list_changed_fids,
@@ -77,13 +78,14 @@ class SubtreeComparison:
             repository.store, base, view, files
         )
         deleted_count, overwritten_count = self._estimate_losses(files)
-        if scope.includes_recent and deleted_count + overwritten_count >= self.required_count:
+        if scope.includes_recent and deleted_count:
             # Recent files that give way to unrelated ones are the normal work of a job.
             net_count = max(base.point.entry_count - view.point.entry_count, 0)
             replaced = _select_replaced(view, files.filter("is_deleted"))
             deleted_count = min(deleted_count, net_count + _estimate_count(replaced))
         self.loss_count = deleted_count + overwritten_count
-        is_large = scope.includes_recent or file_count >= MIN_OLD_FILE_COUNT
+        # The base precedes only the first sampled change, so it can already lack some files.
+        is_large = scope.includes_recent or file_count >= 0.9 * MIN_OLD_FILE_COUNT
         self.is_mass_change = is_large and self.loss_count >= self.required_count
 
     def describe_change(self) -> MassChange:
@@ -194,9 +196,7 @@ def _list_some_directories(view: View, fids: BitMap64) -> tuple[pl.DataFrame, in
 def _select_replaced(view: View, deleted: pl.DataFrame) -> pl.DataFrame:
     """Return the files whose name belongs to another file, possibly with one more extension."""
     entries, _ = _list_some_directories(view, to_bitmap(deleted["parent_fid"]))
-    stems = pl.Series([name.rpartition(b".")[0] for name in entries["name"]], dtype=pl.Binary)
-    names = pl.concat([entries, entries.with_columns(name=stems)])
-    return deleted.join(names, on=ENTRIES.key_columns, how="semi")
+    return deleted.join(add_name_stems(entries), on=ENTRIES.key_columns, how="semi")
 
 
 def _select_below(view: View, links: pl.DataFrame, directory_fid: int) -> pl.DataFrame:

@@ -1,0 +1,186 @@
+"""Neither an operator's mistake nor the primary site can remove history."""
+
+import contextlib
+import time
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+import polars as pl
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+from fidsync.receiver import messages
+from fidsync.receiver.handlers import HANDLERS
+from fidsync.repository import locks
+from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
+from fidsync.repository.format.pending import PendingChanges
+from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.mass_changes.counters import COUNTERS_KEY
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import compute_checksum
+from fidsync.repository.store.redundancy import get_copy_key
+from fidsync.rpc.client import Client
+from tests.repository.model import (
+    FIDS,
+    KEEP_NOTHING,
+    History,
+    Window,
+    create_maintenance,
+    read_state,
+    read_table,
+)
+
+DAY = timedelta(days=1)
+TODAY = datetime.now(UTC).date()
+POINT_IDS = [1, 2, 3]
+
+
+def test_locked_hold_can_only_be_extended(create_cluster, monkeypatch):
+    cluster = create_cluster(start=False)
+    repository = Repository.open(cluster.config.repository, create=True)
+    History(repository).publish_windows(3)
+    cluster.run("hold", "audit", "--point", 1, "--lock-until", TODAY + 2 * DAY)
+
+    assert "is locked until" in cluster.run("release", "audit", expected_exit_code=2).stderr
+    with pytest.raises(ConfigurationError, match="is locked until"):
+        repository.add_hold("audit", 1, lock_end=datetime.now(UTC) + DAY)
+    with pytest.raises(ConfigurationError, match="is locked until"):
+        repository.add_hold("audit", 2, move=True)
+    repository.add_hold("audit", 1)  # Repeating it without a date keeps the lock.
+    assert locks.get_lock_end(repository.read_manifest(), "audit").date() == TODAY + 3 * DAY
+    result = cluster.run_json("hold", "audit", "--lock-until", TODAY + 4 * DAY)
+    assert (result["point_id"], result["locked_until"]) == (1, f"{TODAY + 5 * DAY}T00:00:00Z")
+    assert [point.point_id for point in prune_points(repository, KEEP_NOTHING)] == [2]
+
+    later_time = time.time() + 5 * 86400
+    monkeypatch.setattr(time, "time", lambda: later_time)
+    repository.release_hold("audit")
+    assert [point.point_id for point in prune_points(repository, KEEP_NOTHING)] == [1]
+
+
+@pytest.mark.parametrize(
+    "text", ["", "tomorrow", "2020-01-01", "2270-01-01", f"{TODAY + DAY}T10:00"]
+)
+def test_lock_needs_a_plausible_date(text):
+    with pytest.raises(ConfigurationError, match="is not a date"):
+        locks.parse_lock_end(text)
+
+
+def test_prune_asks_before_it_removes_points_that_the_receivers_keep(create_cluster):
+    cluster = create_cluster(start=False)
+    repository = Repository.open(cluster.config.repository, create=True)
+    History(repository).publish_windows(3)
+    create_maintenance(repository, node_index=0).apply_retention(cluster.config.retention)
+    cluster.update_settings({"retention": msgspec.to_builtins(KEEP_NOTHING)})
+
+    refused = cluster.run("prune", input="", expected_exit_code=1)
+    assert "would remove permanently: 2" in refused.stderr
+    assert len(repository.list_points()) == 3
+    assert cluster.run_json("prune", "--yes", "--no-reclaim")["point_ids"] == [1, 2]
+
+
+class Primary:
+    """Calls a receiver with the primary site's certificate. The repository has three points."""
+
+    def __init__(self, cluster):
+        self.config = config = cluster.config
+        self.repository = Repository.open(config.repository, create=True)
+        self._history = History(self.repository)
+        self._history.publish_windows(len(POINT_IDS))
+        self.repository.add_hold("audit", 1)
+        self._plan = Window(self.repository).plan
+        cluster.start_nodes("receiver0")
+        self.call = Client(config.receivers[0].listen_address, config.primary_tls).call
+
+    def put_object(self, key, data):
+        self.call(messages.PutObject(key, compute_checksum(data), memoryview(data)))
+
+    def publish_rows(self, table=None, rows=None, time_ns=0, row_point_id=None):
+        state = self.call(messages.GetManifest())
+        base, point_id = state.position, state.last_point_id + 1
+        cut = replace(base.cut, snapshot_name=f"forged-{state.sequence}", time_ns=time_ns)
+        plan = replace(
+            self._plan, base_snapshot_name=base.cut.snapshot_name, point_id=point_id, cut=cut
+        )
+        plan_id, runs = self.call(messages.OpenPlan(plan)).plan_id, []
+        if table:
+            rows = table.conform_rows(rows.with_columns(point_id=row_point_id or point_id))
+            run, data = encode_run(table, rows, generate_key(plan_id, "parquet"))
+            self.put_object(run.object_key, data)
+            runs = [replace(run, min_point_id=point_id, max_point_id=point_id)]
+        position = replace(base, point_id=point_id, cut=cut)
+        self.call(messages.Publish(plan_id, position, runs, WindowStats(), PendingChanges()))
+        return point_id
+
+    def check_history(self):
+        """Check the original points after retention, compaction and garbage collection."""
+        prune_points(self.repository, self.config.retention)
+        with contextlib.suppress(CorruptDataError):  # A forged run can be refused here.
+            create_maintenance(self.repository).reclaim_space()
+        for point_id in POINT_IDS:
+            with (reader := Repository(self.repository.store)).open_point(point_id) as view:
+                assert read_state(reader, view) == self._history.states[point_id]
+
+
+@pytest.fixture(scope="module")
+def primary(create_module_cluster):
+    return Primary(create_module_cluster(start=False))
+
+
+def test_every_request_that_can_write_is_known():
+    """A new one needs a test below."""
+    reading_prefixes = ("Get", "List", "Lookup", "Find", "Hash", "Select")
+    names = {kind.__name__ for kind in HANDLERS if not kind.__name__.startswith(reading_prefixes)}
+    committing_names = {"OpenPlan", "Publish", "OpenBackfill", "CommitBackfill", "AddHold"}
+    assert names == committing_names | {"PutObject", "ReplaceChunks", "ReduceTask"}
+
+
+def test_primary_cannot_replace_objects_or_move_holds(primary):
+    store = primary.repository.store
+    pack_key = next(key for key in store.list_keys("data/") if key.endswith(".pack"))
+    next_key = get_manifest_key(primary.repository.read_manifest().sequence + 100)
+    for key in (pack_key, next_key, f"data/../{next_key}", get_copy_key(next_key), COUNTERS_KEY):
+        with pytest.raises(FidsyncError, match=r"checksum|outside data/|not a normalized"):
+            primary.put_object(key, b"forged")
+    for label in ("audit", "mass-deletion-3"):
+        with pytest.raises(ConfigurationError, match=r"already holds|reserved"):
+            primary.call(messages.AddHold(label, 2))
+    primary.check_history()
+
+
+def test_primary_cannot_age_points_with_its_clock(primary):
+    for year in range(1, 6):
+        primary.publish_rows(time_ns=year * 365 * 86400 * 10**9)
+    primary.check_history()
+
+
+def test_primary_cannot_open_a_backfill_job_on_a_complete_point(primary):
+    for point_id in (1, primary.repository.read_manifest().last_point_id):
+        with pytest.raises(FidsyncError, match="no backfill job can open"):
+            primary.call(messages.OpenBackfill(point_id, "forged"))
+
+
+def test_primary_cannot_have_live_objects_collected_as_its_packs(primary):
+    repository = primary.repository
+    with repository.open_point(POINT_IDS[-1]) as view:
+        row = read_table(view, CHUNKS).head(1).drop("fid", "pack_key")
+    keys = pl.DataFrame({"pack_key": repository.store.list_keys("data/")})
+    rows = keys.with_row_index("fid", 1).join(row, how="cross")
+    point_id = primary.publish_rows(CHUNKS, rows)
+    create_maintenance(repository).collect_garbage()
+    primary.publish_rows(CHUNKS, rows.select("fid", "offset", deleted=True))
+    repository.chain.commit(lambda old: repository.catalog.remove_points(old, BitMap64([point_id])))
+    for _ in range(12):  # Compacts only `chunks`, so the other tables keep their objects.
+        primary.publish_rows(CHUNKS, rows.select("fid", "offset", deleted=True))
+    primary.check_history()
+
+
+def test_primary_cannot_publish_rows_of_an_earlier_point(primary):
+    rows = pl.DataFrame({"fid": pl.Series(FIDS, dtype=pl.UInt64), "deleted": True})
+    for _ in range(12):
+        primary.publish_rows(INODES, rows, row_point_id=POINT_IDS[-1])
+    primary.check_history()

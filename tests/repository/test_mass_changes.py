@@ -1,0 +1,271 @@
+"""Automatic holds before the deletion or overwriting of most files of a subtree."""
+
+import dataclasses
+import random
+import stat
+
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.repository import automatic_holds
+from fidsync.repository.automatic_holds import list_unacknowledged_changes
+from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
+from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.mass_changes.counters import COUNTERS_KEY
+from fidsync.repository.mass_changes.detector import detect_mass_changes
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+from tests.repository.model import KEEP_NOTHING, Window, create_maintenance
+
+NOW_NS = 10**18
+OLD_NS = NOW_NS - 30 * 86400 * 10**9
+LAB_ENTRY_COUNT = 2 * 10**9
+UID = 1234
+
+
+@dataclasses.dataclass
+class File:
+    fid: int
+    parent_fid: int
+    name: bytes
+    data: bytes = b""
+
+
+class Tree:
+    """Publishes file operations. `other_entry_count` stands for the idle rest of the tree."""
+
+    def __init__(self, repository, other_entry_count=LAB_ENTRY_COUNT):
+        self.repository = repository
+        self.random = random.Random(0)
+        self._directory_fids = {b"": ROOT_FID}
+        self._last_fid = ROOT_FID
+        self._entry_count_change = other_entry_count
+        self._unread_fids = BitMap64()
+        self._open_window()
+
+    def create_files(self, path, count, mtime_ns=OLD_NS):
+        parent_fid = self._ensure_directory(path)
+        return [self.create_file(parent_fid, None, mtime_ns) for _ in range(count)]
+
+    def create_file(self, parent_fid, name, mtime_ns=NOW_NS):
+        file = self._add_entry(parent_fid, name)
+        self._write_file(file, self.random.randbytes(40), mtime_ns)
+        return file
+
+    def overwrite_file(self, file):
+        self._write_file(file, self.random.randbytes(len(file.data) + 16), NOW_NS)
+
+    def append_to_file(self, file):
+        self._write_file(file, file.data + self.random.randbytes(100), NOW_NS)
+
+    def patch_file(self, file):
+        self._write_file(file, b"header" + file.data[6:], NOW_NS)
+
+    def defer_overwrite(self, file):
+        self._write_inode(file, NOW_NS)
+        self._window.add_row(
+            PENDING, (file.fid, 0, 1), length=len(file.data), deleted=False, resets_file=False
+        )
+        self._unread_fids.add(file.fid)
+
+    def delete_file(self, file):
+        self._window.add_row(ENTRIES, (file.parent_fid, file.name), fid=file.fid, deleted=True)
+        self._window.add_row(INODES, (file.fid,), deleted=True)
+        self._entry_count_change -= 1
+
+    def replace_with_suffix(self, file):
+        self.delete_file(file)
+        self.create_file(file.parent_fid, file.name + b".locked")
+
+    def replace_with_other_name(self, file):
+        self.delete_file(file)
+        self.create_file(file.parent_fid, None)
+
+    def publish(self, change=None, files=()):
+        for file in files:
+            change(self, file)
+        stats = WindowStats(inserted_entry_count=self._entry_count_change)
+        manifest = self._window.publish(stats=stats, unread_fids=self._unread_fids)
+        self._entry_count_change = 0
+        self._open_window()
+        return manifest.last_point_id
+
+    def apply_retention(self):
+        """Act as a newly started receiver that keeps no history. Return the reported changes."""
+        repository = Repository(self.repository.store)
+        prune_points(repository, KEEP_NOTHING, may_prune=detect_mass_changes(repository))
+        return list_unacknowledged_changes(repository.read_manifest())
+
+    def _open_window(self):
+        self._window = Window(self.repository, time_ns=NOW_NS)
+        self._window.rows |= {PARENTS: {}, PENDING: {}}
+
+    def _ensure_directory(self, path):
+        if path not in self._directory_fids:
+            parent, _, name = path.rpartition(b"/")
+            fid = self._add_entry(self._ensure_directory(parent), name).fid
+            self._window.add_row(INODES, (fid,), mode=stat.S_IFDIR, deleted=False)
+            self._directory_fids[path] = fid
+        return self._directory_fids[path]
+
+    def _add_entry(self, parent_fid, name):
+        self._last_fid += 1
+        self._entry_count_change += 1
+        file = File(self._last_fid, parent_fid, name or b"%d.nc" % self._last_fid)
+        self._window.add_row(ENTRIES, (parent_fid, file.name), fid=file.fid, deleted=False)
+        self._window.add_row(PARENTS, (file.fid, parent_fid, file.name), deleted=False)
+        return file
+
+    def _write_file(self, file, data, mtime_ns):
+        file.data = data
+        self._window.set_chunk(file.fid, 0, data)
+        self._write_inode(file, mtime_ns)
+
+    def _write_inode(self, file, mtime_ns):
+        fields = {"mode": stat.S_IFREG, "uid": UID, "size": len(file.data), "mtime_ns": mtime_ns}
+        version = self._window.point_id
+        self._window.add_row(INODES, (file.fid,), data_version=version, deleted=False, **fields)
+
+
+def create_project(tree, file_count=1000, mtime_ns=OLD_NS):
+    """No single directory of the project is large enough."""
+    tree.create_files(b"/projects/idle", 300)
+    paths = [b"/projects/ocean\xff/run-%d" % index for index in range(10)]
+    files = [file for path in paths for file in tree.create_files(path, file_count // 10, mtime_ns)]
+    tree.random.shuffle(files)
+    tree.publish()
+    return files
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_counts"),
+    [
+        (Tree.delete_file, (600, 0)),
+        (Tree.replace_with_other_name, (600, 0)),
+        (Tree.overwrite_file, (0, 600)),
+        (Tree.defer_overwrite, (0, 600)),
+    ],
+)
+def test_loss_of_most_old_files_holds_the_last_clean_point(repository, change, expected_counts):
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = tree.publish()
+    for start, end in [(0, 1), (1, 2), (2, 200), (200, 600)]:  # The sample misses the first two.
+        tree.publish(change, files[start:end])
+
+    [found] = tree.apply_retention()
+    assert (found.path, found.uid) == (b"/projects/ocean\xff", UID)
+    counts = found.file_count, found.deleted_count, found.overwritten_count
+    assert counts == pytest.approx((1000, *expected_counts), abs=2)
+    assert repository.read_manifest().holds == {f"mass-deletion-{clean_id}": clean_id}
+    assert repository.list_points()[0].point_id <= clean_id
+
+    repository.release_hold(found.hold_label)
+    tree.publish()
+    assert tree.apply_retention() == []
+
+
+@pytest.mark.parametrize(
+    ("change", "file_count", "changed_count", "mtime_ns"),
+    [
+        (Tree.delete_file, 1000, 490, OLD_NS),
+        (Tree.delete_file, 550, 550, OLD_NS),
+        (Tree.delete_file, 1000, 1000, NOW_NS),
+        (Tree.append_to_file, 1000, 1000, OLD_NS),
+        (Tree.patch_file, 1000, 1000, OLD_NS),
+    ],
+)
+def test_ordinary_changes_hold_nothing(repository, change, file_count, changed_count, mtime_ns):
+    tree = Tree(repository)
+    tree.publish(change, create_project(tree, file_count, mtime_ns)[:changed_count])
+    assert tree.apply_retention() == []
+
+
+@pytest.mark.parametrize(
+    ("change", "is_reported"),
+    [
+        (Tree.overwrite_file, True),
+        (Tree.replace_with_suffix, True),
+        (Tree.delete_file, True),
+        (Tree.replace_with_other_name, False),
+    ],
+)
+def test_recent_files_count_as_a_large_share_of_the_tree(repository, change, is_reported):
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/data", 470, NOW_NS)
+    clean_id = tree.publish()
+    tree.publish(change, files[:400])
+    found = [(item.path, item.clean_point_id) for item in tree.apply_retention()]
+    assert found == [(b"/data", clean_id)] * is_reported
+
+
+def test_clean_point_survives_retention_and_restarts_during_a_slow_change(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = tree.publish()
+    tree.apply_retention()
+    for start in range(0, 1000, 200):
+        tree.publish(Tree.overwrite_file, files[start : start + 200])
+        found = tree.apply_retention()
+        create_maintenance(repository).compact_once()
+    assert [item.clean_point_id for item in found] == [clean_id]
+
+
+def test_earlier_isolated_changes_do_not_make_the_held_point_older(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.publish(Tree.overwrite_file, files[:60])
+    clean_id = [tree.publish() for _ in range(3)][-1]
+    tree.publish(Tree.overwrite_file, files[60:])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+
+
+def test_partial_clean_point_is_held_with_the_complete_one_before_it(repository):
+    tree = Tree(repository)
+    other_files = tree.create_files(b"/other", 1)
+    files = create_project(tree)
+    complete_id, partial_id = tree.publish(), tree.publish(Tree.defer_overwrite, other_files)
+    tree.publish(Tree.delete_file, files)
+    tree.apply_retention()
+    assert set(repository.read_manifest().holds.values()) == {complete_id, partial_id}
+
+
+def test_retention_does_not_overtake_the_cursor(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    may_prune = detect_mass_changes(repository)
+    tree.publish(Tree.delete_file, files)
+    assert prune_points(repository, KEEP_NOTHING, may_prune=may_prune) == []
+
+
+def test_damaged_counters_are_counted_again(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.publish(Tree.delete_file, files[:450])
+    detect_mass_changes(repository)
+    repository.store.put(COUNTERS_KEY, repository.store.get(COUNTERS_KEY)[:-1] + b"\1")
+    tree.publish(Tree.delete_file, files[450:600])
+    assert len(tree.apply_retention()) == 1
+
+
+def test_later_changes_cannot_displace_the_first_hold(repository, monkeypatch):
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 2)
+    monkeypatch.setattr(automatic_holds, "MAX_MASS_CHANGE_COUNT", 3)
+    tree, clean_ids = Tree(repository), []
+    for index in range(4):
+        files = tree.create_files(b"/%d" % index, 1000)
+        clean_ids.append(tree.publish())
+        tree.apply_retention()
+        tree.publish(Tree.delete_file, files)
+        found = tree.apply_retention()
+    assert [item.path for item in found] == [b"/0", b"/1", b"/3"]
+    assert list(repository.read_manifest().holds.values()) == clean_ids[:2]
+
+
+def test_few_changes_list_no_directory(repository, monkeypatch):
+    tree = Tree(repository)
+    tree.publish(Tree.delete_file, create_project(tree)[:100])
+    monkeypatch.delattr(View, "list_entries")
+    assert tree.apply_retention() == []
