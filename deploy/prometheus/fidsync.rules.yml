@@ -10,6 +10,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The newest recovery point is older than the objective.}
 
+      - alert: FidsyncPointDamaged
+        expr: max by (job) (fidsync_alert{name="point_damaged"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: The newest point cannot be fully restored. Run `fidsync verify`.}
+
       - alert: FidsyncReplicationStopped
         expr: min by (job) (fidsync_alert{name="replication_stopped"}) == 1
         for: 2m
@@ -27,7 +32,7 @@ groups:
       - alert: FidsyncMassDeletion
         expr: max by (job) (fidsync_alert{name="mass_deletion"}) == 1
         labels: {severity: critical}
-        annotations: {summary: A large share of the files was deleted. The point before it is held.}
+        annotations: {summary: Most files of a subtree were deleted or overwritten. An earlier point is held.}
 
       - alert: FidsyncResyncRequired
         expr: max by (job, name) (fidsync_alert{name=~"backlog_cap_exceeded|records_lost"}) == 1
@@ -39,10 +44,21 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A change log is past half of the backlog cap.}
 
+      - alert: FidsyncPointsPartial
+        expr: max by (job, name) (fidsync_alert{name=~"server_unreachable|files_unreadable"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: No point can be complete. `fidsync status` names the servers or files.}
+
+      - alert: FidsyncCertificateExpiring
+        expr: max by (job, instance) (fidsync_alert{name="certificate_expiring"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: A certificate expires within 30 days.}
+
       - alert: FidsyncDegraded
         expr: >-
           max by (job, name)
-          (fidsync_alert{name=~"node_unreachable|node_error|files_excluded|paused"}) == 1
+          (fidsync_alert{name=~"node_unreachable|node_error|history_damaged|files_excluded|paused"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "`fidsync status` reports {{ $labels.name }}."}

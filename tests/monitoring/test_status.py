@@ -3,12 +3,13 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from fidsync.config import Config, ReplicationConfig, SimulatorConfig
+from fidsync.config import Config, ReplicationConfig, SimulatorConfig, SimulatorNodeConfig
 from fidsync.errors import UnreachableError
 from fidsync.monitoring import observer
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import NodeStatus, PointSummary, SyncProgress
 from fidsync.monitoring.observer import Observation, Probe, ShardObservation, SourceObservation
+from fidsync.monitoring.pending import PendingStatus
 from fidsync.monitoring.report import format_status
 from fidsync.monitoring.service import ChangeDetector
 from fidsync.monitoring.status import evaluate_status
@@ -20,7 +21,11 @@ NOW_NS = 10**18
 CUT_TIME_NS = NOW_NS - 60 * 10**9
 CONFIG = Config(
     repository="unused",
-    source=SimulatorConfig(identity="unused", metadata_servers=[], storage_servers=[]),
+    source=SimulatorConfig(
+        identity="unused",
+        metadata_servers=[SimulatorNodeConfig("mds0", "unused:1", "unused")],
+        storage_servers=[],
+    ),
     primary_tls=None,
     backup_tls=None,
     replication=ReplicationConfig(backlog_cap_records=1000),
@@ -62,6 +67,10 @@ def create_source(loss_age_seconds):
     return SourceObservation(replace(PUBLICATION, record_loss=loss), Controls())
 
 
+def create_backup(**pending_fields):
+    return replace(BACKUP, pending=PendingStatus(file_count=1, **pending_fields))
+
+
 def build_status(**changes):
     healthy = Observation(
         time_ns=NOW_NS,
@@ -83,7 +92,7 @@ def build_status(**changes):
         ({"nodes": [DEAD_SENDER, RECEIVER]}, "lagging", "replication_stopped node_unreachable"),
         ({"nodes": [replace(SENDER, errors=["EIO"]), RECEIVER]}, "lagging", "replication_stopped"),
         ({"backup": replace(BACKUP, point_age_seconds=301)}, "lagging", "point_stale"),
-        ({"backup": replace(BACKUP, is_promoted=True)}, "lagging", "replication_stopped"),
+        ({"backup": replace(BACKUP, is_promoted=True)}, "promoted", "replication_stopped"),
         ({"backup": replace(BACKUP, excluded_file_count=1)}, "ok", "files_excluded"),
         ({"backup": replace(BACKUP, full_walk_reason="lost")}, "resync_required", "records_lost"),
         ({"backup": replace(BACKUP, walk=WALK)}, "resync_required", ""),
@@ -94,6 +103,10 @@ def build_status(**changes):
             "point_stale",
         ),
         ({"backup": None, "source": None}, "lagging", "replication_stopped"),
+        ({"backup": create_backup(unavailable_servers=["oss1"])}, "ok", "server_unreachable"),
+        ({"backup": create_backup(start_indexes=[100])}, "ok", ""),
+        ({"certificate_seconds_left": {"primary": 31 * 86400}}, "ok", ""),
+        ({"certificate_seconds_left": {"primary": 29 * 86400}}, "ok", "certificate_expiring"),
         ({"source": PAUSED_SOURCE}, "paused", "paused"),
         ({"source": create_source(loss_age_seconds=60)}, "ok", "records_lost"),
         ({"source": create_source(loss_age_seconds=3601)}, "ok", ""),
@@ -144,13 +157,34 @@ def test_warning_before_the_cap_has_the_time_left():
     assert "600 of at most 1,000 records; 40 s left" in alert.message
 
 
-def test_initial_sync_estimate_extrapolates_the_average_rate():
+def test_comparison_estimate_extrapolates_the_inode_rate():
     status = build_status(
-        backup=BackupStatus(is_initial_sync=True, walk=WALK),
-        source=SourceObservation(PUBLICATION, Controls(), inode_count=1000),
+        backup=replace(BACKUP, full_walk_reason="lost", walk=WALK),
+        source=SourceObservation(PUBLICATION, Controls(), totals=(1000, 10**6)),
     )
-    assert status.sync_progress == SyncProgress("initial sync", 250, 1000, 180)
+    assert status.sync_progress == SyncProgress(WALK.reason, 250, 1000, 180)
     assert "250 of about 1,000 inodes, about 3 min left" in format_status(status)
+
+
+@pytest.mark.parametrize(
+    ("walk", "pending_bytes"), [(replace(WALK, visited_bytes=500_000), 400_000), (None, 900_000)]
+)
+def test_initial_sync_estimate_counts_the_copied_bytes(walk, pending_bytes):
+    pending = PendingStatus(file_count=1, byte_count=pending_bytes, bytes_per_second=100_000 / 60)
+    status = build_status(
+        backup=BackupStatus(is_initial_sync=True, walk=walk, pending=pending),
+        source=SourceObservation(PUBLICATION, Controls(), totals=(1000, 10**6)),
+    )
+    assert status.sync_progress.estimated_seconds_left == pytest.approx(540)
+    assert "initial sync: 100.0 kB of about 1.0 MB" in format_status(status)
+
+
+def test_unreachable_source_servers_are_named():
+    status = build_status(
+        shards=[UnreachableError("refused")], backup=create_backup(unavailable_servers=["oss1"])
+    )
+    assert status.unreachable_servers == ["mds0", "oss1"]
+    assert "Servers down:    mds0, oss1" in format_status(status)
 
 
 def test_only_lasting_changes_are_reported():

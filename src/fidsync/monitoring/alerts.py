@@ -2,14 +2,19 @@
 
 from collections.abc import Iterator
 
+from rich import filesize
+
 from fidsync.config import Config
 from fidsync.errors import FidsyncError
-from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration
+from fidsync.monitoring.backup import BackupStatus
+from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
 from fidsync.monitoring.observer import Observation, ShardObservation
+from fidsync.text import escape_text
 
 _CAP_WARNING_FRACTION = 0.5
-# A full comparison of a small tree can end between two polls, so its alert outlasts it.
+# The recovery from lost records can end between two polls, so its alert outlasts it.
 _LOSS_ALERT_SECONDS = 3600
+_CERTIFICATE_WARNING_SECONDS = 30 * 86400
 
 
 def list_alerts(
@@ -18,18 +23,25 @@ def list_alerts(
     max_age_seconds = config.monitoring.max_point_age_seconds
     alerts = []
     if age_seconds is not None and age_seconds > max_age_seconds:
+        backup = observation.backup
+        is_partial = backup and not backup.recent_points
+        kind = "partial point" if is_partial else "recovery point"
         message = (
-            f"the newest published cut is {format_duration(age_seconds)} old; "
+            f"the newest {kind} is {format_duration(age_seconds)} old; "
             f"the objective is {format_duration(max_age_seconds)}"
         )
+        if backup and not is_partial and backup.pending.byte_count:
+            message += f"; pending data: {filesize.decimal(backup.pending.byte_count)}"
         alerts.append(Alert(AlertName.POINT_STALE, message))
     return [
         *alerts,
         *(Alert(AlertName.REPLICATION_STOPPED, cause) for cause in _list_stop_causes(observation)),
         *_check_backlog(shards, config.replication.backlog_cap_records),
+        *_check_pending_backlog(observation, config.replication.backlog_cap_records),
         *_check_source(observation),
-        *_check_backup(observation),
+        *(_check_backup(observation.backup) if observation.backup else ()),
         *_check_nodes(observation),
+        *_check_certificates(observation),
     ]
 
 
@@ -41,13 +53,22 @@ def is_initial_sync(observation: Observation) -> bool:
 
 
 def find_comparison_reason(observation: Observation) -> str | None:
-    """Return why the whole tree must be compared, until that comparison ends."""
+    """Return why changes must be found without records, until they are replicated."""
     if is_initial_sync(observation):
         return None
     shards = [shard for shard in observation.shards if isinstance(shard, ShardObservation)]
     if observation.publication and not all(shard.log.consumer for shard in shards):
         return "records are missing: the consumer was deregistered"
     return observation.backup.full_walk_reason if observation.backup else None
+
+
+def is_pending_above_cap(observation: Observation, cap: int) -> bool:
+    """Whether a log no longer keeps the records of the oldest pending change."""
+    start_indexes = observation.backup.pending.start_indexes if observation.backup else []
+    return any(
+        isinstance(shard, ShardObservation) and shard.log.current_index - start_index > cap
+        for shard, start_index in zip(observation.shards, start_indexes, strict=False)
+    )
 
 
 def _list_stop_causes(observation: Observation) -> Iterator[str]:
@@ -84,33 +105,109 @@ def _check_backlog(shards: list[ShardStatus], cap: int) -> Iterator[Alert]:
             return  # The other shards reach the cap later.
 
 
+def _check_pending_backlog(observation: Observation, cap: int) -> Iterator[Alert]:
+    if is_pending_above_cap(observation, cap):
+        yield Alert(
+            AlertName.BACKLOG_CAP_EXCEEDED,
+            f"more than the cap of {cap:,} records follow the oldest pending change; "
+            "the subtrees with pending files are flagged until their data is copied",
+        )
+
+
 def _check_source(observation: Observation) -> Iterator[Alert]:
     source = observation.source
     loss = observation.publication.record_loss if observation.publication else None
     if reason := find_comparison_reason(observation):
-        yield Alert(AlertName.RECORDS_LOST, f"{reason}; the whole tree must be compared")
+        yield Alert(AlertName.RECORDS_LOST, f"{reason}; any file may differ from the backup")
     elif loss and (age_seconds := (observation.time_ns - loss.time_ns) / 1e9) < _LOSS_ALERT_SECONDS:
-        message = f"{loss.reason}; a full comparison began {format_duration(age_seconds)} ago"
+        message = (
+            f"{loss.reason}; the recovery without them began {format_duration(age_seconds)} ago"
+        )
         yield Alert(AlertName.RECORDS_LOST, message)
     if source and source.controls.is_paused:
         yield Alert(AlertName.PAUSED, "replication is paused; `fidsync resume` continues it")
 
 
-def _check_backup(observation: Observation) -> Iterator[Alert]:
-    if not (backup := observation.backup):
+def _check_backup(backup: BackupStatus) -> Iterator[Alert]:
+    yield from _check_damage(backup)
+    yield from _check_mass_changes(backup)
+    yield from _check_missing_data(backup)
+
+
+def _check_damage(backup: BackupStatus) -> Iterator[Alert]:
+    if not (damage := backup.damage):
         return
-    if deletion := backup.mass_deletion:
+    if damage.lost_point_count:
+        yield Alert(
+            AlertName.POINT_DAMAGED,
+            f"the records of {damage.lost_point_count:,} points are lost; "
+            "`fidsync verify --repair` acknowledges that",
+        )
+    if not damage.object_count:
+        return
+    objects = _format_names(damage.object_keys, damage.object_count)
+    cause = f"no intact copy remains of {objects}; `fidsync verify` lists the affected files"
+    if damage.affects_newest_point:
+        yield Alert(AlertName.POINT_DAMAGED, f"the newest point cannot be fully restored: {cause}")
+    else:
+        message = f"the newest point is intact, but older ones cannot be fully restored: {cause}"
+        yield Alert(AlertName.HISTORY_DAMAGED, message)
+
+
+def _check_mass_changes(backup: BackupStatus) -> Iterator[Alert]:
+    for change in backup.mass_changes:
+        counts = {"deleted": change.deleted_count, "overwritten": change.overwritten_count}
+        losses = " and ".join(f"{count:,} were {verb}" for verb, count in counts.items() if count)
+        yield Alert(
+            AlertName.MASS_DELETION,
+            f"of about {change.file_count:,} files in {escape_text(change.path)}, {losses} by "
+            f"point {change.point_id}; main owner: {format_owner(change.uid)}; point "
+            f"{change.clean_point_id} precedes that; acknowledge with "
+            f"`fidsync release {change.hold_label}`",
+        )
+    deletion = backup.mass_deletion
+    if deletion and all(deletion.hold_label != item.hold_label for item in backup.mass_changes):
         yield Alert(
             AlertName.MASS_DELETION,
             f"the entry count fell from {deletion.held_entry_count:,} at point "
             f"{deletion.held_point_id} to {deletion.entry_count:,} at point {deletion.point_id}; "
             f"the earlier point is held until `fidsync release {deletion.hold_label}`",
         )
+
+
+def _check_missing_data(backup: BackupStatus) -> Iterator[Alert]:
+    pending = backup.pending
+    if names := pending.unavailable_servers:
+        yield Alert(
+            AlertName.SERVER_UNREACHABLE,
+            f"points are partial until these storage servers answer: {', '.join(names)}",
+        )
+    if file_count := pending.unreadable_file_count:
+        paths = _format_names(list(map(escape_text, pending.unreadable_paths)), file_count)
+        yield Alert(
+            AlertName.FILES_UNREADABLE,
+            f"the source cannot read {paths}; points are partial until each is repaired, deleted "
+            "or passed to `fidsync exclude`",
+        )
     if backup.excluded_file_count:
         yield Alert(
             AlertName.FILES_EXCLUDED,
             f"the newest point lacks the data of excluded files: {backup.excluded_file_count}",
         )
+
+
+def _format_names(names: list[str], total_count: int) -> str:
+    omitted_count = total_count - len(names)
+    return ", ".join(names) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
+
+
+def _check_certificates(observation: Observation) -> Iterator[Alert]:
+    for site, seconds in observation.certificate_seconds_left.items():
+        if seconds < _CERTIFICATE_WARNING_SECONDS:
+            state = f"expires in {format_duration(seconds)}" if seconds > 0 else "has expired"
+            yield Alert(
+                AlertName.CERTIFICATE_EXPIRING, f"the certificate of the {site} site {state}"
+            )
 
 
 def _check_nodes(observation: Observation) -> Iterator[Alert]:

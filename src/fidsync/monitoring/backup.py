@@ -1,33 +1,63 @@
 """What a receiver reports about the repository, including the point age on its monotonic clock."""
 
+import functools
 import itertools
 import math
 import threading
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from fidsync.monitoring.model import PointSummary
+from fidsync.monitoring.cache import CachedQuery
+from fidsync.monitoring.model import LinkUsage, PointSummary, Subtree
+from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
+from fidsync.monitoring.usage import measure_link_usage
+from fidsync.repository.automatic_holds import list_unacknowledged_changes
 from fidsync.repository.format.manifest import Manifest, MassDeletion
+from fidsync.repository.format.mass_change import MassChange
+from fidsync.repository.maintenance.ledger import read_pack_data_bytes
 from fidsync.repository.repository import Repository
 from fidsync.rpc.protocol import CrossSiteRequest
 from fidsync.rpc.router import Handlers
 from fidsync.sender.state import WalkProgress, summarize_walk
 
+T = TypeVar("T")
+
+
+class DamageSummary(msgspec.Struct, frozen=True, kw_only=True):
+    object_count: int
+    object_keys: list[str]  # The first of them.
+    affects_newest_point: bool  # The newest complete one, or a later one.
+    lost_point_count: int = 0
+
 
 class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    recent_points: list[PointSummary] = []
+    recent_points: list[PointSummary] = []  # Complete ones.
     point_age_seconds: float | None = None  # Before the first point, that of the newest window.
+    partial_point_age_seconds: float | None = None
     is_initial_sync: bool = False  # The current epoch has no recovery point.
-    full_walk_reason: str | None = None
+    full_walk_reason: str | None = None  # Also while the source lists its changed inodes instead.
     walk: WalkProgress | None = None
     is_promoted: bool = False
     excluded_file_count: int = 0
     mass_deletion: MassDeletion | None = None  # Until its hold is released.
+    mass_changes: list[MassChange] = []
+    damage: DamageSummary | None = None
+    pending: PendingStatus = PendingStatus()
+    link_usage: LinkUsage | None = None
+    repository_bytes: int | None = None
 
 
 class GetBackupStatus(CrossSiteRequest[BackupStatus]):
     point_count: int
+    is_interactive: bool = False  # Worth a short wait for current usage figures.
+
+
+class ListPendingSubtrees(CrossSiteRequest[list[Subtree] | None]):
+    """The reply is None if they are not yet known."""
 
 
 class PointAgeTracker:
@@ -41,25 +71,33 @@ class PointAgeTracker:
     def __init__(self) -> None:
         self._cut_times: dict[int, float] = {}  # Keyed by the cut's wall time.
         self._min_cut_time = -math.inf
-        self._position_time_ns: int | None = None
+        self._last_time_ns: int | None = None
         self._previous_read_time = -math.inf
 
-    def measure_age(self, manifest: Manifest, read_time: float) -> float | None:
-        """`read_time` is the monotonic time at which the read of `manifest` began."""
-        point, plan, position = manifest.newest_point, manifest.plan, manifest.position
-        position_time_ns = position.cut.time_ns if position else None
-        point_time_ns = point.cut_time_ns if point else position_time_ns
-        cut_times = {}
-        if point_time_ns:
-            backup_time_ns = point.backup_time_ns if point else None
-            cut_times[point_time_ns] = self._convert_time(point_time_ns, backup_time_ns)
-        if position_time_ns != self._position_time_ns:
-            self._position_time_ns = position_time_ns
-            self._min_cut_time = self._previous_read_time
+    def measure_ages(self, manifest: Manifest, read_time: float) -> tuple[float, float] | None:
+        """Return the ages of the newest complete point and of the last point.
+
+        `read_time` is the monotonic time at which the read of `manifest` began.
+        """
+        last_point, plan = manifest.last_point, manifest.plan
+        cut_times, ages = {}, None
+        if last_point:
+            last_time_ns = last_point.cut_time_ns
+            last_time = self._convert_time(last_time_ns, last_point.backup_time_ns)
+            # A point can become complete long after its cut, so the bounds do not apply to it.
+            complete_time_ns = (manifest.newest_point or last_point).cut_time_ns
+            complete_time = self._cut_times.get(
+                complete_time_ns, last_time - max(last_time_ns - complete_time_ns, 0) / 1e9
+            )
+            cut_times = {complete_time_ns: complete_time, last_time_ns: last_time}
+            now = time.monotonic()
+            ages = now - complete_time, now - last_time
+            if last_time_ns != self._last_time_ns:
+                self._last_time_ns, self._min_cut_time = last_time_ns, self._previous_read_time
         if plan:
             cut_times[plan.cut.time_ns] = self._convert_time(plan.cut.time_ns)
         self._cut_times, self._previous_read_time = cut_times, read_time
-        return time.monotonic() - cut_times[point_time_ns] if point_time_ns else None
+        return ages
 
     def _convert_time(self, cut_time_ns: int, publication_time_ns: int | None = None) -> float:
         wall_time_ns = min(cut_time_ns, publication_time_ns or cut_time_ns)
@@ -71,41 +109,80 @@ class BackupObserver:
     """Provides the `handlers` that a receiver serves beside its own."""
 
     def __init__(self, repository: Repository) -> None:
-        self.handlers: Handlers = {GetBackupStatus: self._read_status}
+        self.handlers: Handlers = {
+            GetBackupStatus: self._read_status,
+            ListPendingSubtrees: self._list_pending_subtrees,
+        }
         self._repository = repository
         self._age_tracker = PointAgeTracker()
-        self._lock = threading.Lock()  # The tracker must see manifests in order.
+        self._pending_observer = PendingObserver(repository)
+        self._lock = threading.Lock()  # Those two must see manifests in order.
+        self._link_usage = self._cache_query(measure_link_usage)
+        self._pending_subtrees = self._cache_query(find_pending_subtrees)
+        self._repository_bytes = self._cache_query(_measure_repository)
+
+    def _cache_query(self, query: Callable[[Repository, Manifest], T]) -> CachedQuery[T]:
+        apply_query = functools.partial(query, self._repository)
+        return CachedQuery(lambda: self._repository.chain.apply_to_newest(apply_query)[1])
 
     def _read_status(self, request: GetBackupStatus) -> BackupStatus:
         with self._lock:
             read_time = time.monotonic()
-            manifest, points = self._repository.chain.apply_to_newest(
-                lambda manifest: self._summarize_points(manifest, request.point_count)
+            manifest, (points, pending) = self._repository.chain.apply_to_newest(
+                lambda manifest: (
+                    self._summarize_points(manifest, request.point_count),
+                    self._pending_observer.read_status(manifest),
+                )
             )
-            age_seconds = self._age_tracker.measure_age(manifest, read_time)
-        point, plan, deletion = manifest.newest_point, manifest.plan, manifest.mass_deletion
+            age_seconds, partial_age_seconds = self._measure_ages(manifest, read_time)
+        measurement_time = time.monotonic()
+        point, deletion = manifest.newest_point, manifest.mass_deletion
         walk = manifest.position.walk if manifest.position else None
-        full_walk_reason = walk.reason if walk and walk.start_point_id else None
-        if plan and plan.starts_full_walk:
-            full_walk_reason = plan.walk_reason
-        if point and age_seconds is not None:
-            # This bound holds even if the point was published before this receiver started.
-            age_seconds = max(
-                age_seconds, (self._repository.chain.read_clock() - point.clock_ns) / 1e9
-            )
-        return BackupStatus(
+        cache_arguments = manifest.sequence, request.is_interactive
+        status = BackupStatus(
             recent_points=points,
             point_age_seconds=age_seconds,
+            partial_point_age_seconds=partial_age_seconds,
             is_initial_sync=point is None or point.epoch != manifest.epoch,
-            full_walk_reason=full_walk_reason,
+            full_walk_reason=_find_comparison_reason(manifest),
             walk=summarize_walk(walk) if walk else None,
             is_promoted=manifest.promoted,
             excluded_file_count=len(point.excluded_fids) if point else 0,
             mass_deletion=deletion if deletion and deletion.hold_label in manifest.holds else None,
+            mass_changes=list_unacknowledged_changes(manifest),
+            damage=_summarize_damage(manifest),
+            pending=pending,
+            repository_bytes=self._repository_bytes.get_result(*cache_arguments),
+            link_usage=self._link_usage.get_result(*cache_arguments),
+        )
+        return advance_ages(status, measurement_time)
+
+    def _list_pending_subtrees(self, _request: ListPendingSubtrees) -> list[Subtree] | None:
+        sequence = self._repository.chain.last_read_sequence
+        return self._pending_subtrees.get_result(sequence, is_interactive=True)
+
+    def _measure_ages(
+        self, manifest: Manifest, read_time: float
+    ) -> tuple[float | None, float | None]:
+        ages, last_point = self._age_tracker.measure_ages(manifest, read_time), manifest.last_point
+        if not ages or not last_point:
+            return None, None
+        # This bound holds even if the point was published before this receiver started.
+        clock_ns, point = self._repository.chain.read_clock(), manifest.newest_point or last_point
+        return (
+            max(ages[0], (clock_ns - point.clock_ns) / 1e9),
+            max(ages[1], (clock_ns - last_point.clock_ns) / 1e9),
         )
 
     def _summarize_points(self, manifest: Manifest, point_count: int) -> list[PointSummary]:
-        points = self._repository.catalog.scan_points(manifest)
+        if not (newest := manifest.newest_point):
+            return []
+        older_points = (
+            point
+            for point in self._repository.catalog.scan_points(manifest)
+            if point.is_complete and point.point_id < newest.point_id
+        )
+        points = itertools.chain([newest], older_points)
         return [
             PointSummary(
                 point_id=point.point_id,
@@ -121,3 +198,47 @@ class BackupObserver:
             )
             for point in itertools.islice(points, point_count)
         ]
+
+
+def advance_ages(status: BackupStatus, measurement_time: float) -> BackupStatus:
+    """Add the time since the monotonic `measurement_time` to the ages of both points."""
+    if status.point_age_seconds is None or status.partial_point_age_seconds is None:
+        return status
+    elapsed_seconds = time.monotonic() - measurement_time
+    return replace(
+        status,
+        point_age_seconds=status.point_age_seconds + elapsed_seconds,
+        partial_point_age_seconds=status.partial_point_age_seconds + elapsed_seconds,
+    )
+
+
+def _find_comparison_reason(manifest: Manifest) -> str | None:
+    plan, walk = manifest.plan, manifest.position.walk if manifest.position else None
+    if plan and plan.walk_reason:
+        return plan.walk_reason
+    return walk.reason if walk and walk.start_point_id else None
+
+
+def _summarize_damage(manifest: Manifest) -> DamageSummary | None:
+    points = [(p.epoch, p.point_id) for p in (manifest.newest_point, manifest.last_point) if p]
+    current_keys = manifest.lost_keys | {
+        damage.object_key
+        for damage in manifest.damage
+        if any(itertools.starmap(damage.affects_point, points))
+    }
+    keys = current_keys or {damage.object_key for damage in manifest.damage}
+    if not keys and not manifest.lost_point_ids:
+        return None
+    return DamageSummary(
+        object_count=len(keys),
+        object_keys=sorted(keys)[:1],
+        affects_newest_point=bool(current_keys),
+        lost_point_count=len(manifest.lost_point_ids),
+    )
+
+
+def _measure_repository(repository: Repository, manifest: Manifest) -> int | None:
+    """Return the bytes of all packs before compression, and of both copies of each run."""
+    if (pack_bytes := read_pack_data_bytes(repository.store)) is None:
+        return None
+    return pack_bytes + 2 * sum(run.size for run in repository.catalog.list_runs(manifest))

@@ -8,10 +8,24 @@ from prometheus_client.registry import Collector
 
 from fidsync.monitoring.model import AlertName, State, Status
 
+_AGE_GAUGES = {
+    "point_age_seconds": "Time since the cut of the newest recovery point.",
+    "partial_point_age_seconds": "Time since the cut of the last point, complete or partial.",
+}
 _STATUS_GAUGES = {
+    "pending_bytes": "File data that the last point lacks.",
+    "repository_bytes": "Size of the repository, with file data before compression.",
     "point_id": "ID of the newest recovery point.",
     "max_point_age_seconds": "Objective for the recovery point age.",
     "backlog_cap_records": "Records per shard above which the oldest are folded into flags.",
+}
+_RENAMED_STATUS_GAUGES = {
+    "pending_file_count": ("pending_files", "Files that are not exact in the last point."),
+    "pending_seconds_left": ("pending_time_left_seconds", "Time to copy the pending data."),
+    "certificate_seconds_left": (
+        "certificate_time_left_seconds",
+        "Time until the first certificate expires.",
+    ),
 }
 _SHARD_GAUGES = {
     "backlog_records": ("backlog_records", "Records that are not yet published."),
@@ -22,6 +36,9 @@ _SHARD_GAUGES = {
 _SYNC_GAUGES = {
     "visited_inode_count": ("visited_inodes", "Inodes that the current walk has compared."),
     "estimated_inode_count": ("estimated_inodes", "Estimated size of the current walk."),
+    "copied_bytes": ("copied_bytes", "File data that the initial sync has copied."),
+    "estimated_bytes": ("estimated_bytes", "Estimated file data of the source."),
+    "estimated_seconds_left": ("time_left_seconds", "Estimated time until the sync ends."),
 }
 
 
@@ -39,11 +56,12 @@ class StatusCollector(Collector):
         if not self._sample:
             return
         status, poll_time = self._sample
-        if status.point_age_seconds is not None:
-            # The age keeps growing even if polling stops.
-            age_seconds = status.point_age_seconds + time.monotonic() - poll_time
-            description = "Time since the cut of the newest recovery point."
-            yield GaugeMetricFamily("fidsync_point_age_seconds", description, age_seconds)
+        for field, description in _AGE_GAUGES.items():
+            if (age_seconds := getattr(status, field)) is not None:
+                age_seconds += time.monotonic() - poll_time  # It grows even if polling stops.
+                yield GaugeMetricFamily(f"fidsync_{field}", description, age_seconds)
+        for field, (name, description) in _RENAMED_STATUS_GAUGES.items():
+            yield GaugeMetricFamily(f"fidsync_{name}", description, getattr(status, field))
         for field, description in _STATUS_GAUGES.items():
             yield GaugeMetricFamily(f"fidsync_{field}", description, getattr(status, field))
         for field, (name, description) in _SYNC_GAUGES.items():
@@ -55,6 +73,17 @@ class StatusCollector(Collector):
         active_names = {alert.name for alert in status.alerts}
         alerts = {name.value: name in active_names for name in AlertName}
         yield _build_family("alert", "1 while the alert is active.", "name", alerts)
+        servers = dict.fromkeys(status.unreachable_servers, 1)
+        yield _build_family(
+            "server_unreachable", "1 for a source server that is down.", "server", servers
+        )
+        if usage := status.link_usage:
+            owners = {str(owner.uid): owner.byte_count for owner in usage.pending.owners}
+            yield _build_family("owner_pending_bytes", "Pending data of top owners.", "uid", owners)
+            seconds = max(usage.sent_interval_seconds, 1)
+            rates = {str(owner.uid): owner.byte_count / seconds for owner in usage.sent.owners}
+            description = "Recent mean rate of the data of top owners."
+            yield _build_family("owner_sent_bytes_per_second", description, "uid", rates)
 
         shards = {str(index): shard for index, shard in enumerate(status.shards)}
         for field, (name, description) in _SHARD_GAUGES.items():

@@ -1,6 +1,7 @@
 """The status that commands print, the dashboard shows and the webhook receives. None is unknown."""
 
 import enum
+import pwd
 
 import msgspec
 
@@ -11,17 +12,24 @@ class State(enum.StrEnum):
     LAGGING = enum.auto()
     RESYNC_REQUIRED = enum.auto()
     PAUSED = enum.auto()
+    DAMAGED = enum.auto()
+    PROMOTED = enum.auto()
 
 
 class AlertName(enum.StrEnum):
     POINT_STALE = enum.auto()
     REPLICATION_STOPPED = enum.auto()
+    POINT_DAMAGED = enum.auto()
+    HISTORY_DAMAGED = enum.auto()
     BACKLOG_NEAR_CAP = enum.auto()
     BACKLOG_CAP_EXCEEDED = enum.auto()
     RECORDS_LOST = enum.auto()
     MASS_DELETION = enum.auto()
     NODE_UNREACHABLE = enum.auto()
     NODE_ERROR = enum.auto()
+    SERVER_UNREACHABLE = enum.auto()
+    FILES_UNREADABLE = enum.auto()
+    CERTIFICATE_EXPIRING = enum.auto()
     FILES_EXCLUDED = enum.auto()
     PAUSED = enum.auto()
 
@@ -60,6 +68,33 @@ class SyncProgress(msgspec.Struct, frozen=True):
     visited_inode_count: int
     estimated_inode_count: int
     estimated_seconds_left: float | None
+    copied_bytes: int | None = None  # Only in an initial sync.
+    estimated_bytes: int | None = None
+
+
+class DirectoryUsage(msgspec.Struct, frozen=True):
+    path: bytes
+    byte_count: int  # Of the whole subtree.
+
+
+class OwnerUsage(msgspec.Struct, frozen=True):
+    uid: int
+    byte_count: int
+    name: str | None = None  # From the user database of the host that runs the command.
+
+
+class Usage(msgspec.Struct, frozen=True):
+    """File data, with the directories and owners that have the most of it, largest first."""
+
+    byte_count: int = 0
+    directories: list[DirectoryUsage] = []
+    owners: list[OwnerUsage] = []
+
+
+class LinkUsage(msgspec.Struct, frozen=True, kw_only=True):
+    pending: Usage
+    sent: Usage
+    sent_interval_seconds: float
 
 
 class PointSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,6 +110,14 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     state: State
     point_id: int | None
     point_age_seconds: float | None
+    partial_point_age_seconds: float | None  # Of the last point, whether partial or complete.
+    pending_file_count: int | None
+    pending_bytes: int | None
+    pending_seconds_left: float | None
+    repository_bytes: int | None
+    link_usage: LinkUsage | None
+    unreachable_servers: list[str]  # Of the source.
+    certificate_seconds_left: float | None
     backlog_records: int | None
     resync_subtrees: list[bytes] | None
     flagged_subtrees: list[Subtree] | None  # `resync_subtrees` with their change counts.
@@ -86,6 +129,18 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     shards: list[ShardStatus]
     nodes: list[NodeStatus]
     recent_points: list[PointSummary]  # Newest first.
+
+
+def find_user_name(uid: int) -> str | None:
+    try:
+        return pwd.getpwuid(uid).pw_name
+    except KeyError:
+        return None
+
+
+def format_owner(uid: int) -> str:
+    name = find_user_name(uid)
+    return f"{name} (UID {uid})" if name else f"UID {uid}"
 
 
 def format_duration(seconds: float) -> str:

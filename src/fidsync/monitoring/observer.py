@@ -11,13 +11,19 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from fidsync.config import Config, NodeConfig
-from fidsync.errors import FidsyncError, UnreachableError
-from fidsync.monitoring.backup import BackupStatus, GetBackupStatus
-from fidsync.monitoring.model import NodeStatus
+from fidsync.config import Config, NodeConfig, TlsConfig
+from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
+from fidsync.monitoring.backup import (
+    BackupStatus,
+    GetBackupStatus,
+    ListPendingSubtrees,
+    advance_ages,
+)
+from fidsync.monitoring.model import NodeStatus, Subtree
 from fidsync.receiver.messages import GetReceiverStatus
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
+from fidsync.rpc.tls import read_expiry_time
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore
 from fidsync.sender.messages import GetSenderStatus
 from fidsync.sender.state import Controls, Publication, SourceState, WalkProgress
@@ -38,7 +44,7 @@ class ShardObservation(NamedTuple):
 class SourceObservation(NamedTuple):
     publication: Publication | None
     controls: Controls
-    inode_count: int = 0  # Read only during a walk.
+    totals: tuple[int, int] = (0, 0)  # Inodes and bytes. Read only during a sync.
 
 
 class Observation(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,6 +56,7 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     shards: list[ShardObservation | FidsyncError]
     nodes: list[NodeStatus]
     backup: BackupStatus | None
+    certificate_seconds_left: dict[str, float] = {}  # By site.
 
     @property
     def publication(self) -> Publication | None:
@@ -107,6 +114,13 @@ class Observer:
             return Client(listen_address or node.address, tls)
 
         self.source = None if local_node in config.receivers else open_source(config)
+        # A node watches its own site's certificate, and a command all those that its host has.
+        self._sites: dict[TlsConfig, str] = {}
+        if self.source:
+            self._sites[config.primary_tls] = "primary"
+        if local_node not in config.senders:
+            self._sites[config.backup_tls] = "backup"
+        self._subtree_probes: dict[str, Probe[list[Subtree] | None]] = {}
         self._state_probes: list[Probe[SourceObservation]] = []
         self._shard_probes: list[Probe[ShardObservation]] = []
         self._node_probes: dict[tuple[str, str], Probe[_NodeReply]] = {}
@@ -118,7 +132,9 @@ class Observer:
                 query = partial(_query_sender, connect_node(node), node.name)
                 self._node_probes[node.name, "sender"] = Probe(query)
         for node in config.receivers:
-            query = partial(_query_receiver, connect_node(node), node.name, point_count)
+            client, request = connect_node(node), GetBackupStatus(point_count, not local_node)
+            self._subtree_probes[node.name] = Probe(partial(client.call, ListPendingSubtrees()))
+            query = partial(_query_receiver, client, node.name, request)
             self._node_probes[node.name, "receiver"] = Probe(query)
 
     def observe_sites(self) -> Observation:
@@ -129,7 +145,7 @@ class Observer:
         shards = [probe.wait_for_result() for probe in self._shard_probes]
         replies = [_wait_for_node(*key, probe) for key, probe in self._node_probes.items()]
         backups = [
-            _advance_age(reply.backup, reply.reply_time) for reply in replies if reply.backup
+            advance_ages(reply.backup, reply.reply_time) for reply in replies if reply.backup
         ]
         return Observation(
             time_ns=time.time_ns(),
@@ -139,7 +155,25 @@ class Observer:
             nodes=[reply.node for reply in replies],
             # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
             backup=max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None),
+            certificate_seconds_left=self._check_certificates(),
         )
+
+    def list_pending_subtrees(self, observation: Observation) -> list[Subtree] | None:
+        """Ask the first receiver that answered in `observation`."""
+        for node in observation.nodes:
+            if node.role == "receiver" and node.is_reachable:
+                probe = self._subtree_probes[node.name]
+                probe.start_query()
+                subtrees = probe.wait_for_result()
+                return None if isinstance(subtrees, FidsyncError) else subtrees
+        return None
+
+    def _check_certificates(self) -> dict[str, float]:
+        seconds_left = {}
+        for tls, site in self._sites.items():
+            with contextlib.suppress(ConfigurationError):
+                seconds_left[site] = read_expiry_time(tls).timestamp() - time.time()
+        return seconds_left
 
 
 def _wait_for_node(name: str, role: str, probe: Probe[_NodeReply]) -> _NodeReply:
@@ -149,19 +183,13 @@ def _wait_for_node(name: str, role: str, probe: Probe[_NodeReply]) -> _NodeReply
     return reply
 
 
-def _advance_age(backup: BackupStatus, reply_time: float) -> BackupStatus:
-    if backup.point_age_seconds is None:
-        return backup
-    elapsed_seconds = time.monotonic() - reply_time
-    return replace(backup, point_age_seconds=backup.point_age_seconds + elapsed_seconds)
-
-
 def _query_state(source: Source, consumer: str) -> SourceObservation:
     state = SourceState(source, consumer)
     publication, controls = state.read_publication(), state.read_controls()
-    if publication and publication.walk:
-        with contextlib.suppress(UnreachableError):  # The count needs every shard.
-            return SourceObservation(publication, controls, source.count_inodes())
+    if publication and (publication.walk or not publication.recovery_point_id):
+        with contextlib.suppress(UnreachableError):  # The counts need every server.
+            totals = source.count_inodes(), source.count_bytes()
+            return SourceObservation(publication, controls, totals)
     return SourceObservation(publication, controls)
 
 
@@ -173,7 +201,6 @@ def _query_shard(shard: Shard, consumer: str) -> ShardObservation:
 
 def _query_sender(client: Client, name: str) -> _NodeReply:
     status = client.call(GetSenderStatus())
-
     node = NodeStatus(
         name=name,
         role="sender",
@@ -185,9 +212,9 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
     return _NodeReply(node)
 
 
-def _query_receiver(client: Client, name: str, point_count: int) -> _NodeReply:
+def _query_receiver(client: Client, name: str, request: GetBackupStatus) -> _NodeReply:
     node = NodeStatus(name=name, role="receiver", errors=client.call(GetReceiverStatus()).errors)
     try:
-        return _NodeReply(node, client.call(GetBackupStatus(point_count)), time.monotonic())
+        return _NodeReply(node, client.call(request), time.monotonic())
     except FidsyncError as error:
         return _NodeReply(replace(node, errors=list(dict.fromkeys([*node.errors, str(error)]))))

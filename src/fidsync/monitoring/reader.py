@@ -7,8 +7,8 @@ from pyroaring import BitMap64
 
 from fidsync.config import Config
 from fidsync.errors import FidsyncError
-from fidsync.monitoring.alerts import find_comparison_reason
-from fidsync.monitoring.model import State, Status, Subtree
+from fidsync.monitoring.alerts import find_comparison_reason, is_pending_above_cap
+from fidsync.monitoring.model import State, Status, Subtree, Usage, find_user_name
 from fidsync.monitoring.observer import Observation, Observer
 from fidsync.monitoring.status import evaluate_status
 from fidsync.monitoring.subtrees import (
@@ -40,8 +40,12 @@ class StatusReader:
             subtrees = self._list_subtrees(observation, status)
         except FidsyncError:
             subtrees = None
+        if usage := status.link_usage:
+            usage = replace(
+                usage, pending=_name_owners(usage.pending), sent=_name_owners(usage.sent)
+            )
         paths = None if subtrees is None else sorted({subtree.path for subtree in subtrees})
-        return replace(status, resync_subtrees=paths, flagged_subtrees=subtrees)
+        return replace(status, resync_subtrees=paths, flagged_subtrees=subtrees, link_usage=usage)
 
     def _list_subtrees(self, observation: Observation, status: Status) -> list[Subtree] | None:
         source = self._observer.source
@@ -58,7 +62,11 @@ class StatusReader:
             Subtree(subtree.path, None, is_recursive=True)
             for subtree in roll_up_paths(requested_paths, MAX_SUBTREE_COUNT // 2)
         ]
-        max_count = MAX_SUBTREE_COUNT - len(requested)
+        pending: list[Subtree] = []
+        if is_pending_above_cap(observation, self._config.replication.backlog_cap_records):
+            listed = self._observer.list_pending_subtrees(observation)
+            pending = [WHOLE_TREE] if listed is None else listed
+        max_count = MAX_SUBTREE_COUNT - len(requested) - len(pending)
         start_time = time.monotonic()
         if start_time > self._flag_expiry_time or len(self._flagged_subtrees) > max_count:
             self._flagged_subtrees = find_flagged_subtrees(
@@ -66,4 +74,9 @@ class StatusReader:
             )
             end_time = time.monotonic()
             self._flag_expiry_time = end_time + _FLAG_CACHE_TIME_FACTOR * (end_time - start_time)
-        return requested + self._flagged_subtrees
+        return requested + pending + self._flagged_subtrees
+
+
+def _name_owners(usage: Usage) -> Usage:
+    owners = [replace(owner, name=find_user_name(owner.uid)) for owner in usage.owners]
+    return replace(usage, owners=owners)

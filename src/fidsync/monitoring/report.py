@@ -2,12 +2,26 @@
 
 from collections.abc import Iterator
 
+from rich import filesize
 from rich.text import Text
 
-from fidsync.monitoring.model import NodeStatus, State, Status, SyncProgress, format_duration
+from fidsync.monitoring.model import (
+    NodeStatus,
+    State,
+    Status,
+    SyncProgress,
+    Usage,
+    format_duration,
+    format_owner,
+)
 from fidsync.text import escape_text
 
-_STATE_STYLES = {State.OK: "green", State.INITIAL_SYNC: "yellow", State.PAUSED: "yellow"}
+_STATE_STYLES = {
+    State.OK: "green",
+    State.INITIAL_SYNC: "yellow",
+    State.PAUSED: "yellow",
+    State.PROMOTED: "yellow",
+}
 
 
 def format_status(status: Status) -> Text:
@@ -23,12 +37,25 @@ def _generate_lines(status: Status) -> Iterator[tuple[str, str]]:
         yield "Alerts:", "bold"
     for alert in status.alerts:
         yield f"  {alert.name}: {alert.message}", "yellow"
+    if usage := status.link_usage:
+        interval = format_duration(usage.sent_interval_seconds)
+        yield from _generate_usage_lines("Most pending data", usage.pending)
+        yield from _generate_usage_lines(f"Most data sent in the last {interval}", usage.sent)
     if status.flagged_subtrees:
         yield "Flagged subtrees (changes, path):", "bold"
     for subtree in status.flagged_subtrees or []:
         count = "-" if subtree.change_count is None else f"{subtree.change_count:,}"
         suffix = " (recursive)" if subtree.is_recursive else ""
         yield f"{count:>15}  {escape_text(subtree.path)}{suffix}", ""
+
+
+def _generate_usage_lines(title: str, usage: Usage) -> Iterator[tuple[str, str]]:
+    rows = [(item.byte_count, escape_text(item.path)) for item in usage.directories]
+    rows += [(item.byte_count, f"owner {format_owner(item.uid)}") for item in usage.owners]
+    if rows:
+        yield f"{title}:", "bold"
+    for byte_count, name in rows:
+        yield f"{filesize.decimal(byte_count):>15} {byte_count / usage.byte_count:5.0%}  {name}", ""
 
 
 def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
@@ -38,14 +65,34 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
         age = format_duration(status.point_age_seconds)
         objective = format_duration(status.max_point_age_seconds)
         yield "Recovery point", f"{status.point_id}, {age} old (objective {objective})"
+    partial_age_seconds = status.partial_point_age_seconds
+    if partial_age_seconds is not None and partial_age_seconds != status.point_age_seconds:
+        yield "Partial point", f"{format_duration(partial_age_seconds)} old"
+    yield "Pending", _format_pending(status)
     yield "Backlog", _format_backlog(status)
     if status.sync_progress:
         yield "Progress", _format_progress(status.sync_progress)
     if status.max_bytes_per_second:
         yield "Bandwidth limit", f"{status.max_bytes_per_second / 1e6:g} MB/s"
+    if status.repository_bytes is not None:
+        yield "Repository", f"{filesize.decimal(status.repository_bytes)} before compression"
+    if status.unreachable_servers:
+        yield "Servers down", ", ".join(status.unreachable_servers)
     for role in ("sender", "receiver"):
         nodes = ", ".join(_format_node(node) for node in status.nodes if node.role == role)
         yield f"{role.title()}s", nodes or "none"
+
+
+def _format_pending(status: Status) -> str:
+    if not (file_count := status.pending_file_count):
+        return "unknown" if file_count is None else "nothing"
+    size = filesize.decimal(status.pending_bytes or 0)
+    noun = "file" if file_count == 1 else "files"
+    return f"{size} in {file_count:,} {noun}{_format_time_left(status.pending_seconds_left)}"
+
+
+def _format_time_left(seconds: float | None) -> str:
+    return "" if seconds is None else f", about {format_duration(seconds)} left"
 
 
 def _format_backlog(status: Status) -> str:
@@ -60,13 +107,14 @@ def _format_backlog(status: Status) -> str:
 
 
 def _format_progress(progress: SyncProgress) -> str:
-    text = (
-        f"{progress.reason}: {progress.visited_inode_count:,} of about "
-        f"{progress.estimated_inode_count:,} inodes"
-    )
-    if progress.estimated_seconds_left is not None:
-        text += f", about {format_duration(progress.estimated_seconds_left)} left"
-    return text
+    parts = []
+    if progress.copied_bytes is not None and progress.estimated_bytes:
+        sizes = map(filesize.decimal, (progress.copied_bytes, progress.estimated_bytes))
+        parts.append(" of about ".join(sizes))
+    if total_count := progress.estimated_inode_count:
+        parts.append(f"{progress.visited_inode_count:,} of about {total_count:,} inodes")
+    amounts = ", ".join(parts) or "copying file data"
+    return f"{progress.reason}: {amounts}{_format_time_left(progress.estimated_seconds_left)}"
 
 
 def _format_node(node: NodeStatus) -> str:

@@ -1,10 +1,11 @@
 """Derives the status from an observation. No I/O."""
 
-from fidsync.config import Config
-from fidsync.errors import FidsyncError
+from fidsync.config import Config, LustreConfig
+from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
-from fidsync.monitoring.model import AlertName, ShardStatus, State, Status, SyncProgress
+from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
+from fidsync.monitoring.progress import estimate_progress
 
 
 def evaluate_status(observation: Observation, config: Config) -> Status:
@@ -26,15 +27,25 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
     ]
     backlogs = [shard.backlog_records for shard in shards if shard.backlog_records is not None]
     alerts = list_alerts(observation, config, age_seconds, shards)
+    alert_names = {alert.name for alert in alerts}
+    is_running = alert_names.isdisjoint({AlertName.REPLICATION_STOPPED, AlertName.PAUSED})
     return Status(
-        state=_select_state(observation, {alert.name for alert in alerts}),
+        state=_select_state(observation, alert_names),
         point_id=point_id,
         point_age_seconds=age_seconds if point_id else None,
+        partial_point_age_seconds=_get_partial_age(observation),
+        pending_file_count=backup.pending.file_count if backup else None,
+        pending_bytes=backup.pending.byte_count if backup else None,
+        pending_seconds_left=backup.pending.seconds_left if backup and is_running else None,
+        repository_bytes=backup.repository_bytes if backup else None,
+        link_usage=backup.link_usage if backup else None,
+        unreachable_servers=_list_unreachable_servers(observation, config),
+        certificate_seconds_left=min(observation.certificate_seconds_left.values(), default=None),
         backlog_records=sum(backlogs) if backlogs and len(backlogs) == len(shards) else None,
         resync_subtrees=None,
         flagged_subtrees=None,
         alerts=alerts,
-        sync_progress=_estimate_progress(observation),
+        sync_progress=estimate_progress(observation),
         max_point_age_seconds=config.monitoring.max_point_age_seconds,
         backlog_cap_records=cap,
         max_bytes_per_second=source.controls.max_bytes_per_second if source else None,
@@ -44,7 +55,31 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
     )
 
 
+def _get_partial_age(observation: Observation) -> float | None:
+    if observation.backup:
+        return observation.backup.partial_point_age_seconds
+    publication = observation.publication
+    return max(0, observation.time_ns - publication.cut_time_ns) / 1e9 if publication else None
+
+
+def _list_unreachable_servers(observation: Observation, config: Config) -> list[str]:
+    """Metadata servers are queried. The storage servers are those that the last cut omitted."""
+    source = config.source
+    names = [
+        f"MDT{index:04x}"
+        if isinstance(source, LustreConfig)
+        else source.metadata_servers[index].name
+        for index, shard in enumerate(observation.shards)
+        if isinstance(shard, UnreachableError)
+    ]
+    return names + (observation.backup.pending.unavailable_servers if observation.backup else [])
+
+
 def _select_state(observation: Observation, alert_names: set[AlertName]) -> State:
+    if AlertName.POINT_DAMAGED in alert_names:
+        return State.DAMAGED
+    if observation.backup and observation.backup.is_promoted:
+        return State.PROMOTED
     if (
         AlertName.BACKLOG_CAP_EXCEEDED in alert_names
         or find_comparison_reason(observation)
@@ -88,19 +123,3 @@ def _evaluate_shard(
         flag_count=sum(flag_range.end > published_index for flag_range in shard.flag_ranges),
         seconds_until_cap=seconds_until_cap,
     )
-
-
-def _estimate_progress(observation: Observation) -> SyncProgress | None:
-    if not (walk := observation.walk):
-        return None
-    visited_count = walk.visited_inode_count
-    found_count = visited_count + walk.pending_inode_count + walk.pending_directory_count
-    # The size of a requested subtree is unknown.
-    is_whole_tree = is_initial_sync(observation) or find_comparison_reason(observation)
-    source_count = observation.source.inode_count if observation.source and is_whole_tree else 0
-    total_count = max(found_count, source_count)
-    seconds_left = None
-    if visited_count and source_count:
-        elapsed_seconds = max(0, observation.time_ns - walk.start_time_ns) / 1e9
-        seconds_left = elapsed_seconds * (total_count - visited_count) / visited_count
-    return SyncProgress(walk.reason, visited_count, total_count, seconds_left)

@@ -12,11 +12,12 @@ const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-
 const formatDateTime = (seconds) => new Date(seconds * 1000).toLocaleString("sv");
 
 function formatBytes(bytes) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
-  return `${roundValue(bytes / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+  const exponent = Math.min(5, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
+  return `${roundValue(bytes / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
 }
 
 function formatDuration(seconds) {
+  if (seconds >= 172800) return `${roundValue(seconds / 86400)} d`;
   if (seconds >= 7200) return `${roundValue(seconds / 3600)} h`;
   return seconds >= 120 ? `${roundValue(seconds / 60)} min` : `${Number(seconds.toFixed(1))} s`;
 }
@@ -92,11 +93,49 @@ function createMeter(value, max) {
   return Object.assign(createElement("meter"), { max, value, low: max / 2, high: max * 0.75, optimum: 0 });
 }
 
+function renderSummary(status) {
+  const formatKnown = (value, formatValue) => (value === null ? "unknown" : formatValue(value));
+  const formatTimeLeft = (seconds) => (seconds ? `, about ${formatDuration(seconds)} left` : "");
+  const formatPending = (count) =>
+    `${formatBytes(status.pending_bytes)} in ${formatCount(count)} ${count === 1 ? "file" : "files"}` +
+    formatTimeLeft(status.pending_seconds_left);
+  const fields = {
+    "Last point, complete or partial": formatKnown(status.partial_point_age_seconds, (age) => `${formatDuration(age)} old`),
+    Pending: formatKnown(status.pending_file_count, (count) => (count ? formatPending(count) : "nothing")),
+    "Repository, before compression": formatKnown(status.repository_bytes, formatBytes),
+    "Source servers down": status.unreachable_servers.join(", ") || "none",
+  };
+  const progress = status.sync_progress;
+  if (progress) {
+    const amounts = progress.estimated_bytes
+      ? `${formatBytes(progress.copied_bytes)} of ${formatBytes(progress.estimated_bytes)}`
+      : `${formatCount(progress.visited_inode_count)} of ${formatCount(progress.estimated_inode_count)} inodes`;
+    fields[`Progress: ${progress.reason}`] = amounts + formatTimeLeft(progress.estimated_seconds_left);
+  }
+  document.querySelector("#summary").replaceChildren(
+    ...Object.entries(fields).map(([name, text]) => createElement("div", createElement("dt", name), createElement("dd", text))),
+  );
+}
+
+function renderUsage(id, usage) {
+  const formatOwner = ({ name, uid }) => `owner ${name ? `${name} (UID ${uid})` : `UID ${uid}`}`;
+  renderTable(id, usage && [...usage.directories, ...usage.owners], (item) => [
+    item.path ?? formatOwner(item),
+    Object.assign(createElement("progress"), { max: usage.byte_count, value: item.byte_count }),
+    formatBytes(item.byte_count),
+  ]);
+}
+
 function renderStatus(status, samples) {
   renderState(status.state, `Updated ${formatTime(samples.at(-1).time)}`);
   document.querySelector("#alerts").replaceChildren(
     ...status.alerts.map(({ name, message }) => createElement("li", createElement("b", name), `: ${message}`)),
   );
+  renderSummary(status);
+  const usage = status.link_usage;
+  renderUsage("pending", usage?.pending);
+  renderUsage("sent", usage?.sent);
+  document.querySelector("#sent_interval").textContent = usage && `in the last ${formatDuration(usage.sent_interval_seconds)}`;
   renderChart("point_age_seconds", samples, formatDuration, status.max_point_age_seconds);
   renderChart("records_per_second", samples, (rate) => `${compactFormat.format(rate)}/s`);
   renderChart("bytes_per_second", samples, (rate) => `${formatBytes(rate)}/s`);

@@ -1,0 +1,58 @@
+"""Runs an expensive query for a bounded share of the time, however often it is requested."""
+
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from fidsync.errors import FidsyncError
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_TIME_FRACTION = 0.05
+_BURST_SECONDS = 20.0  # Idle time that is credited, so that occasional commands get a fresh result.
+_BACKGROUND_INTERVAL_SECONDS = 30.0
+_WAIT_SECONDS = 2.0  # Well below the timeout of a status request.
+
+
+class CachedQuery(Generic[T]):
+    """Thread-safe. The result is None before the first query has ended, and after a failed one."""
+
+    def __init__(self, query: Callable[[], T]) -> None:
+        self._query = query
+        self._result: T | None = None
+        self._version: int | None = None
+        self._start_time = self._next_allowed_time = -math.inf
+        self._is_idle = threading.Event()
+        self._is_idle.set()
+        self._lock = threading.Lock()
+
+    def get_result(self, version: int, is_interactive: bool) -> T | None:
+        """Start a query if `version` has changed. Only an interactive caller waits for it."""
+        with self._lock:
+            now = time.monotonic()
+            is_due = is_interactive or now - self._start_time > _BACKGROUND_INTERVAL_SECONDS
+            is_allowed = self._is_idle.is_set() and now >= self._next_allowed_time
+            if is_due and is_allowed and (version != self._version or self._result is None):
+                self._version, self._start_time = version, now
+                self._is_idle.clear()
+                threading.Thread(target=self._run_query, daemon=True).start()
+        if is_interactive:
+            self._is_idle.wait(_WAIT_SECONDS)
+        return self._result
+
+    def _run_query(self) -> None:
+        result = None
+        try:
+            result = self._query()
+        except FidsyncError as error:
+            logger.info("status query failed", extra={"error": str(error)})
+        finally:
+            cost_seconds = (time.monotonic() - self._start_time) / _TIME_FRACTION
+            credit_start_time = max(self._next_allowed_time, self._start_time - _BURST_SECONDS)
+            self._result, self._next_allowed_time = result, credit_start_time + cost_seconds
+            self._is_idle.set()
