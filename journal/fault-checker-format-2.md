@@ -1,0 +1,58 @@
+# Checking partial points, backfill and damage
+
+## Problem
+
+The checker of 0.1 read each point once, through the product's query code, and knew only complete
+points. With backfill, a point changes after its publication, rows arrive out of point order, and a
+wrong order of versions would be the same mistake in the writer and the reader. A cluster also cannot
+reproduce an interleaving. The model that extended the checker wrote none of the product code.
+
+## Decisions
+
+**A second reading of the tables.** `tables.py` resolves versions in plain Python from whole Parquet
+files. That is too slow beside a background load, where the product's `View` remains the reader.
+
+**Omissions mask the model.** The reader marks each path as exact, pending, excluded or damaged, and
+the same marks are applied to the model's states before the comparison of 0.1. Separate checks then
+judge whether each mark is allowed: none pending in a complete point, excluded only by a rule, damaged
+only after a fault destroyed every copy.
+
+**The real coordinator in the property test.** Calling `replicate_window` and `BackfillJob` directly
+would have left out clears, snapshots, the supervision of jobs and `sync`, and so rules 4 and 11. The
+test instead runs `Coordinator` as coroutines on a virtual clock. A seed of 80 steps costs about 4 s of
+CPU, nearly all of it in Polars calls and in reading points again. There is no shrinking.
+
+**Scripts for planted bugs.** The first version searched random seeds for each bug. On a busy 2-core
+machine, rule 1 took 46 s, rule 5 took 27 s, and rules 4 and 6 were not found in 60 s. Short scripts
+now reach each situation, and also run without a bug as a control. This shows that the few seeds of
+`make test` would miss a rare bug; run hundreds after a change to windows or backfill.
+
+**Replaced bug.** The source now lists the files whose data changed, so ignoring only its open files
+should be harmless. The planted bug ignores both lists.
+
+**Changed limits.** The snapshot bound rose by one, for the job's snapshot. Lost records no longer
+excuse a read of the idle subtree; the repair of a lost object that held its rows does.
+
+## Product bugs found
+
+| Found by | Bug |
+|---|---|
+| Seed 1 of the simulation, without faults | A small file that was to be replaced whole had no lookup. If the budget then deferred it, its old extents stayed live beside the new one, in a complete point. |
+
+## Mistakes in the checker
+
+- The idle subtree was seconds old, so a stopped storage server rightly made its files pending, which
+  counted as a rescan. It now has the times of the previous day.
+- The simulated client aborted an action at a write to a stopped server, and later created the same
+  name twice. It now skips only that write.
+
+## The 73 s of release 0.1
+
+That figure is the maximum point age of seeds 12300 to 12303 on MinIO, while two other campaigns
+shared the machine and its disk. Seed 12300 alone, on 0.1 with a directory repository, had a maximum of
+8.4 s in 20 faults. The age includes the faults themselves; 40% of the rounds are followed by the next
+without a recovery; and 0.1 published no point during a walk, which trials limit to as few as 60 inodes
+per window. A walk of that size takes about 20 windows, and a window takes 3 s on a saturated machine:
+initial sync took 66 s in one trial of 0.2 under those conditions. So the likely cause is a walk on a
+contended host. The histories of that run were not kept, and this is not proved. The report now
+describes its longest intervals, and gives the time from the end of faults separately.
