@@ -25,3 +25,11 @@ each mount.
 
 Two lower layers with the same UUID, here null, make the kernel ignore stored handles. `index=on`,
 which keeps hard links together on a copy, depends on those handles and therefore stays off.
+
+## All points in one mount
+
+A pin would keep every object of one manifest for the months that this mount runs, and renewing it
+for each manifest would write to the repository every second. The mount takes no pin, and repeats a
+failed read on the newest manifest. Cached entries and blocks are keyed by point, so they survive.
+
+FIDs cannot be its inode numbers: `diff` would take two versions of a file for the same file.

@@ -80,3 +80,37 @@ CPU times are for 103,931 entries on the shared development machine.
 | 1,000 rows per `INSERT` in place of `executemany` | 0.29-0.37 s to 0.17-0.22 s of serial time | Yes, as 199 rows for older SQLite |
 | `diff` finds paths from two scans of the entries, without the inode table | 0.24-0.27 s to 0.20-0.25 s per point | No. Only an index by child would stop it from growing with the tree. |
 | `verify --against-source` compares in processes in place of 8 threads, and checks the tree beside the scrub | 31-42 s for 1.2 million files to 8.2 s for a million, on two different large machines | Yes |
+
+## A mirror that another program has modified
+
+Release 0.1 trusted its index. After an edit in the mirror, a later append wrote only the new chunk,
+and a directory renamed onto a foreign name was deleted with the staging directory. Both ended with
+"The mirror equals point 3". Only the last option was built.
+
+| Option | Objection |
+|---|---|
+| Hash the bytes that an update keeps | An append to a file of 1 TB, or its rename, reads 1 TB. |
+| Compare size and modification time with the base | `cp -p` and `touch -r` defeat it. |
+| One time per mirror, at which its last update ended | Misses an edit that an unrelated update follows. |
+| A signature per inode: number, mode, size and both times | One `lstat` and one index row per inode. A crash during a patch costs a copy of that file. |
+
+A rename or unlink changes the change time, so the detach step checks and renews the signature. A
+directory with another signature is listed against the index, which also finds foreign names.
+
+The mirror now takes the hold that was rejected above. Without it, an update that outlasts
+`keep_all_seconds` loses its base, and every later update is a full comparison.
+
+## Adding files to a directory in use
+
+Teaching the five steps to skip existing names was rejected: they are idempotent because they replace
+what they find, and after a crash they could not tell their own incomplete file from a user's. So
+`--skip-existing` restores the absent names into the staging directory, and then links them into
+place. `--deleted-since` is one such restore per point, newest first. A single restore of the oldest
+point would miss files created later, and would restore old versions and renamed files.
+
+## Damage
+
+A lost `entries` run of three rows makes every name between its first and last key uncertain. The
+parent index confirms most of them: if a live inode has exactly as many index rows as links, none is
+stale. The first mirror refused any damaged point, also one whose update it had begun, and a test
+found it stuck between two points. It now finishes that update and refuses only to start one.
