@@ -164,6 +164,8 @@ def test_lost_run_costs_only_its_paths(
     if table is INODES:
         model.unlink("run")
     assert_trees_equal(tmp_path / "output", model.describe_tree())
+    if table is not CHUNKS:
+        assert "damaged" in run_command("ls", "/run", expected_exit_code=3).stderr
     assert "damaged" in run_command(*mirror_arguments, expected_exit_code=3).stderr
     # Only the loss of `chunks` rows is found after the mirror has begun its update.
     assert_trees_equal(tmp_path / "mirror", model.describe_tree() if table is CHUNKS else old_tree)

@@ -165,6 +165,8 @@ def test_restore_at_a_relative_time_resumes(model, run_command, tmp_path, monkey
     model.publish(time_ns=time.time_ns() - 30 * 10**9)
     with pytest.raises(DestinationError, match="interrupted restore"):
         run_command("restore", "--at", "2s ago", tmp_path / "output")
+    with pytest.raises(DestinationError, match="incomplete files"):
+        run_command(*arguments, "--skip-existing")
     run_command(*arguments)
     assert_trees_equal(tmp_path / "output", expected)
 

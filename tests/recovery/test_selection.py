@@ -85,16 +85,22 @@ def test_deleted_files_come_from_their_last_points(model, run_command, output):
     model.publish(time_ns=100 * 10**9)
     model.pending[model.resolve_path("ocean/run/b.nc")] = 1
     model.unlink("ocean/short-lived.nc")
+    model.pending[model.add_file("ocean/never-sent.nc")] = 1
     model.publish(time_ns=101 * 10**9)
-    for path in ["ocean/run/b.nc", "ocean/run/c.txt", "ocean/run", "ice/e.nc"]:
+    for path in [
+        "ocean/run/b.nc",
+        "ocean/run/c.txt",
+        "ocean/run",
+        "ice/e.nc",
+        "ocean/never-sent.nc",
+    ]:
         model.unlink(path)
     model.pending.clear()
     model.rename("ocean/a.nc", "ice/renamed.nc")
     model.add_file("ocean/replaced.nc")
     model.publish(time_ns=102 * 10**9)
-    run_command(
-        "restore", "--path=/ocean", "--include=*.nc", "--deleted-since=1970-01-01T00:01Z", output
-    )
+    options = ["--path=/ocean", "--include=*.nc", "--deleted-since=1970-01-01T00:01Z"]
+    assert "never-sent.nc" in run_command("restore", *options, output, expected_exit_code=3).stderr
     assert read_files(output) == {"run/b.nc": "the last version", "short-lived.nc": "short"}
 
 

@@ -20,7 +20,8 @@ from fidsync.cli.recovery_options import (
     open_repository,
     warn_of_paths,
 )
-from fidsync.recovery.point import Entry, Omission, PointTree
+from fidsync.recovery.point import Entry, Omission
+from fidsync.recovery.salvage import SalvagingTree, iterate_directory
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.times import to_datetime
 from fidsync.recovery.tree import Inode
@@ -38,27 +39,30 @@ def run_command(
 ) -> None:
     """List a directory, or one file, of the newest point in which it is exact."""
     repository, source_path = open_repository(config_path, url), os.fsencode(path)
-    damaged_names = []
-
-    def list_inodes(tree: PointTree, root: Entry) -> Iterator[tuple[bytes, Inode]]:
-        is_directory = root.inode and stat.S_ISDIR(root.inode.mode)
-        if is_directory and tree.find_damaged_listings(BitMap64([root.fid])):
-            damaged_names.append(b".")
-        for entry in tree.list_directory(root.fid) if is_directory else [root]:
-            if entry.omission:
-                damaged_names.append(entry.name)
-            if entry.inode:
-                yield entry.name, entry.inode
-
     with repository.pin_manifest() as manifest:
         selector = PointSelector(point_id, time_text)
         view = selector.open_view(repository, manifest, [source_path], print_warning)
-        tree = PointTree(view, applies_rules=False)
-        entries = list_inodes(tree, tree.resolve_path(source_path))
-        (_print_json_array if as_json else _print_lines)(entries)
+        tree = SalvagingTree(repository, view, applies_rules=False)
+        root = tree.run_query(lambda current: current.resolve_path(source_path))
+        damaged_names: list[bytes] = []
+        (_print_json_array if as_json else _print_lines)(_list_inodes(tree, root, damaged_names))
     warn_of_paths(Omission.DAMAGED, damaged_names)
     if damaged_names:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _list_inodes(
+    tree: SalvagingTree, root: Entry, damaged_names: list[bytes]
+) -> Iterator[tuple[bytes, Inode]]:
+    is_directory = root.inode and stat.S_ISDIR(root.inode.mode)
+    for entry in iterate_directory(tree.run_query, root.fid) if is_directory else [root]:
+        if entry.omission:
+            damaged_names.append(entry.name)
+        if entry.inode:
+            yield entry.name, entry.inode
+    fids = BitMap64([root.fid])
+    if is_directory and tree.run_query(lambda current: current.find_damaged_listings(fids)):
+        damaged_names.append(b".")
 
 
 def _print_json_array(entries: Iterator[tuple[bytes, Inode]]) -> None:

@@ -76,9 +76,9 @@ def run_command(
         if overlay_directory:
             base = prepare_overlay(repository, manifest, overlay_directory, selector)
             selector = PointSelector(base.point_id, allows_pending=True)
-            note = (
-                f" Writes go to {overlay_directory}; the hold {base.hold_label} retains the point."
-            )
+            note = f" Writes go to {overlay_directory}"
+            is_held = base.hold_label in repository.chain.read_newest().holds
+            note += f"; the hold {base.hold_label} retains the point." if is_held else "."
         view = selector.open_view(repository, manifest, [b"/"], print_warning)
         subject = f"point {view.point_id}"
         if overlay_directory:

@@ -3,19 +3,17 @@
 import itertools
 import os
 import threading
-from collections.abc import Iterator
 
 import cachetools
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.recovery.point import Entry, Omission, OmittedError, PointTree
+from fidsync.recovery.point import Entry, OmittedError, PointTree
 from fidsync.recovery.reader import assemble_block, read_extents
 from fidsync.repository.format.packs import SHARED_FRAME_BYTES
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import Store
-from fidsync.text import escape_text
 
 _CACHED_ENTRY_COUNT = 200_000
 _BLOCK_CACHE_BYTES = 256 << 20
@@ -44,20 +42,13 @@ class PointCache:
                 path, _, name = path.rpartition("/")
                 names.append(name)
             entry = self._entries.get((point_id, path))
-        entry = entry or self._add_entry(tree, "", tree.resolve_path(b"/"))
+        entry = entry or self.add_entry(point_id, "", tree.resolve_path(b"/"))
         for name in reversed(names):
             path = f"{path}/{name}"
             if (entry := tree.lookup_entry(entry, os.fsencode(name))) is None:
                 return None
-            self._add_entry(tree, path, entry)
+            self.add_entry(point_id, path, entry)
         return entry
-
-    def list_directory(self, tree: PointTree, path: str, fid: int, start: bytes) -> Iterator[Entry]:
-        """Yield the entries from the name `start` on. A `stat` of each often follows."""
-        for entry in tree.list_directory(fid, start):
-            yield self._add_entry(tree, f"{path.rstrip('/')}/{os.fsdecode(entry.name)}", entry)
-        if tree.find_damaged_listings(BitMap64([fid])):
-            raise OmittedError(f"the listing of {escape_text(path)} is {Omission.DAMAGED}")
 
     def read_data(self, tree: PointTree, fid: int, offset: int, end: int) -> bytes:
         parts = []
@@ -69,9 +60,9 @@ class PointCache:
             offset += length
         return b"".join(parts)
 
-    def _add_entry(self, tree: PointTree, path: str, entry: Entry) -> Entry:
+    def add_entry(self, point_id: int, path: str, entry: Entry) -> Entry:
         with self._lock:
-            self._entries[tree.point.point_id, path] = entry
+            self._entries[point_id, path] = entry
         return entry
 
     def _read_block(self, tree: PointTree, fid: int, offset: int) -> bytes:

@@ -81,6 +81,7 @@ def _list_deleted_paths(restore: Restore, points: list[Point]) -> Iterator[tuple
             fids_by_point[point_ids[count - 1]].add(fid)
 
     pending_fids, found_fids = BitMap64(), BitMap64()
+    pending_paths: dict[tuple[int, bytes], int] = {}  # FID and path to the last point ID.
     for point in reversed(points):
         if not (candidates := (fids_by_point[point.point_id] | pending_fids) - found_fids):
             continue
@@ -98,10 +99,18 @@ def _list_deleted_paths(restore: Restore, points: list[Point]) -> Iterator[tuple
             rows = rows.filter(rules.match_entries(rows))
         # An earlier point may have an older version of a pending file.
         pending_fids = to_bitmap(rows.filter(omission=Omission.PENDING.value)["fid"])
+        for row in rows.filter(is_in_bitmap(pending_fids))["parent_fid", "name", "fid"].rows():
+            pending_paths.setdefault((row[2], paths[row]), point.point_id)
         rows = rows.filter(~is_in_bitmap(pending_fids))
         found_fids |= to_bitmap(rows["fid"])
         if rows.height:
             yield point.point_id, [paths[row] for row in rows["parent_fid", "name", "fid"].rows()]
+
+    unavailable_paths = defaultdict(list)  # Their restore reports them as pending.
+    for (fid, path), point_id in pending_paths.items():
+        if fid not in found_fids:
+            unavailable_paths[point_id].append(path)
+    yield from unavailable_paths.items()
 
 
 def _scan_deletions(view: View, directory_fids: BitMap64) -> Iterator[tuple[int, int]]:

@@ -1,5 +1,6 @@
 """The changes between two recovery points."""
 
+import operator
 import stat
 from collections.abc import Iterator
 from typing import Literal
@@ -78,7 +79,10 @@ def _compare_links(
 
 def _compare_inodes(old: Inode, new: Inode) -> Literal["modified", "attributes"] | None:
     is_directory = stat.S_ISDIR(new.mode)
-    if not is_directory and (old.size, old.data_version) != (new.size, new.data_version):
+    get_version = operator.attrgetter(
+        "size", "mtime_ns" if old.is_excluded or new.is_excluded else "data_version"
+    )
+    if not is_directory and get_version(old) != get_version(new):
         return "modified"
     # The time of a directory changes with its entries, which are listed themselves.
     fields = ["mode", "uid", "gid", "xattrs", *([] if is_directory else ["mtime_ns"])]

@@ -11,14 +11,14 @@ from contextlib import contextmanager
 from typing import Any, TypeVar
 
 import mfusepy
+from pyroaring import BitMap64
 
 from fidsync.errors import FidsyncError
 from fidsync.recovery.access import ACCESS_ACL, DEFAULT_ACL, limit_mode_without_acls
 from fidsync.recovery.cache import PointCache
-from fidsync.recovery.point import Entry, OmittedError, PointTree
-from fidsync.recovery.salvage import call_despite_losses
+from fidsync.recovery.point import Entry, Omission, OmittedError, PointTree
+from fidsync.recovery.salvage import SalvagingTree, iterate_directory
 from fidsync.recovery.tree import Inode
-from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store
@@ -170,18 +170,16 @@ class FileSystem(abc.ABC):
         return entry.get_inode()
 
     def _list_children(self, path: str) -> Iterator[Entry]:
-        fid, start = self._resolve_path(path).get_inode().fid, b""
-        listing: tuple[PointTree, Iterator[Entry]] | None = None
-
-        def read_next(tree: PointTree, point_path: str) -> Entry | None:
-            nonlocal listing
-            if listing is None or listing[0] is not tree:
-                listing = tree, self._cache.list_directory(tree, point_path, fid, start)
-            return next(listing[1], None)
-
-        while entry := self._query_point(path, read_next):
-            yield entry
-            start = entry.name + b"\0"
+        fid = self._resolve_path(path).get_inode().fid
+        point_id, prefix = self._query_point(path, lambda tree, path: (tree.point.point_id, path))
+        for entry in iterate_directory(
+            lambda query: self._query_point(path, lambda tree, _: query(tree)), fid
+        ):
+            # A batch costs little more than one entry, and a `stat` of each often follows.
+            entry_path = os.path.join(prefix, os.fsdecode(entry.name))
+            yield self._cache.add_entry(point_id, entry_path, entry)
+        if self._query_point(path, lambda tree, _: tree.find_damaged_listings(BitMap64([fid]))):
+            raise OmittedError(f"the listing of {escape_text(path)} is {Omission.DAMAGED}")
 
     def _list_directory(self, path: str) -> Iterator[DirectoryEntry]:
         with _translate_errors():
@@ -200,21 +198,15 @@ class PointFileSystem(FileSystem):
 
     def __init__(self, repository: Repository, view: View, on_mounted: Callable[[], None]) -> None:
         super().__init__(repository.store, on_mounted)
-        self._repository = repository
-        self._tree = PointTree(view)
+        self._tree = SalvagingTree(repository, view)
+        self._entry_count = view.point.entry_count
         self._resolve_path("/").get_inode()
         timeouts = ["attr_timeout", "entry_timeout", "negative_timeout"]
         self.mount_options = dict.fromkeys(timeouts, 86400)  # A point never changes.
         self.mount_options["fsname"] = f"fidsync-point-{view.point_id}"
 
     def statfs(self, path: str) -> dict[str, int]:
-        return super().statfs(path) | {"f_files": self._tree.point.entry_count + 1}
+        return super().statfs(path) | {"f_files": self._entry_count + 1}
 
     def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
-        def run_query(manifest: Manifest) -> T:
-            if not manifest.lost_keys <= self._tree.view.manifest.lost_keys:
-                self._tree = PointTree(self._repository.open_view(manifest, view.point_id))
-            return query(self._tree, path)
-
-        view = self._tree.view
-        return call_despite_losses(self._repository.catalog, view.manifest, run_query)
+        return self._tree.run_query(lambda tree: query(tree, path))

@@ -21,13 +21,13 @@ from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.filesystem import FileSystem, PointFileSystem
+from fidsync.recovery.holds import hold_point
 from fidsync.recovery.point import PointTree
 from fidsync.recovery.progress import ignore_warning
 from fidsync.recovery.selector import PointSelector
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import StoreError
 
 # This is the documented default. Unless it is given, libfuse 3.12 to 3.14 print a warning.
 _THREAD_OPTIONS = {"max_idle_threads": 10} if mfusepy.fuse_version_major >= 3 else {}
@@ -132,10 +132,7 @@ def prepare_overlay(
             f"--writable {directory} holds changes to point {base.point_id} of repository "
             f"{base.repository_id}; select that point, or choose an empty directory"
         )
-    try:
-        repository.add_hold(base.hold_label, base.point_id)
-    except StoreError as error:  # A read-only or full repository must stay usable.
-        logger.warning("cannot hold the point of the overlay", extra={"error": str(error)})
+    hold_point(repository, manifest, base.hold_label, base.point_id, logger.warning)
     return base
 
 

@@ -45,6 +45,8 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum
 from fidsync.text import escape_text
 
+_INDEX_NAME = "index.sqlite"
+
 
 class _Marker(msgspec.Struct):
     """Replaces the index while the staging directory is removed and the root gets its times."""
@@ -98,6 +100,10 @@ class Restore:
         """Restore the names that the directory `path` lacks. Modify no inode that it has."""
         tree = self._open_tree_for_new_directory(path)
         with lock_destination(resolve_local_path(path)) as existing:
+            if (existing.staging_path / _INDEX_NAME).exists():
+                raise DestinationError(
+                    f"{path} has incomplete files of an interrupted restore; repeat that command"
+                )
             with (
                 existing.open_private_staging() as staging_path,
                 lock_destination(staging_path / "tree") as destination,
@@ -130,7 +136,7 @@ class Restore:
     def _restore_tree(
         self, destination: Destination, tree: PointTree | None, existing: Destination | None
     ) -> Report:
-        index_path = destination.staging_path / "index.sqlite"
+        index_path = destination.staging_path / _INDEX_NAME
         marker = _load_marker(destination)
         if state := marker.state if marker else read_saved_state(index_path):
             tree = self._open_tree(

@@ -6,6 +6,7 @@ on the newest one.
 
 import errno
 import functools
+import itertools
 import stat
 import threading
 import time
@@ -13,13 +14,14 @@ from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.errors import FidsyncError
 from fidsync.recovery.filesystem import FileSystem
-from fidsync.recovery.point import Entry, OmittedError, PointTree
+from fidsync.recovery.point import Entry, PointTree
+from fidsync.recovery.salvage import SalvagingTree
 from fidsync.recovery.times import format_time
 from fidsync.recovery.tree import Inode
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 LATEST_NAME = "latest"
 
@@ -46,6 +48,9 @@ class _Timeline:
                 self.point_ids[_format_name(self.time_ns)] = point.point_id
         self.open_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: PointTree(repository.open_view(manifest, point_id))
+        )
+        self.open_salvaging_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
+            lambda point_id: SalvagingTree(repository, repository.open_view(manifest, point_id))
         )
 
 
@@ -74,17 +79,17 @@ class TimelineFileSystem(FileSystem):
 
     def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
         name, _, point_path = path[1:].partition("/")
-        timeline, attempt_count = self._get_timeline(), 0
-        while name in timeline.point_ids:
+        timeline = self._get_timeline()
+        for attempt_count in itertools.count(1):
+            if (point_id := timeline.point_ids.get(name)) is None:
+                break
             try:
-                return query(timeline.open_tree(timeline.point_ids[name]), f"/{point_path}")
-            except FidsyncError as error:
-                attempt_count += 1
-                if isinstance(error, OmittedError) or attempt_count == _MAX_ATTEMPT_COUNT:
-                    raise
+                return query(timeline.open_tree(point_id), f"/{point_path}")
+            except LOSS_ERRORS:
                 failed, timeline = timeline, self._get_timeline(max_age_seconds=0)
-                if timeline is failed:
-                    raise
+            if timeline is failed or attempt_count == _MAX_ATTEMPT_COUNT:  # Lost, not collected.
+                tree = failed.open_salvaging_tree(point_id)
+                return tree.run_query(lambda current: query(current, f"/{point_path}"))
         raise OSError(errno.ENOENT, path)
 
     def _get_inode_number(self, path: str, fid: int) -> int:

@@ -68,6 +68,10 @@ def write_files(task: EntryTask) -> TaskResult:
 
         writer = FileWriter(update, directories)
         inodes = tree.read_inodes(BitMap64(itertools.chain(added_links, kept_links)))
+        # Only `fidsync exclude` gives an empty file. Path rules leave no included link.
+        lacks_data = pl.col("data_version").is_null() & ~is_in_bitmap(tree.point.excluded_fids)
+        reason = pl.when(lacks_data).then(pl.lit("without data in the backup"))
+        inodes = inodes.with_columns(pl.col("omission").fill_null(reason))
         for fid, omission in inodes.filter(~IS_AVAILABLE)["fid", "omission"].iter_rows():
             writer.discard_links(added_links[fid] + kept_links[fid], omission)
         inodes = inodes.filter(IS_AVAILABLE)
@@ -102,7 +106,7 @@ def write_range(task: RangeTask) -> TaskResult:
         content = load_contents(store, rows, is_in_base(update) & (not task.is_new))[task.fid]
         try:
             with closing_descriptor(open_file(directories, links[0])) as descriptor:
-                if not task.is_new:
+                if update.base:  # An update that release 0.1 began has no signatures.
                     discard_stale_data(descriptor, task.start, task.end, content)
                 write_content(descriptor, task.end, content)
         except CorruptDataError:

@@ -153,9 +153,8 @@ class _SelectionPlanner:
         parent_fids = self._existing_fids & to_bitmap(rows["parent_fid"])
         for row in rows.filter(is_in_bitmap(parent_fids, "parent_fid")).iter_rows():
             row_index, parent_fid, name, fid, is_directory = row
-            parent = existing.open_directory(parent_fid)
             try:
-                mode = os.lstat(name, dir_fd=parent).st_mode
+                mode = os.lstat(name, dir_fd=existing.open_directory(parent_fid)).st_mode
             except OSError:  # Absent, or reported when the entry is moved there.
                 continue
             if is_directory and stat.S_ISDIR(mode):
