@@ -114,3 +114,17 @@ A lost `entries` run of three rows makes every name between its first and last k
 parent index confirms most of them: if a live inode has exactly as many index rows as links, none is
 stale. The first mirror refused any damaged point, also one whose update it had begun, and a test
 found it stuck between two points. It now finishes that update and refuses only to start one.
+
+## Cost
+
+CPU seconds in one process for 20,000 files of 1 KiB on tmpfs, in three alternating runs on the
+overloaded development machine. A profile showed no single cause of the increase.
+
+| | Release 0.1 | With omissions, holds and signatures |
+|---|---|---|
+| Restore | 1.21, 1.26, 1.19 | 1.37, 1.79, 1.63 |
+| First copy of a mirror | 1.06, 1.11, 0.99 | 1.46, 1.56, 1.52 |
+
+A file of 2.56 MB in 10,000 rows that are not yet coalesced takes 126-168 ms to restore and 90-102 ms
+in the mount's reader, against 70-87 ms and 35 ms in three rows. The reader joins adjacent rows before
+it writes or caches them; about 6 µs per row remain, mostly for its hash.

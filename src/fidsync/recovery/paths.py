@@ -32,7 +32,3 @@ def find_paths(view: View, fids: BitMap64, path: bytes = b"/") -> Paths:
             if fid in fids:
                 paths.setdefault(fid, {})[Link(parent_fid, name)] = child_path
     return paths
-
-
-class PathFinder:
-    find_paths = staticmethod(find_paths)
