@@ -29,6 +29,7 @@ from fidsync.rpc.server import Server
 from fidsync.sim import server as simulator_server
 from fidsync.sim.transport import Peer
 from tests.faults import history as events
+from tests.faults.disk_probes import get_key, probe_disk_calls
 from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.wrapping import wrap_function
 
@@ -190,9 +191,9 @@ class Probes:
                 fids = set(array("Q", bytes(request.ranges))[::3])
                 self._record_event(events.DataRead(request.snapshot_name, fids))
             case "CommitBackfill":
-                self._confirm_objects([run.object_key for run in request.batch.runs])
+                self._confirm_copies([run.object_key for run in request.batch.runs])
             case "Publish":
-                self._confirm_objects([run.object_key for run in request.runs])
+                self._confirm_copies([run.object_key for run in request.runs])
 
     def _record_reply(self, request, reply, start_ns):
         match get_request_name(request):
@@ -210,7 +211,7 @@ class Probes:
             case "GetManifest" if request.plan_id:
                 pass  # It asks for an older manifest.
             case _ if type(reply).__name__ == "ReplicationState" and (position := reply.position):
-                self._confirm_objects([f"manifests/{reply.sequence:012}.json"])
+                self._confirm_copies([f"manifests/{reply.sequence:012}.json"])
                 self._record_event(
                     events.WindowConfirmed(
                         start_ns=start_ns,
@@ -224,6 +225,9 @@ class Probes:
     @property
     def _shard_index(self):
         return int(self._name.removeprefix("mds"))
+
+    def _confirm_copies(self, keys):
+        self._confirm_objects([*keys, *(f"copies/{key}" for key in keys)])
 
     def _confirm_objects(self, keys):
         if self.state.repository_directory:
@@ -308,15 +312,12 @@ class Probes:
         saved_names = (f"{os.getpid()}.{number}" for number in itertools.count())
         saved_lock = threading.Lock()
         link_file, unlink_file = os.link, os.unlink
-
-        def get_key(path):
-            """Return "." for the repository, and None for a path outside it."""
-            return os.path.relpath(path, root) if f"{path}/".startswith(f"{root}/") else None
+        probe_disk_calls(root, lambda event: self._record_event(event))  # It differs after a fork.
 
         @wrap_function(os, "fsync")
         def sync_file(original, descriptor):
             path = os.readlink(f"/proc/self/fd/{descriptor}")
-            if not (key := get_key(path)):
+            if not (key := get_key(root, path)):
                 return original(descriptor)
             is_directory = os.path.isdir(path)
             if key != ".":
@@ -326,29 +327,12 @@ class Probes:
             error_number = self.state.disk_errno
             if error_number == errno.EIO or (error_number and not is_directory):
                 raise OSError(error_number, os.strerror(error_number))
-            start_ns = time.monotonic_ns()
-            original(descriptor)
-            return self._record_event(events.PathSynced(key, start_ns))
-
-        # These are recorded first, because another process can sync the entry as soon as it exists.
-        def add_link(original, source_path, path):
-            if key := get_key(path):
-                self._record_event(events.PathLinked(key, get_key(source_path)))
-            original(source_path, path)
-
-        for name in ("link", "rename", "replace"):
-            wrap_function(os, name)(add_link)
-
-        @wrap_function(os, "mkdir")
-        def create_directory(original, path, *arguments, **options):
-            if (key := get_key(path)) and not os.path.exists(path):
-                self._record_event(events.PathLinked(key, None))
-            original(path, *arguments, **options)
+            return original(descriptor)
 
         @wrap_function(os, "unlink")
-        def remove_link(original, path):
-            if not (key := get_key(path)) or key.endswith(".tmp"):
-                return original(path)
+        def remove_link(original, path, **options):
+            if not (key := get_key(root, path)) or key.endswith(".tmp"):
+                return original(path, **options)
             with saved_lock:
                 saved_path = str(self._deleted_directory / next(saved_names))
                 link_file(path, saved_path)

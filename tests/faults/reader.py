@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
 from tests.faults.consistency import list_differences
+from tests.faults.disk_probes import probe_disk_calls
 from tests.faults.history import (
     ObjectDamaged,
-    PathSynced,
     PointRead,
     PointsListed,
     PromiseViolated,
@@ -155,15 +155,15 @@ class PointReader:
             ):
                 return
             repository = self._cluster.open_repository()
-            with open_mirror(repository, directory, index_path, path, 1) as mirror:
+            with (
+                probe_disk_calls(self._cluster.repository_directory, self._history.record_event),
+                open_mirror(repository, directory, index_path, path, 1) as mirror,  # It commits.
+            ):
                 if mirror.is_current():
                     return
                 report = mirror.update_tree(ignore_progress)
             assert not report.lost_files, report.lost_files
             point_id = report.point_id
-            if point_id > self._find_confirmed_point_id():
-                # The mirror has synced this manifest, but this process has no probes.
-                self._history.record_event(PathSynced("manifests", time.monotonic_ns()))
             with self._load_manifest() as (_, points):
                 [point] = (point for point in points if point.point_id == point_id)
                 tree = self._recorder.read_point(point_id).tree

@@ -24,14 +24,7 @@ from fidsync.sender.coordinator import backfill, cut, cycle, sync_requests, wind
 from fidsync.sender.coordinator import walk as walk_module
 from fidsync.sender.tasks import inodes
 from tests.faults.simulation.scheduler import LocalExecutor
-
-
-def patch_function(owner, name, wrapper):
-    """`wrapper` receives the original function first."""
-    original = getattr(owner, name)
-    return mock.patch.object(
-        owner, name, lambda *args, **kwargs: wrapper(original, *args, **kwargs)
-    )
+from tests.faults.wrapping import patch_function
 
 
 def write_files_of_the_job():  # 1
