@@ -215,6 +215,10 @@ class OrphanInodes(msgspec.Struct, frozen=True, tag=True):
     """Those without a link."""
 
 
+class PendingInodes(msgspec.Struct, frozen=True, tag=True):
+    """Those with pending ranges."""
+
+
 class DamagedInodes(msgspec.Struct, frozen=True, tag=True):
     """Those that the damage of this object may affect."""
 
@@ -227,7 +231,7 @@ class IncludedInodes(msgspec.Struct, frozen=True, tag=True):
     exclude_patterns: list[str]
 
 
-InodeSelection = RecentInodes | OrphanInodes | DamagedInodes | IncludedInodes
+InodeSelection = RecentInodes | OrphanInodes | PendingInodes | DamagedInodes | IncludedInodes
 
 
 class FidPage(msgspec.Struct, frozen=True):

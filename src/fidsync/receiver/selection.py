@@ -37,6 +37,8 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
     match request.selection:
         case messages.RecentInodes(seconds):
             return FidPage(_select_recent(repository, view, seconds), None)
+        case messages.PendingInodes():
+            return FidPage(view.manifest.pending.files.fids, None)
         case messages.OrphanInodes():
             page = _scan_fids(view, INODES, start_fid)
             linked_fids = to_bitmap(read_links(view, page.fids)["fid"]) | BitMap64([ROOT_FID])

@@ -7,7 +7,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.patterns import compile_patterns
-from fidsync.receiver.messages import IncludedInodes, RecentInodes, ReplicationState
+from fidsync.receiver.messages import IncludedInodes, PendingInodes, RecentInodes, ReplicationState
 from fidsync.repository.format.position import ResumePosition, Walk
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.migration import MigrationEffects, find_migration_effects
@@ -65,6 +65,11 @@ def find_changes(
     if base:
         unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
         compared_fids |= base.recheck_fids | _select_retried(steps, base, snapshot, unread_fids)
+        if any(map(int.__lt__, plan.cut.recheck_indexes, base.cut.indexes)):
+            # Pending data has prevented a log's first clear, so its older records still count.
+            recheck_fids |= base.recheck_fids
+        if plan.exclude_patterns != base.exclude_patterns and state.pending_file_count:
+            compared_fids |= steps.select_inodes(PendingInodes())
         if not compile_patterns(plan.exclude_patterns).includes_matches(
             compile_patterns(base.exclude_patterns)
         ):

@@ -7,7 +7,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.receiver.messages import FindPredecessors, ListWindowRanges, Predecessor
+from fidsync.receiver.messages import FindPredecessors, PendingPage, Predecessor
 from fidsync.receiver.tasks import WindowId, decode_frame, encode_frame
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
@@ -44,18 +44,17 @@ def copy_data(
     snapshot: Snapshot,
     metadata: Metadata,
     budget: Budget,
-    has_unowned_ranges: bool,
+    page: PendingPage | None,
 ) -> DataResult:
-    """Copy the window's spans, and the pending ranges that the backfill job does not own."""
+    """Copy the window's spans, and a `page` of pending ranges that the backfill job does not own."""
     inodes, executor = metadata.inodes, steps.executor
     rows, loaded_fids, priority_fids = PENDING.schema.to_frame(), BitMap64(), inodes.priority_fids
-    if not inodes.spans and not has_unowned_ranges:
+    if not inodes.spans and not page:
         changes = PendingChanges(resolved_fids=inodes.obsolete_fids)
         return DataResult(ChunkResult(), rows, changes, BitMap64())
     spans = pl.concat([SPAN_SCHEMA.to_frame(), *map(decode_frame, inodes.spans)], rechunk=True)
     loaded_bytes, skipped_fids = 0, BitMap64()
-    if has_unowned_ranges:
-        page = executor.call(ListWindowRanges(steps.plan_id, inodes.pending_fids))
+    if page:
         skipped_fids = page.fids & inodes.unread_fids
         loaded_fids, priority_fids = page.fids - skipped_fids, priority_fids | page.priority_fids
         if budget.is_priority_only:

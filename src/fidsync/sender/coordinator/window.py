@@ -6,6 +6,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.receiver.messages import (
+    ListWindowRanges,
     Publish,
     ReduceResult,
     ReduceTask,
@@ -41,8 +42,12 @@ def replicate_window(
     snapshot = source.open_snapshot(plan.cut.snapshot_name, plan.cut.unavailable_servers)
     changes = find_changes(steps, state, snapshot, budget)
     walk, metadata = _copy_metadata(steps, state, snapshot, changes, budget)
-    has_unowned_ranges = state.pending_file_count > state.job_file_count
-    data = copy_data(steps, snapshot, metadata, budget, has_unowned_ranges)
+    page = None
+    if state.pending_file_count > state.job_file_count:
+        page = steps.executor.call(ListWindowRanges(steps.plan_id, metadata.inodes.pending_fids))
+        if plan.exclude_patterns:  # The rename of a directory may have excluded these files.
+            metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
+    data = copy_data(steps, snapshot, metadata, budget, page)
 
     inodes = metadata.inodes
     reasons = {
@@ -104,7 +109,10 @@ def _copy_metadata(
     metadata = _compare_changed_directories(steps, changes, metadata)
 
     directories = metadata.inodes.directories - metadata.inodes.absent_fids
-    moved_fids = directories & (dirty.renamed | metadata.entries.linked_fids) - dirty.created
+    renamed_fids = (
+        metadata.entries.linked_fids if steps.plan.lists_changed_inodes else dirty.renamed
+    )
+    moved_fids = (directories & renamed_fids) - dirty.created
     old_patterns = state.position.exclude_patterns if state.position else []
     walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, old_patterns))
     # No walk has descended into a directory whose inode it could not read.
