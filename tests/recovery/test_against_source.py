@@ -18,6 +18,7 @@ from fidsync.sender.client import hold_snapshot, request_sync
 from fidsync.sim.client.fid_api import Handle
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -125,7 +126,8 @@ def test_repair_heals_old_points_with_data_that_the_source_still_has(cluster, cl
     cluster.start_nodes()
 
     result = cluster.run_json("verify", "--repair", expected_exit_code=3)
-    assert result["repaired_chunk_count"] >= 1
+    if not result["repaired_chunk_count"]:  # The background scrub can be first.
+        wait_until(lambda: "older points repaired" in cluster.read_log("receiver0"))
     assert {path for damage in result["damaged_objects"] for path in damage["paths"]} == {
         "/rewritten"
     }
