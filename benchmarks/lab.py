@@ -11,7 +11,7 @@ import numpy as np
 import typer
 from msgspec.structs import replace
 
-from benchmarks.testbed import create_testbed, print_summary, summarize_ages
+from benchmarks.testbed import call_periodically, create_testbed, print_summary, summarize_ages
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.sim.load.generator import populate_files, prepare_load
@@ -53,10 +53,16 @@ def measure_steady(testbed, workload, rate, duration_seconds):
 
     That includes the small files that are replaced or deleted before their first cut.
     """
+    points = {}
+
+    def record_last_point():
+        point = testbed.repository.read_manifest().last_point
+        points.setdefault(point.point_id, point)
+
     first_stats, start_link_bytes = read_stats(testbed.config), testbed.count_link_bytes()
     with testbed.generate_load(workload, rate) as load, testbed.report_resources() as resources:
         start_stats = read_stats(testbed.config)
-        with testbed.sample_point_ages() as ages:
+        with testbed.sample_point_ages() as ages, call_periodically(record_last_point, 0.5):
             time.sleep(duration_seconds)
         frozen_seconds = read_stats(testbed.config).frozen_seconds - start_stats.frozen_seconds
         space = testbed.measure_space()
@@ -71,6 +77,8 @@ def measure_steady(testbed, workload, rate, duration_seconds):
         **summarize_ages(ages),
         **summarize_load(report),
         "cuts": cut_count,
+        "points": len(points),
+        "partial_points": sum(not point.is_complete for point in points.values()),
         "frozen_percent": 100 * frozen_seconds / duration_seconds,
         "link_ratio": link_bytes / surviving_bytes,
         "read_ratio": (stats.bytes_read - first_stats.bytes_read) / surviving_bytes,

@@ -16,9 +16,9 @@ from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.dirty import compute_dirty_set
 from fidsync.changelog.merge import compute_weights
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.repository.format.packs import CHUNK_BYTES, encode_pack, hash_chunks
+from fidsync.repository.format.packs import encode_pack, hash_chunks
 from fidsync.repository.format.runs import encode_run
-from fidsync.repository.format.tables import CHUNKS, WEIGHTS
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, WEIGHTS
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.protocol import create_tls_context
 from fidsync.sender.backlog.summaries import summarize_records
@@ -43,7 +43,7 @@ def pack_files(file_bytes):
     chunks = pl.select(
         fid=pl.int_range(len(DATA) // file_bytes), offset=0, length=file_bytes, point_id=1
     )
-    locations, pack = encode_pack("pack", DATA, chunks["length"])
+    locations, pack = encode_pack("pack", DATA, chunks)
     compute_checksum(pack)
     encode_run(CHUNKS, chunks.hstack([hash_chunks(DATA, chunks["length"]), *locations]), "chunks")
 
@@ -85,7 +85,7 @@ def run_benchmark(directory: Path | None = None):
             scan_seconds = measure_seconds(lambda: scan_records(log))
             fold_seconds = measure_seconds(lambda: summarize_records(decode_records(log)))
             small_seconds = tls_seconds + measure_seconds(lambda: pack_files(SMALL_FILE_BYTES))
-            large_seconds = tls_seconds + measure_seconds(lambda: pack_files(CHUNK_BYTES))
+            large_seconds = tls_seconds + measure_seconds(lambda: pack_files(BLOCK_BYTES))
             creation_seconds = measure_file_creation_seconds(testbed.directory)
     print(
         f"roofline per core: scan {LOGGED_RANGE.end / scan_seconds:.0f} records/s,",

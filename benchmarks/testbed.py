@@ -160,7 +160,7 @@ class Testbed(Cluster):
                 if role in REPLICATOR_ROLES:
                     peak_bytes[role] = max(peak_bytes[role], process.memory_info().rss)
 
-        start_time = time.time()
+        start_time, start_host_times = time.time(), psutil.cpu_times()
         start_cpu_seconds = {process: _sum_cpu_seconds(process) for process in processes}
         with call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
             yield resources
@@ -170,6 +170,9 @@ class Testbed(Cluster):
             cpu_seconds = _sum_cpu_seconds(process) - start_cpu_seconds[process]
             cores[role].append(max(cpu_seconds, 0) / seconds)
         resources["cpu_s"] = {role: round(sum(values) * seconds) for role, values in cores.items()}
+        for name in ("system", "steal"):
+            host_seconds = getattr(psutil.cpu_times(), name) - getattr(start_host_times, name)
+            resources["cpu_s"][f"host_{name}"] = round(host_seconds)
         print(
             "  cores (max):",
             *(f"{role} {sum(values):.1f} ({max(values):.1f})" for role, values in cores.items()),
@@ -212,6 +215,7 @@ def print_summary():
 @contextlib.contextmanager
 def create_testbed(parent_directory, options):
     """Yield a cluster in a temporary directory. Its senders and receivers are not started."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The nodes would outlive a kill.
     with tempfile.TemporaryDirectory(prefix="fidsync-", dir=parent_directory) as directory:
         testbed = Testbed(Path(directory))
         testbed.configure(options)

@@ -21,10 +21,9 @@ from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.arrays import split_by_size
 from fidsync.repository.format.frames import MalformedFrameError, decode_frame, encode_frames
-from fidsync.repository.format.tables import BLOCK_BYTES, LOCATION_SCHEMA
+from fidsync.repository.format.tables import LOCATION_SCHEMA
 from fidsync.repository.store.base import HASH_BYTES, ObjectMissingError, ObjectRange, Store
 
-CHUNK_BYTES = BLOCK_BYTES
 # Small chunks share a frame: they compress better, and one read still decompresses little.
 SHARED_FRAME_BYTES = 128 << 10
 
@@ -48,12 +47,8 @@ def hash_chunks(data: Buffer, lengths: pl.Series) -> pl.Series:
     return pl.Series("hash", hashes, pl.Binary)
 
 
-def encode_pack(
-    key: str, data: Buffer, chunks: pl.DataFrame | pl.Series
-) -> tuple[pl.DataFrame, bytes]:
+def encode_pack(key: str, data: Buffer, chunks: pl.DataFrame) -> tuple[pl.DataFrame, bytes]:
     """Compress the consecutive `RANGE_SCHEMA` chunks of `data`. Return locations and the pack."""
-    if isinstance(chunks, pl.Series):
-        chunks = chunks.to_frame("length").with_columns(fid=0, offset=0)
     fids, offsets, lengths = (
         chunks[name].to_numpy().astype(np.int64) for name in ("fid", "offset", "length")
     )
