@@ -10,6 +10,7 @@ An object is `ENCRYPTION_MAGIC` and a sequence of AES-256-GCM segments: salt, ci
 """
 
 import hmac
+import io
 import secrets
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -59,7 +60,7 @@ class EncryptedStore(Store):
         if key.startswith(RESERVE_PREFIX):  # The directory store writes these itself.
             return stored
         segments = memoryview(stored)[len(ENCRYPTION_MAGIC) :]
-        data = self._decrypt_segments(key, 0, segments)
+        data = self._decrypt_segments(key, 0, len(segments), segments)
         has_last_segment = len(segments) % (_get_segment_bytes(key) + _OVERHEAD_BYTES)
         if not (stored.startswith(ENCRYPTION_MAGIC) and has_last_segment):
             raise CorruptDataError(f"object {key} is corrupt: it is truncated or not encrypted")
@@ -73,10 +74,8 @@ class EncryptedStore(Store):
         replies = self._store.get_clipped_ranges(stored_ranges)
         results = []
         for (key, offset, length), segments in zip(ranges, replies, strict=True):
-            first_index, start = divmod(offset, _get_segment_bytes(key))
-            data = self._decrypt_segments(key, first_index, memoryview(segments))
-            validate_range(key, offset, length, offset - start + len(data))
-            results.append(data[start : start + length])
+            results.append(self._decrypt_segments(key, offset, length, memoryview(segments)))
+            validate_range(key, offset, length, offset + len(results[-1]))
         return results
 
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
@@ -111,20 +110,24 @@ class EncryptedStore(Store):
             remaining = remaining[end:]
         return stored
 
-    def _decrypt_segments(self, key: str, first_index: int, segments: memoryview) -> bytes:
+    def _decrypt_segments(self, key: str, offset: int, length: int, segments: memoryview) -> bytes:
+        """Return up to `length` bytes at the plaintext `offset`, which is in the first segment."""
         cipher = self._create_cipher(key, bytes(segments[:_SALT_BYTES]))
         stored_bytes = _get_segment_bytes(key) + _OVERHEAD_BYTES
-        parts = []
-        for index, offset in enumerate(range(0, len(segments), stored_bytes), first_index):
-            salt = segments[offset : offset + _SALT_BYTES]
-            ciphertext = segments[offset + _SALT_BYTES : offset + stored_bytes]
+        first_index, skipped_bytes = divmod(offset, _get_segment_bytes(key))
+        plaintext = io.BytesIO()  # Copies each segment while it is in the CPU cache, and only once.
+        for index, start in enumerate(range(0, len(segments), stored_bytes), first_index):
+            salt = segments[start : start + _SALT_BYTES]
+            ciphertext = segments[start + _SALT_BYTES : start + stored_bytes]
             try:
-                parts.append(cipher.decrypt(index.to_bytes(_NONCE_BYTES), ciphertext, salt))
+                data = cipher.decrypt(index.to_bytes(_NONCE_BYTES), ciphertext, salt)
             except InvalidTag:
                 raise CorruptDataError(
                     f"object {key} is corrupt: segment {index} fails authentication"
                 ) from None
-        return b"".join(parts)
+            plaintext.write(data[skipped_bytes : skipped_bytes + length - plaintext.tell()])
+            skipped_bytes = 0
+        return plaintext.getvalue()
 
 
 def _locate_segments(key: str, offset: int, length: int) -> ObjectRange:
