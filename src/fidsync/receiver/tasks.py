@@ -69,7 +69,11 @@ class TaskOutput:
 
 
 def encode_frame(frame: pl.DataFrame) -> bytes:
-    return frame.rechunk().write_ipc_stream(None, compression="zstd").getvalue()
+    is_large = frame.estimated_size() > 1024  # The connection compresses a small frame better.
+    stream = frame.rechunk().write_ipc_stream(
+        None, compression="zstd" if is_large else "uncompressed"
+    )
+    return stream.getvalue()
 
 
 def decode_frame(data: bytes) -> pl.DataFrame:

@@ -7,10 +7,12 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Generic
+from weakref import WeakKeyDictionary
 
 from fidsync.config import TlsConfig, parse_address
 from fidsync.errors import UnreachableError
 from fidsync.rpc.cancellation import check_cancellation, interrupt_on_cancellation
+from fidsync.rpc.compression import MessageHistory
 from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
     FrameKind,
@@ -46,10 +48,13 @@ class Client:
         tls: TlsConfig,
         timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS,
         deadline_seconds: float = _DEFAULT_DEADLINE_SECONDS,
+        compresses_messages: bool = False,
     ) -> None:
         create_tls_context(tls, is_server=False)  # Reports invalid files before the first call.
         self.address = address
         self._tls = tls
+        self._compresses_messages = compresses_messages
+        self._histories = WeakKeyDictionary[socket.socket, MessageHistory]()
         self._timeout_seconds = timeout_seconds
         self._deadline_seconds = deadline_seconds
         self._extended_deadlines: dict[type, float] = {}
@@ -68,7 +73,11 @@ class Client:
         body = encode_message(request, f"request {type(request).__name__}")
         connection = self._acquire_connection()
         with self._use_connection(connection):
-            send_frame(connection, FrameKind.MESSAGE, body)
+            frame = FrameKind.MESSAGE, body
+            if self._compresses_messages:
+                history = self._histories.setdefault(connection, MessageHistory())
+                frame = history.compress_frame(*frame)
+            send_frame(connection, *frame)
         return PendingCall(self, connection, type(request))
 
     def close(self) -> None:
@@ -151,6 +160,8 @@ class PendingCall(Generic[ReplyT]):
             kind, body = receive_frame(
                 connection, on_heartbeat=lambda: self._check_deadline(deadline_seconds)
             )
+            if history := client._histories.get(connection):
+                kind, body = history.decompress_frame(kind, body)
         client._idle_connections.append((connection, time.monotonic()))
         reply_type: type[ReplyT] = get_reply_type(self._request_type)
         return decode_reply(kind, body, reply_type, client.address)

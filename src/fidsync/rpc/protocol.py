@@ -69,6 +69,7 @@ class FrameKind(enum.IntEnum):
     MESSAGE = 1
     FAILURE = 2
     HEARTBEAT = 3
+    COMPRESSED_MESSAGE = 4
 
 
 @functools.cache

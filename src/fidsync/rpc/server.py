@@ -9,6 +9,7 @@ import threading
 from fidsync.config import TlsConfig, parse_address
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.rpc.cancellation import CancellationToken, cancellation_scope
+from fidsync.rpc.compression import MessageHistory
 from fidsync.rpc.protocol import (
     HEARTBEAT_INTERVAL_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
@@ -86,11 +87,15 @@ class Server:
             with self._context.wrap_socket(plain, server_side=True) as connection:
                 connection.settimeout(_IDLE_TIMEOUT_SECONDS)
                 is_from_primary = is_primary_site(connection.getpeercert())
+                history = MessageHistory()
                 while True:
-                    _, body = receive_frame(connection, sends_heartbeats=True)
+                    kind, body = receive_frame(connection, sends_heartbeats=True)
                     if self._closed.is_set():
                         return
+                    _, body = history.decompress_frame(kind, body)
                     reply = self._execute_request(connection, body, is_from_primary)
+                    if kind == FrameKind.COMPRESSED_MESSAGE:
+                        reply = history.compress_frame(*reply)
                     send_frame(connection, *reply)
                     del body, reply  # An idle connection must not retain large buffers.
         except FidsyncError as error:

@@ -36,7 +36,10 @@ class Uplink:
         # An outage loses the uploads in flight, so packs shrink on a slow or unstable link.
         self.pack_bytes = BLOCK_BYTES
         self.receivers = ServerPool(
-            [Client(node.address, config.primary_tls) for node in config.receivers],
+            [
+                Client(node.address, config.primary_tls, compresses_messages=True)
+                for node in config.receivers
+            ],
             probe=ProbeStorage(),
             server_errors=(UnreachableError, StoreError),
         )

@@ -46,7 +46,7 @@ def copy_data(
     budget: Budget,
     page: PendingPage | None,
 ) -> DataResult:
-    """Copy the window's spans, and a `page` of pending ranges that the backfill job does not own."""
+    """Copy the window's spans, and a `page` of pending ranges that no backfill job owns."""
     inodes, executor = metadata.inodes, steps.executor
     rows, loaded_fids, priority_fids = PENDING.schema.to_frame(), BitMap64(), inodes.priority_fids
     if not inodes.spans and not page:
