@@ -4,8 +4,10 @@ import random
 import time
 
 import typer
+from pyroaring import BitMap64
 
 from benchmarks.testbed import TIMEOUT_SECONDS, create_testbed, print_summary
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.monitoring.reader import StatusReader
 from fidsync.monitoring.usage import measure_link_usage
@@ -56,24 +58,21 @@ def measure_mass_changes(
         write_victims(testbed, VICTIM_FILE_COUNT, mtime_ns=10**18)
         testbed.start_replicator()
         testbed.wait_for_point(time.time())
+        first_point_id = testbed.read_newest_point().point_id
         with testbed.generate_load(workload, rate) as load:
             time.sleep(duration)
             summary["false_holds"] = len(repository.read_manifest().holds)
-            start_time_ns = time.time_ns()
-            write_victims(testbed, VICTIM_FILE_COUNT * 6 // 10, mtime_ns=start_time_ns)
+            write_victims(testbed, VICTIM_FILE_COUNT * 6 // 10, mtime_ns=time.time_ns())
             end_time = time.monotonic()
             wait_until(lambda: repository.read_manifest().mass_changes, TIMEOUT_SECONDS)
             summary["detection_delay_s"] = time.monotonic() - end_time
         print(testbed.run("status", expected_exit_code=None).stdout)
         testbed.kill_replicator()
         manifest = repository.read_manifest()
-        summary["held_and_last_clean_point"] = [
-            *(change.clean_point_id for change in manifest.mass_changes),
-            next(
-                point.point_id
-                for point in repository.catalog.scan_points(manifest)
-                if point.first_cut_time_ns < start_time_ns
-            ),
+        [change] = manifest.mass_changes
+        summary["victims_in_held_and_next_point"] = [
+            count_victims(repository.open_view(manifest, point_id), first_point_id)
+            for point_id in (change.clean_point_id, change.clean_point_id + 1)
         ]
         summary["change_count"] = load.wait_for_report().change_count
         repository.store.delete(COUNTERS_KEY)
@@ -90,6 +89,12 @@ def write_victims(testbed, file_count, mtime_ns):
         if b"victims" not in client.listdir("/"):
             client.mkdir("/victims")
         assert not any(client.run_tasks(map(write_file, range(file_count))))
+
+
+def count_victims(view, first_point_id):
+    pages = view.list_entries(BitMap64([view.lookup_entry(ROOT_FID, b"victims")]))
+    inodes = view.read_inodes(BitMap64(fid for page in pages for fid in page["fid"]))
+    return (inodes["point_id"] > first_point_id).sum()
 
 
 def measure_cpu_seconds(function, *arguments):

@@ -90,7 +90,7 @@ def test_repeated_requests_use_a_bounded_share_of_the_time(monkeypatch):
 
     query = cache.CachedQuery(run_query)
     while clock.seconds < 1000:
-        result = query.get_result(clock.seconds, is_interactive=True)
+        result = query.get_result(clock.seconds, deadline=clock.seconds + 60)
         assert clock.seconds - result <= 21
         clock.seconds += 1
     assert clock.query_seconds <= 52

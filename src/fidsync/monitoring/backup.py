@@ -26,6 +26,8 @@ from fidsync.sender.state import WalkProgress, summarize_walk
 
 T = TypeVar("T")
 
+_WAIT_SECONDS = 2.0  # For all cached queries of a request. Well below the caller's timeout.
+
 
 class DamageSummary(msgspec.Struct, frozen=True, kw_only=True):
     object_count: int
@@ -138,7 +140,7 @@ class BackupObserver:
         measurement_time = time.monotonic()
         point, deletion = manifest.newest_point, manifest.mass_deletion
         walk = manifest.position.walk if manifest.position else None
-        cache_arguments = manifest.sequence, request.is_interactive
+        deadline = read_time + _WAIT_SECONDS if request.is_interactive else None
         status = BackupStatus(
             recent_points=points,
             point_age_seconds=age_seconds,
@@ -152,14 +154,14 @@ class BackupObserver:
             mass_changes=list_unacknowledged_changes(manifest),
             damage=_summarize_damage(manifest),
             pending=pending,
-            repository_bytes=self._repository_bytes.get_result(*cache_arguments),
-            link_usage=self._link_usage.get_result(*cache_arguments),
+            repository_bytes=self._repository_bytes.get_result(manifest.sequence, deadline),
+            link_usage=self._link_usage.get_result(manifest.sequence, deadline),
         )
         return advance_ages(status, measurement_time)
 
     def _list_pending_subtrees(self, _request: ListPendingSubtrees) -> list[Subtree] | None:
         sequence = self._repository.chain.last_read_sequence
-        return self._pending_subtrees.get_result(sequence, is_interactive=True)
+        return self._pending_subtrees.get_result(sequence, time.monotonic() + _WAIT_SECONDS)
 
     def _measure_ages(
         self, manifest: Manifest, read_time: float

@@ -16,7 +16,6 @@ T = TypeVar("T")
 _TIME_FRACTION = 0.05
 _BURST_SECONDS = 20.0  # Idle time that is credited, so that occasional commands get a fresh result.
 _BACKGROUND_INTERVAL_SECONDS = 30.0
-_WAIT_SECONDS = 2.0  # Well below the timeout of a status request.
 
 
 class CachedQuery(Generic[T]):
@@ -31,18 +30,18 @@ class CachedQuery(Generic[T]):
         self._is_idle.set()
         self._lock = threading.Lock()
 
-    def get_result(self, version: int, is_interactive: bool) -> T | None:
-        """Start a query if `version` has changed. Only an interactive caller waits for it."""
+    def get_result(self, version: int, deadline: float | None) -> T | None:
+        """Start a query if `version` has changed. Only a command has a `deadline` to wait for."""
         with self._lock:
             now = time.monotonic()
-            is_due = is_interactive or now - self._start_time > _BACKGROUND_INTERVAL_SECONDS
+            is_due = deadline or now - self._start_time > _BACKGROUND_INTERVAL_SECONDS
             is_allowed = self._is_idle.is_set() and now >= self._next_allowed_time
             if is_due and is_allowed and (version != self._version or self._result is None):
                 self._version, self._start_time = version, now
                 self._is_idle.clear()
                 threading.Thread(target=self._run_query, daemon=True).start()
-        if is_interactive:
-            self._is_idle.wait(_WAIT_SECONDS)
+        if deadline:
+            self._is_idle.wait(deadline - time.monotonic())
         return self._result
 
     def _run_query(self) -> None:

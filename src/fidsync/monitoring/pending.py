@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import posixpath
-from collections import Counter
+from collections import Counter, deque
 
 import msgspec
 from pyroaring import BitMap64
@@ -26,12 +26,14 @@ _MAX_EXACT_FILE_COUNT = 10_000
 _MAX_EXACT_ROW_COUNT = 1_000_000
 _MAX_COVERED_FILE_COUNT = 50_000
 _NAMED_FILE_COUNT = 5
+_RATE_BATCH_COUNT = 30
 
 
 class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     file_count: int = 0
     byte_count: int = 0
     bytes_per_second: float | None = None  # Of the last backfill job.
+    batch_seconds: float = 0.0  # The duration of its last batch.
     start_indexes: list[int] = []  # Of the cut before the oldest pending change.
     unavailable_servers: list[str] = []
     unreadable_file_count: int = 0
@@ -40,7 +42,9 @@ class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     @property
     def seconds_left(self) -> float | None:
         if self.byte_count and self.bytes_per_second:
-            return self.byte_count / self.bytes_per_second
+            seconds = self.byte_count / self.bytes_per_second
+            # On average, half a batch has been copied but not committed.
+            return seconds - min(self.batch_seconds, seconds) / 2
         return None if self.file_count else 0.0
 
 
@@ -52,7 +56,10 @@ class PendingObserver:
         self._status = PendingStatus()
         self._sequence: int | None = None
         self._unreadable_fids = BitMap64()
-        self._batch_id: int | None = None
+        self._job_point_id: int | None = None
+        self._job_samples = deque[tuple[int, int]](maxlen=_RATE_BATCH_COUNT)  # Clock, bytes left.
+        self._bytes_per_second: float | None = None
+        self._batch_seconds = 0.0
 
     def read_status(self, manifest: Manifest) -> PendingStatus:
         point, position, files = manifest.last_point, manifest.position, manifest.pending.files
@@ -71,12 +78,14 @@ class PendingObserver:
             row_count = sum(run.row_count for run in view.list_runs(PENDING))
             if 0 < len(files.fids) <= _MAX_EXACT_FILE_COUNT and row_count <= _MAX_EXACT_ROW_COUNT:
                 byte_count = int(read_pending_bytes(view, files.fids)["byte_count"].sum())
+        self._measure_job_rate(manifest)
         is_draining = bool(files.fids - unreadable_fids)
         self._status = PendingStatus(
             # The point keeps its count while a job drains it.
             file_count=len(files.fids | position.unread_fids) or point.pending_file_count,
             byte_count=byte_count,
-            bytes_per_second=self._measure_job_rate(manifest) if is_draining else None,
+            bytes_per_second=self._bytes_per_second if is_draining else None,
+            batch_seconds=self._batch_seconds,
             start_indexes=files.start_indexes or [],
             unavailable_servers=point.unavailable_servers,
             unreadable_file_count=len(unreadable_fids),
@@ -85,16 +94,24 @@ class PendingObserver:
         self._sequence, self._unreadable_fids = manifest.sequence, named_fids
         return self._status
 
-    def _measure_job_rate(self, manifest: Manifest) -> float | None:
-        """Measure once after each batch. Between two batches, the rate would appear to fall."""
-        job = manifest.backfill
-        if job and job.batch_id not in (job.job_id, self._batch_id):
-            point = self._repository.catalog.find_point(manifest, job.point_id)
-            copied_bytes = point.pending_bytes - manifest.pending.job.byte_count
-            self._batch_id = job.batch_id
-            if copied_bytes > 0 and manifest.clock_ns > job.start_clock_ns:
-                return copied_bytes * 1e9 / (manifest.clock_ns - job.start_clock_ns)
-        return self._status.bytes_per_second
+    def _measure_job_rate(self, manifest: Manifest) -> None:
+        """Measure from batch to batch. The first one omits the tasks that were still running."""
+        job, samples = manifest.backfill, self._job_samples
+        if not job or job.batch_id == job.job_id:
+            return
+        if job.point_id != self._job_point_id:
+            self._job_point_id = job.point_id
+            samples.clear()
+        clock_ns, byte_count = manifest.clock_ns, manifest.pending.job.byte_count
+        if samples and byte_count == samples[-1][1]:
+            return
+        point = self._repository.catalog.find_point(manifest, job.point_id)
+        earlier = list(samples) or [(job.start_clock_ns, point.pending_bytes)]
+        samples.append((clock_ns, byte_count))
+        start_clock_ns, start_bytes = earlier[0]
+        if start_bytes > byte_count and clock_ns > start_clock_ns:
+            self._bytes_per_second = (start_bytes - byte_count) * 1e9 / (clock_ns - start_clock_ns)
+            self._batch_seconds = max(clock_ns - earlier[-1][0], 0) / 1e9
 
 
 def find_pending_subtrees(repository: Repository, manifest: Manifest) -> list[Subtree]:
