@@ -6,16 +6,19 @@ from contextlib import closing
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.verification.compare import compare_with_snapshot
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.repository.format.manifest import generate_key
+from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import put_redundant
 from fidsync.sender.client import hold_snapshot, request_sync
-from fidsync.sim.client.fid_api import Handle
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs
 from tests.support.waiting import wait_until
@@ -95,19 +98,29 @@ def test_comparison_finds_each_kind_of_difference(cluster, client, monkeypatch):
     }
 
 
-def test_command_reports_an_unlogged_write_and_an_excluded_file(cluster, client):
-    fid = client.write_file("unlogged", b"data")
-    for _ in range(2):  # The second window reads the FIDs that the first one carried over.
+def test_command_reports_missing_data_and_an_excluded_file(cluster, client):
+    fid = client.write_file("different", b"data")
+    for name in ("first", "second"):  # The second window reads what the first one carried over.
+        client.mknod(name)
         request_sync(cluster.config, 120)
-    client.write(Handle(fid, handle_id=0, is_writable=True), 0, b"x")
+    repository = Repository.open(cluster.config.repository)
+
+    def drop_file_data(manifest):
+        row = {"fid": fid, "offset": 0, "point_id": manifest.last_point_id, "deleted": True}
+        key = generate_key(manifest.sequence + 1, "parquet")
+        run, data = encode_run(CHUNKS, pl.DataFrame([row]), key)
+        put_redundant(repository.store, key, data)
+        return repository.catalog.add_runs(manifest, [replace(run, epoch=1)], manifest.sequence + 1)
+
+    repository.chain.commit(drop_file_data)
     problems = cluster.run_json("verify", "--against-source", expected_exit_code=3)["problems"]
     paths = {problem["description"]: problem["paths"] for problem in problems}
-    assert paths["data differs from the source"] == ["/unlogged"]
+    assert paths["data differs from the source"] == ["/different"]
 
-    cluster.run("exclude", "/unlogged")
+    cluster.run("exclude", "/different")
     result = cluster.run("verify", "--against-source")
-    cluster.run("exclude", "--remove", "/unlogged")
-    assert "excluded from replication, so without data: /unlogged" in result.stderr
+    cluster.run("exclude", "--remove", "/different")
+    assert "excluded from replication, so without data: /different" in result.stderr
     assert "equals the source, except for the data of excluded files" in result.stdout
 
 
