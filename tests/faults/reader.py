@@ -6,13 +6,15 @@ import stat
 import sys
 import time
 from collections import Counter, defaultdict
+from pathlib import PurePosixPath
 from unittest import mock
 
 from msgspec.structs import replace
 
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
-from tests.faults.consistency import list_differences
+from fidsync.repository.query.pending import PendingTree
+from tests.faults.consistency import list_differences, list_pending_paths
 from tests.faults.disk_probes import probe_disk_calls
 from tests.faults.history import (
     ObjectDamaged,
@@ -42,10 +44,12 @@ class PointRecorder:
         self.tables = tables
         self._record_event = record_event
         self._previous_tree = {}
+        self._pending_paths = {}  # By point ID, at its last read.
 
     def load_manifest(self, repository, manifest, start_ns):
         """Record the list of points, and return it. `start_ns` precedes the read of `manifest`."""
         self._store, self._start_ns, self._hash_cache = repository.store, start_ns, {}
+        self._open_view = lambda point_id: repository.open_view(manifest, point_id)
         self._damage = manifest.damage + self.tables.load_manifest(repository, manifest)
         points = repository.catalog.list_points(manifest)
         complete_id = max((point.point_id for point in points if point.is_complete), default=0)
@@ -85,6 +89,8 @@ class PointRecorder:
                 rows = self.tables.read_rows(table, point.point_id)
                 if orphan_fids := {row["fid"] for row in rows} - fids:
                     contents.errors.append(f"FIDs {orphan_fids} have {table} rows, but no path")
+        if not self._damage:
+            contents.errors += self._check_exact_subtrees(point.point_id, tree)
         for error in contents.errors:
             self._record_event(PromiseViolated("consistency", f"point {point.point_id}: {error}"))
         changes = {
@@ -104,6 +110,20 @@ class PointRecorder:
         )
         self._previous_tree = tree
         return contents
+
+    def _check_exact_subtrees(self, point_id, tree):
+        """fidsync must not select a point for a path that contains a pending file."""
+        pending_paths = list_pending_paths(tree)
+        if pending_paths == self._pending_paths.get(point_id, []):
+            return []
+        self._pending_paths[point_id] = pending_paths
+        paths = {str(p) for path in pending_paths for p in PurePosixPath(f"{path}/_").parents}
+        pending_tree = PendingTree(self._open_view(point_id))
+        return [
+            f"{path!r} is reported as exact, but it or a file below it is pending"
+            for path in sorted(paths)
+            if pending_tree.is_exact(encode_path(path))
+        ]
 
 
 class PointReader:

@@ -51,11 +51,11 @@ class ParquetTables:
         self._versions = {table: defaultdict(list) for table in KEY_COLUMNS}
         rows_by_run, lost_runs = {}, []
         for run in repository.catalog.list_runs(manifest):
-            if run.table not in KEY_COLUMNS or run.epoch != manifest.epoch:
-                continue
             # The object is read every time, so that cached rows cannot hide its loss.
             if (data := read_intact_copy(repository.store, run)) is None:
                 lost_runs.append(run)
+                continue
+            if run.table not in KEY_COLUMNS or run.epoch != manifest.epoch:
                 continue
             rows = self._rows_by_run.get(run.checksum)
             rows = rows or pq.ParquetFile(io.BytesIO(data)).read(use_threads=False).to_pylist()

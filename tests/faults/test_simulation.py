@@ -6,7 +6,9 @@ from tests.faults import history
 from tests.faults.report import create_report
 from tests.faults.simulation import planted_bugs as bugs
 from tests.faults.simulation import scenarios
-from tests.faults.simulation.run import FAULTS, WORKLOADS, create_simulation, run_simulation
+from tests.faults.simulation.client import WORKLOADS
+from tests.faults.simulation.run import create_simulation, run_simulation
+from tests.faults.simulation.steps import FAULTS
 
 # Each scenario with the bugs that it exposes, and the promises that those violate.
 PLANTED_BUGS = {
@@ -19,6 +21,7 @@ PLANTED_BUGS = {
         bugs.order_job_rows_before_window_rows: "consistency",
         bugs.omit_pending_holes: "consistency",
         bugs.commit_collected_packs: "damage",
+        bugs.report_parents_of_pending_files_as_exact: "consistency",
         bugs.clear_records_of_pending_files: "pending_records",
     },
     scenarios.resume_a_superseded_job: {bugs.accept_batches_of_fenced_jobs: "pending_records"},

@@ -19,6 +19,7 @@ from fidsync.repository.format.pending import PendingState
 from fidsync.repository.format.tables import ENTRIES, PENDING
 from fidsync.repository.maintenance import collector, retention, versions
 from fidsync.repository.publication import add_runs
+from fidsync.repository.query.pending import PendingTree
 from fidsync.sender.backlog import limiter
 from fidsync.sender.coordinator import backfill, cut, cycle, sync_requests, window
 from fidsync.sender.coordinator import walk as walk_module
@@ -163,6 +164,13 @@ def answer_sync_during_a_resync():  # 11
         return original(requests, replace(position, walk=None), *arguments)
 
     return patch_function(sync_requests.SyncRequests, "send_replies", send_replies)
+
+
+def report_parents_of_pending_files_as_exact():
+    def is_exact(original, tree, path):
+        return path.endswith(b"/shard0") or original(tree, path)
+
+    return patch_function(PendingTree, "is_exact", is_exact)
 
 
 def clear_records_of_pending_files():

@@ -2,7 +2,7 @@
 
 from fidsync.receiver.messages import CommitBackfill
 from tests.faults.model import STRIPE_BYTES
-from tests.faults.simulation.run import SHARED_DIRECTORIES, UNTIL_END
+from tests.faults.simulation.steps import SHARED_DIRECTORIES, UNTIL_END
 
 # With these, a window copies only one block, of the file with the smallest change.
 OPTIONS = {

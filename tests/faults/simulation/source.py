@@ -1,4 +1,4 @@
-"""An in-memory source with Lustre's records, and an in-memory store."""
+"""An in-memory source with Lustre's records."""
 
 import posixpath
 import stat
@@ -14,12 +14,12 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType, encode_record
 from fidsync.errors import UnreachableError
-from fidsync.repository.store.base import ObjectMissingError, Store, validate_range
 from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from fidsync.source.interface import Barrier, Consumer, LogState, UnloggedChanges
 from tests.faults import history
 from tests.faults.checker import FID_SHARD_SHIFT, FIRST_SHARD_PREFIX
 from tests.faults.model import Inode, Model, encode_path
+from tests.faults.simulation.store import MemoryStore
 
 SHARD_COUNT = 2
 FAILING_SERVER = "oss1"  # It stores the regular files that have an odd FID.
@@ -39,44 +39,6 @@ RECORD_TYPES = {
     "setxattr": RecordType.SETXATTR,
     "removexattr": RecordType.SETXATTR,
 }
-
-
-class MemoryStore(Store):
-    url = "memory"
-
-    def __init__(self):
-        self.objects = {}
-
-    def initialize(self):
-        pass
-
-    def fsync_object(self, key):
-        pass
-
-    def put(self, key, data):
-        self.objects[key] = bytes(data)
-
-    def create(self, key, data):
-        is_new = key not in self.objects
-        self.objects.setdefault(key, bytes(data))
-        return is_new
-
-    def get(self, key):
-        if key not in self.objects:
-            raise ObjectMissingError(f"object {key} does not exist")
-        return self.objects[key]
-
-    def get_range(self, key, offset, length):
-        validate_range(key, offset, length, len(data := self.get(key)))
-        return data[offset : offset + length]
-
-    def scan_keys(self, prefix, start_after=""):
-        return iter(
-            sorted(k for k in list(self.objects) if k.startswith(prefix) and k > start_after)
-        )
-
-    def delete(self, key):
-        self.objects.pop(key, None)
 
 
 class MemoryShard:

@@ -1,0 +1,38 @@
+"""The client of the in-memory source."""
+
+from tests.faults import workload
+from tests.faults.model import STRIPE_BYTES, Operation
+
+WORKLOADS = [
+    workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
+    workload.DATA_ACTIONS | {"create_file": 0.5},
+    workload.NAMESPACE_ACTIONS | {"rewrite_file": 2},
+    workload.CLIENT_PROFILES["mixed"][1],
+]
+
+
+class MemoryClient(workload.RandomClient):
+    max_entry_count = 20
+
+    def _connect_source(self, source):
+        return source
+
+    def _send_operation(self, operation):
+        return self._client.apply_operation(operation)
+
+    def execute_operation(self, *arguments, **fields):
+        operation, model = Operation(*arguments, **fields), self.model
+        if operation.name in ("write", "truncate") and self._client.unavailable_servers:
+            inode = model.inodes.get(operation.path) or model.open_inodes[operation.handle_id]
+            if inode.fid % 2:
+                return  # Its storage server is down.
+        super().execute_operation(*arguments, **fields)
+
+    def _write_data(self, handle_id):
+        if self.random.random() < 0.3:
+            return super()._write_data(handle_id)
+        # With few ranges and contents, a write often restores an earlier version.
+        offset = self._choose_item([0, 0, STRIPE_BYTES - 4096, STRIPE_BYTES + 4096])
+        return self.execute_operation(
+            "write", handle_id=handle_id, offset=offset, length=8192, value=self.random.randrange(2)
+        )
