@@ -31,10 +31,13 @@ class ObjectDamager:
         return False
 
     def damage_run(self, idle_fids):
-        with self._pin_manifest() as (_, _, runs):
+        with self._pin_manifest() as (repository, _, runs):
             runs = {run.object_key: run for run in runs}
             for key in self._shuffle_intact_keys(runs):
-                self._destroy_object(key, runs[key].overlaps_fids(idle_fids))
+                # The repair of an entry also reads the inode that it names.
+                rows = read_run_rows(repository.store, runs[key], ["fid"])
+                names_idle_file = any(row["fid"] in idle_fids for row in rows if row["fid"])
+                self._destroy_object(key, names_idle_file or runs[key].overlaps_fids(idle_fids))
                 return True
         return False
 
