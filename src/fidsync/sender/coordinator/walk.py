@@ -4,6 +4,8 @@ A full walk writes the inode row of each directory that it finds. The row's poin
 whether the walk has been there, and no set of visited FIDs is stored.
 """
 
+import itertools
+
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
@@ -19,6 +21,10 @@ _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
 # Per sender, between two checks of the time. A comparison has a fraction of a second in all.
 _INODES_PER_ROUND = 50_000
 _BACKGROUND_INODES_PER_ROUND = 10_000
+# Whatever the time, a walk continues up to one of these. A round descends one level, and a steady
+# flow of small subtrees out of an excluded path would otherwise prevent every complete point.
+_MIN_INODE_COUNT = 5000
+_MIN_ROUND_COUNT = 64
 
 
 def get_walk(plan: Plan, walk: Walk | None) -> Walk:
@@ -101,7 +107,7 @@ def advance_walk(
         0,
         walk.visited_bytes,
     )
-    while inode_budget > 0:
+    for round_count in itertools.count(1):
         round_size = _INODES_PER_ROUND if walk.missing_fids else _BACKGROUND_INODES_PER_ROUND
         round_size = min(round_size * steps.plan.task_slot_count, inode_budget)
         directories = _choose_directories(walk, metadata, round_size - len(walk.pending_fids))
@@ -121,7 +127,10 @@ def advance_walk(
         initial, elapsed_seconds = metadata.inodes, steps.executor.read_clock() - start_time
         # The link is idle until this window is published and a job starts.
         is_delaying_job = found_bytes >= settings.walk_bytes_per_window and not budget.has_job
-        if is_delaying_job or elapsed_seconds > budget.get_walk_seconds(not walk.missing_fids):
+        visited_count = settings.walk_inodes_per_window - inode_budget
+        has_minimum_share = visited_count >= _MIN_INODE_COUNT or round_count >= _MIN_ROUND_COUNT
+        is_late = elapsed_seconds > budget.get_walk_seconds(not walk.missing_fids)
+        if inode_budget <= 0 or is_delaying_job or (is_late and has_minimum_share):
             break
     return replace(walk, visited_bytes=initial_bytes + found_bytes), metadata
 
