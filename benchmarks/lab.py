@@ -123,9 +123,9 @@ def run_benchmark(
     outage: Annotated[float, typer.Option(help="Seconds of backlog to catch up.")] = 30,
     retention: Annotated[float, typer.Option(help="Seconds for which points are kept.")] = 10,
     shards: int = 8,
-    storage_nodes: int = 6,
-    senders: int = 6,
-    receivers: int = 4,
+    storage_nodes: int = 8,
+    senders: int = 8,
+    receivers: int = 6,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
     repository: Annotated[str | None, typer.Option(help="If not inside the cluster.")] = None,
 ):
