@@ -38,6 +38,10 @@ excuse a read of the idle subtree; the repair of a lost object that held its row
 | Found by | Bug |
 |---|---|
 | Seed 1 of the simulation, without faults | A small file that was to be replaced whole had no lookup. If the budget then deferred it, its old extents stayed live beside the new one, in a complete point. |
+| Seeds 1014, 1243 and 1319 | Pending data prevented a log's first clear, so a `utime` stayed unlogged, and a partial point had the old time. A script now reproduces it. |
+| Seeds 1035, 1052, 1067 and 1225 | A pending file that became excluded was still copied. A script now reproduces it. |
+| Campaign, seed 20008 | `status` was `ok` although the manifest recorded damage to the newest point. That build preceded the `damaged` state. |
+| Campaign, seed 23002 | The walk of newly included subtrees advanced one level per window, and never caught up with renames. No point was complete for 120 s. |
 
 ## Mistakes in the checker
 
@@ -45,6 +49,10 @@ excuse a read of the idle subtree; the repair of a lost object that held its row
   counted as a rescan. It now has the times of the previous day.
 - The simulated client aborted an action at a write to a stopped server, and later created the same
   name twice. It now skips only that write.
+- The first campaign on 32 cores reported 157 violations of durability, and the second one more. The
+  trial's own process now writes to the repository: its mirror commits a hold, and its reader creates
+  `pins/` and the second copy of an interrupted commit. It had no probes, and now has them.
+- The repair of a lost `entries` run reads the inodes that it names, which counted as a rescan.
 
 ## The 73 s of release 0.1
 

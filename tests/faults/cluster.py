@@ -19,6 +19,7 @@ from fidsync.cluster.launcher import FIDSYNC_COMMAND
 from fidsync.cluster.process import stop_nodes
 from fidsync.config import read_settings
 from fidsync.repository.repository import Repository
+from tests.faults.disk_probes import probe_disk_calls
 from tests.faults.disks import DurabilityModel, LoopVolume
 from tests.faults.history import (
     History,
@@ -63,6 +64,9 @@ class FaultCluster(Cluster):
         self._exit_stack = contextlib.ExitStack()
 
     def __enter__(self):
+        # This process writes too: a reader completes an interrupted commit, and a mirror commits.
+        probes = probe_disk_calls(self.repository_directory, self.history.record_event)
+        self._exit_stack.push(probes)
         self.update_states(self.nodes)
         for name in self.list_names(*self._proxied_roles):
             self._start_proxy(name)

@@ -34,7 +34,7 @@ def probe_disk_calls(root, record_event):
 
     def create_directory(original, path, *arguments, **options):
         if key := get_key(root, path):
-            # A reader without probes can have created a directory such as `pins`.
+            # A command without probes can have created a directory such as `pins`.
             if not os.path.exists(path) or ("/" not in key and key not in top_directories):
                 record_event(PathLinked(key, None))
             top_directories.add(key.partition("/")[0])

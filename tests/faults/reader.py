@@ -15,7 +15,6 @@ from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
 from fidsync.repository.query.pending import PendingTree
 from tests.faults.consistency import list_differences, list_pending_paths
-from tests.faults.disk_probes import probe_disk_calls
 from tests.faults.history import (
     ObjectDamaged,
     PointRead,
@@ -175,10 +174,7 @@ class PointReader:
             ):
                 return
             repository = self._cluster.open_repository()
-            with (
-                probe_disk_calls(self._cluster.repository_directory, self._history.record_event),
-                open_mirror(repository, directory, index_path, path, 1) as mirror,  # It commits.
-            ):
+            with open_mirror(repository, directory, index_path, path, 1) as mirror:
                 if mirror.is_current():
                     return
                 report = mirror.update_tree(ignore_progress)

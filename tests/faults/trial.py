@@ -307,7 +307,11 @@ class Trial(contextlib.ExitStack):
         with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
             yield
             process.terminate()
-            self.load_report = json.loads(process.communicate()[0])
+            if output := process.communicate()[0]:
+                self.load_report = json.loads(output)
+            else:
+                message = f"`sim load` exited with {process.returncode} and no report"
+                self.history.record_event(history.PromiseViolated("source", message))
 
     def _start_observers(self):
         config, record_event = self.config, self.history.record_event
