@@ -13,6 +13,7 @@ from fidsync.config import read_settings
 from fidsync.monitoring.reader import StatusReader
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import get_copy_key
 from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 from tests.faults.history import IdleSubtreeRead
@@ -94,15 +95,19 @@ def test_backup_disk_error(scenario, error_number):
     scenario.assert_replicated()
 
 
-def test_corrupt_manifest(scenario):
+def test_manifest_with_both_copies_corrupt(scenario):
     with stop_receiver(scenario) as repository:
-        path = repository / get_manifest_key(scenario.read_manifest().sequence)
-        content = path.read_bytes()
-        path.write_bytes(content.replace(b'"epoch":1', b'"epoch":2'))
+        key = get_manifest_key(scenario.read_manifest().sequence)
+        paths, content = (
+            [repository / key, repository / get_copy_key(key)],
+            (repository / key).read_bytes(),
+        )
+        for path in paths:
+            path.write_bytes(content.replace(b'"epoch":1', b'"epoch":2'))
     try:
         assert_stopped(scenario, f"{path.name} is corrupt")
     finally:
-        path.write_bytes(content)
+        path.write_bytes(content)  # One intact copy suffices.
     scenario.assert_replicated()
 
 
