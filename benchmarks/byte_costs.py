@@ -57,6 +57,7 @@ class Benchmark:
     def __init__(self, testbed, client):
         self.testbed = testbed
         self.client = client
+        self.step_bytes = []  # Of the last call of `count_link_bytes`.
         self.local_directory = testbed.directory / "local"
         self.local_directory.mkdir()
 
@@ -92,11 +93,13 @@ class Benchmark:
         return {**totals, "steps": step_count, "fidsync_per_idle_step": idle_bytes}
 
     def count_link_bytes(self, step_count, change_source):
-        start_bytes = self.testbed.count_link_bytes()
+        counts = [self.testbed.count_link_bytes()]
         for step in range(step_count):
             change_source(step)
             self.testbed.wait_for_point(time.time())
-        return self.testbed.count_link_bytes() - start_bytes
+            counts.append(self.testbed.count_link_bytes())
+        self.step_bytes = np.diff(counts).tolist()
+        return sum(self.step_bytes)
 
     def compare_writes(self, initial_writes, steps):
         """A write is a name, an offset and data. Each step is a list of writes to open files."""
@@ -143,9 +146,11 @@ class Benchmark:
         }
 
     def measure_overwrite(self):
-        size = 64 << 20
-        steps = [[("large", random.randrange(size - 4096), os.urandom(4096))] for _ in range(5)]
-        return self.compare_writes([("large", 0, os.urandom(size))], steps)
+        """The last write crosses a 128 KiB record, which the source reports from its start."""
+        offsets = [5_000_000, 20_000_000, 40_000_000, 60_000_000, (33 << 17) - 2048]
+        steps = [[("large", offset, os.urandom(4096))] for offset in offsets]
+        result = self.compare_writes([("large", 0, os.urandom(64 << 20))], steps)
+        return result | {"fidsync_by_step": self.step_bytes}
 
     def measure_copy(self):
         data = os.urandom(4 << 20)

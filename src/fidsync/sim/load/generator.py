@@ -133,7 +133,6 @@ def _run_jobs(
     worker: Worker,
 ) -> _WorkerResult:
     client = worker.client
-    client.tolerates_storage_outages = True
     workload = Workload(client, settings, index)
     is_lab = settings.profile == Profile.LAB  # It chooses old files from the whole tree.
     listed_seconds = math.inf if is_lab else duration_seconds
@@ -161,6 +160,7 @@ def _run_jobs(
             changes = lab.generate_changes(changes)
         gc.freeze()  # Collections that traverse the file lists would count as latency.
         workload.written_bytes = 0
+        client.tolerates_storage_outages = True  # The set-up above waits for every server.
         worker.progress_counters[index] = 0
         while _NOT_READY in worker.progress_counters[:] and not worker.is_stopping:
             time.sleep(_TICK_SECONDS)

@@ -212,8 +212,7 @@ class LabWorkload:
             name = b"%d" % index
             if fid := (yield from self._fids.find_entry(parent_fid, name)):
                 file = _OpenFile(parent_fid, name, (yield from self._fids.open(fid)))
-                with contextlib.suppress(OSError):  # Its storage server is down.
-                    file.size, _ = yield from self._fids.get_size_and_write_time(fid)
+                file.size, _ = yield from self._fids.get_size_and_write_time(fid)
                 return file
             file = _OpenFile(parent_fid, name, (yield from self._fids.create(parent_fid, name)))
             yield from self._append_bytes(file, self._random.randint(0, max_bytes))
