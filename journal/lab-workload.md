@@ -24,9 +24,14 @@ workload and the sender of release 0.1. The rows differ in more than the commit.
 |---|---|---|---|---|---|
 | 165376c | 6, 6, 4 | 30 s | 23.4, 15.0, 26.9, still rising | 2.6, 3.0, 2.3 | 8.0, 0.37, 3.7 |
 | 0d9a36f | 8, 8, 6 | 40 s | 7.2, 5.0, 5.1 | 1.00 | 0.66, 0.26, 0.26 |
+| 60324e4 | 8, 8, 6 | 90 s | 16.5, 6.3, 6.3 | 1.00 | 1.15, 0.31, 0.29 |
 
 At 0d9a36f a window takes 2.4 s, of which the inode step and then the chunk step take 1.0 s each. No
 process uses more than 0.9 cores, and a barrier freezes the source for 5 to 8 ms.
+
+In the first run of 60324e4 the host withheld 0.9 cores, and two points were partial. After a link
+outage of 15 s (`catch-up --outage 15`), the backlog of 4.2 to 4.7 GB took 19.4, 12.8 and 11.9 s,
+which is 5.8, 3.4 and 3.2 times the link's minimum. A third of that is the inode step.
 
 Three runs of 81e0e79 with 6 senders failed. In the first, the host withheld almost 5 cores, and the
 age rose to 35 s within 60 s. It and the second hit the time limit, and their nodes outlived them,
