@@ -45,8 +45,9 @@ def test_paused_writer_that_recreates_a_deleted_manifest_publishes_nothing(repos
     other, create = Repository.open(repository.store.url), repository.store.create
 
     def create_after_pause(key, data):
-        History(other).publish_windows(KEPT_MANIFEST_COUNT)
-        create_maintenance(other).clean_chain()
+        if key.startswith("manifests/"):
+            History(other).publish_windows(KEPT_MANIFEST_COUNT)
+            create_maintenance(other).clean_chain()
         assert create(key, data)
         return True
 
@@ -137,7 +138,8 @@ def test_promotion_fences_the_source_and_a_new_epoch_keeps_history(repository):
 
 def test_data_without_manifests_is_not_adopted(repository, tmp_path):
     History(repository).publish_windows()
-    shutil.rmtree(tmp_path / "repository" / "manifests")
+    for prefix in ("manifests", "copies/manifests"):
+        shutil.rmtree(tmp_path / "repository" / prefix)
     with pytest.raises(RepositoryMissingError, match="has objects under data/"):
         Repository.open(repository.store.url, create=True)
 
