@@ -11,18 +11,19 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import nfs
 from fidsync.repository.store.base import ObjectMissingError, StoreError
-from tests.repository.model import KEEP_NOTHING, Window
+from tests.repository.model import KEEP_NOTHING, Window, create_maintenance
 from tests.repository.test_maintenance import run_receivers
 from tests.support.waiting import wait_until
 
 
 @contextlib.contextmanager
-def mount_small_volume(path):
+def mount_small_volume(path, size="8m"):
     Path(path).mkdir(parents=True, exist_ok=True)
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", path]).returncode:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path]).returncode:
         pytest.skip("mounting a tmpfs requires root")
     try:
         yield Repository.open(str(path), create=True)
@@ -69,6 +70,25 @@ def test_commands_work_without_a_free_byte(create_cluster):
         replace_file(url)
         fill_free_space(url)
         cluster.run("promote", "--yes")
+
+
+def test_pruning_works_after_another_program_fills_an_empty_volume(tmp_path):
+    with mount_small_volume(path := tmp_path / "volume", size="8g") as repository:
+        for _ in range(3):
+            replace_file(str(path))
+        repository.add_hold("audit", 1)
+        maintenance = create_maintenance(repository)
+        maintenance.collect_if_due(is_idle=True)
+        subprocess.run(["mount", "-o", "remount,size=8m", path], check=True)
+        for operation in (
+            lambda: repository.release_hold("audit"),
+            lambda: prune_points(repository, KEEP_NOTHING),
+            maintenance.reclaim_space,
+            repository.promote_backup,
+        ):
+            fill_free_space(path)
+            operation()
+        assert len(list(path.rglob("*.pack"))) == 1
 
 
 def test_receivers_free_a_full_repository(tmp_path, monkeypatch):

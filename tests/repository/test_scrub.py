@@ -1,8 +1,11 @@
 """The loss of one copy costs nothing, and the loss of both is recorded."""
 
+import errno
+import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -201,6 +204,71 @@ def test_transient_error_is_not_recorded_as_a_loss(repository, monkeypatch):
     with pytest.raises(StoreError, match="injected"):
         run_scrub(repository)
     assert not repository.read_manifest().damage
+
+
+def fail_reads(monkeypatch, key, error_number):
+    def wrap_function(function):
+        def call_function(path, *arguments, **options):
+            if str(path).endswith(key):
+                raise OSError(error_number, os.strerror(error_number))
+            return function(path, *arguments, **options)
+
+        return call_function
+
+    monkeypatch.setattr(os, "open", wrap_function(os.open))
+    monkeypatch.setattr(Path, "read_bytes", wrap_function(Path.read_bytes))
+
+
+def publish_chunks(repository, *fids):
+    """Publish a window that also completes the rebuild of all damage."""
+    cursors = {damage.object_key: None for damage in repository.read_manifest().damage}
+    window = Window(repository)
+    for fid in fids:
+        window.set_chunk(fid, 0, random.Random(fid).randbytes(200_000))
+    window.publish(rebuild_cursors=cursors)
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EMFILE])
+def test_pack_is_examined_again_after_a_transient_error(repository, monkeypatch, error_number):
+    publish_chunks(repository, 1)
+    [key], scrubber = list_pack_keys(repository.store), create_scrub(repository)
+    with monkeypatch.context() as patch, pytest.raises(StoreError, match=key):
+        fail_reads(patch, key, error_number)
+        scrubber.check_packs()
+    assert not repository.read_manifest().damage
+
+    monkeypatch.setattr(scrubber, "_continue_pass", lambda: None)
+    repository.store.delete(key)
+    scrubber.check_packs()
+    assert repository.read_manifest().damage
+
+
+def test_pack_with_a_bad_sector_is_recorded_and_replaced(repository, monkeypatch):
+    monkeypatch.setattr(scrub, "MIN_MEDIA_ERROR_SECONDS", 0)
+    publish_chunks(repository, 1)
+    expected = read_state(repository, repository.open_view(repository.read_manifest(), 1))
+    fail_reads(monkeypatch, *list_pack_keys(repository.store), errno.EIO)
+    assert run_scrub(repository).damage
+
+    publish_chunks(repository, 1)
+    manifest = run_scrub(repository)
+    assert not manifest.damage
+    assert read_state(repository, repository.open_view(manifest, 1)) == expected
+
+
+def test_damage_that_spreads_during_its_repair_is_recorded_at_once(repository, monkeypatch):
+    publish_chunks(repository, 1, 2)
+    store, scrubber = repository.store, create_scrub(repository)
+    [key] = list_pack_keys(store)
+    store.put(key, store.get(key)[:300_000])
+    assert [list(damage.fids) for damage in run_scrub(repository).damage] == [[2]]
+    publish_chunks(repository, 2)
+    store.delete(key)
+
+    monkeypatch.setattr(scrubber, "_continue_pass", lambda: None)
+    for _ in range(2):
+        scrubber.check_packs()
+    assert any(1 in d.fids and d.affects_point(1, 3) for d in repository.read_manifest().damage)
 
 
 def test_record_count_is_bounded(repository, monkeypatch):

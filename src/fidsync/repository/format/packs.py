@@ -22,7 +22,13 @@ from fidsync.errors import CorruptDataError
 from fidsync.repository.format.arrays import split_by_size
 from fidsync.repository.format.frames import MalformedFrameError, decode_frame, encode_frames
 from fidsync.repository.format.tables import LOCATION_SCHEMA
-from fidsync.repository.store.base import HASH_BYTES, ObjectMissingError, ObjectRange, Store
+from fidsync.repository.store.base import (
+    HASH_BYTES,
+    MediaError,
+    ObjectMissingError,
+    ObjectRange,
+    Store,
+)
 
 # Small chunks share a frame: they compress better, and one read still decompresses little.
 SHARED_FRAME_BYTES = 128 << 10
@@ -108,8 +114,10 @@ def read_chunk_data(store: Store, chunks: pl.DataFrame) -> list[bytes]:
 
 
 def read_intact_chunks(store: Store, chunks: pl.DataFrame) -> list[bytes | None]:
-    """Like `read_chunk_data`, but return None for each chunk that is damaged or missing."""
-    return _read_chunks(store, chunks, ignored_errors=(CorruptDataError, ObjectMissingError))
+    """Like `read_chunk_data`, but return None for each chunk that is damaged or unreadable."""
+    return _read_chunks(
+        store, chunks, ignored_errors=(CorruptDataError, ObjectMissingError, MediaError)
+    )
 
 
 def _encode_trailer(columns: NDArray[np.int64]) -> bytes:

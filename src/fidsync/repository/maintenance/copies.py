@@ -11,14 +11,16 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import select_fids
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.format.fid_sets import LostFids
 from fidsync.repository.format.manifest import Manifest, close_writers, get_manifest_key
+from fidsync.repository.format.position import Walk
 from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
 from fidsync.repository.losses import add_damage, describe_unknown_rows, remove_lost_objects
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import Store, StoreError
+from fidsync.repository.store.base import MediaError, Store, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key, read_verified_object
 
 logger = logging.getLogger(__name__)
@@ -55,9 +57,17 @@ def repair_copies(repository: Repository, key: str, checksum: str) -> bool:
 
 def repair_objects(repository: Repository, checksums: Mapping[str, str]) -> None:
     """Repair the objects with these keys and checksums, or record their loss."""
-    lost_keys = {key for key in checksums if not repair_copies(repository, key, checksums[key])}
+    lost_keys, errors = set(), []
+    for key, checksum in checksums.items():
+        try:
+            if not repair_copies(repository, key, checksum):
+                lost_keys.add(key)
+        except MediaError as error:  # It must not hide the state of the other objects.
+            errors.append(error)
     if lost_keys:
         record_losses(repository, lost_keys)
+    if errors:
+        raise errors[0]
 
 
 def repair_manifests(repository: Repository) -> Manifest:
@@ -114,7 +124,9 @@ def _needs_objects(repository: Repository, sequence: int, keys: set[str]) -> boo
 
 def _has_lost_fids(value: object) -> bool:
     if isinstance(value, msgspec.Struct):
-        return any(map(_has_lost_fids, msgspec.structs.astuple(value)))
+        value = list(msgspec.structs.astuple(value))
+    if isinstance(value, list):
+        return any(map(_has_lost_fids, value))
     return isinstance(value, LostFids)
 
 
@@ -127,16 +139,32 @@ def _rebuild_position(repository: Repository, manifest: Manifest, key: str) -> M
     for rows in view.scan_table(PENDING):
         pending_fids |= select_fids(rows, pl.col("length") > 0)
         unread_fids |= select_fids(rows, pl.col("length") == 0)
-    manifest = replace(
-        _replace_lost_fids(manifest),
-        position=replace(_replace_lost_fids(manifest.position), unread_fids=unread_fids),
-    )
+    position = replace(manifest.position, unread_fids=unread_fids)
+    if isinstance(position.unverified_fids, LostFids):
+        position = replace(position, unverified_fids=unread_fids)
+    if position.walk and _has_lost_fids(position.walk):
+        position = replace(position, walk=_restart_walk(position.walk, unread_fids))
+    manifest = _replace_lost_fids(replace(manifest, position=position))
     pending = replace(manifest.pending, later=replace(manifest.pending.later, fids=pending_fids))
     damage = [
         describe_unknown_rows(key, table, epoch, point_id + 1, point_id + 1)
         for table in (ENTRIES, INODES)
     ]
     return add_damage(repository.catalog, replace(manifest, pending=pending), damage)
+
+
+def _restart_walk(walk: Walk, unread_fids: BitMap64) -> Walk:
+    """The sets of a walk must agree with each other, or it never lists some of its directories."""
+    fids = unread_fids | walk.pending_fids | walk.pending_directories | BitMap64([ROOT_FID])
+    return replace(
+        walk,
+        pending_fids=fids,
+        subtree_fids=fids,
+        missing_fids=unread_fids,
+        pending_directories=BitMap64(),
+        priority_directories=BitMap64(),
+        directory_stack=[],
+    )
 
 
 def _replace_lost_fids(value: Any) -> Any:

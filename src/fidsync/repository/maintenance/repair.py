@@ -59,8 +59,11 @@ def record_damaged_packs(repository: Repository, pack_keys: Collection[str]) -> 
     repository.chain.commit(update)
 
 
-def repair_older_points(repository: Repository, damage: Damage, stop: threading.Event) -> None:
-    """Take the chunks of `damage` from the newest point. Remove the record if none stays lost."""
+def repair_older_points(repository: Repository, damage: Damage, stop: threading.Event) -> set[str]:
+    """Take the chunks of `damage` from the newest point. Remove the record if none stays lost.
+
+    Return the keys of the packs that still have damaged chunks.
+    """
     store, catalog = repository.store, repository.catalog
     with repository.open_point() as view:
         runs = catalog.list_runs(view.manifest)
@@ -82,7 +85,7 @@ def repair_older_points(repository: Repository, damage: Damage, stop: threading.
 
         rewrite_runs(repository, pack_keys, repair_rows, stop, lambda: stop.wait(1))
     if stop.is_set():
-        return
+        return pack_keys
     with repository.pin_manifest() as base:
         lost_rows = read_damaged_rows(repository, base, catalog.list_runs(base), pack_keys)
     lost_rows = lost_rows.filter(epoch=damage.epoch)
@@ -106,6 +109,7 @@ def repair_older_points(repository: Repository, damage: Damage, stop: threading.
     repository.chain.commit(update)
     counts = {"damaged_row_count": rows.height, "lost_row_count": lost_rows.height}
     logger.warning("older points repaired", extra=counts)
+    return set(lost_rows["pack_key"])
 
 
 def create_chunk_mover(

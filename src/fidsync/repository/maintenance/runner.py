@@ -151,6 +151,7 @@ class Maintenance:
         self._collection_interval_seconds = search_seconds / COLLECTION_TIME_FRACTION
         self._next_collection_time = start_time + self._collection_interval_seconds
         if stats.ledger:
+            store.reserve_space(sum(segment.live_bytes for segment in stats.ledger.state.segments))
             # If the same bytes are still held after a fence, a reader holds them.
             held_bytes = sum(segment.held_bytes for segment in stats.ledger.state.segments)
             if held_bytes != self._fenced_held_bytes and (not held_bytes or self._fence_if_full()):

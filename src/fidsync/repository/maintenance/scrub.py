@@ -10,12 +10,13 @@ import itertools
 import threading
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Generic, TypeVar
 
 import polars as pl
 
 from fidsync.encoding import decode_json, encode_json
+from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import Manifest, find_data_keys
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.copies import record_losses, repair_manifests, repair_objects
@@ -27,7 +28,7 @@ from fidsync.repository.query.damaged_chunks import (
     split_by_length,
 )
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import Store
+from fidsync.repository.store.base import MediaError, Store, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 __all__ = ["Scrub", "report_damage"]
@@ -37,6 +38,8 @@ PASS_TIME_FRACTION = 0.02
 NEW_OBJECT_TIME_FRACTION = 0.1
 MAX_PASS_SECONDS = 30 * 86400  # Packs are read faster if a pass would otherwise take longer.
 MIN_PASS_SECONDS = 4.0
+MIN_MEDIA_ERROR_SECONDS = 60.0  # Before it counts as damage. NFS also reports a timeout as EIO.
+_MAX_SUSPECT_PACK_COUNT = 4096  # The pass waits while this many are unreadable.
 
 _BATCH_BYTES = 64 << 20
 _BATCH_OBJECT_COUNT = 256
@@ -97,7 +100,8 @@ class Scrub:
         self._chunk_limit = _RateLimit(PASS_TIME_FRACTION / node_count)
         self._checked_keys: set[str] = set()
         self._checked_sequence: int | None = None  # Its new objects have all been checked.
-        self._reported_packs: collections.deque[str] = collections.deque(maxlen=4096)
+        self._reported_packs = collections.deque[str](maxlen=_MAX_SUSPECT_PACK_COUNT)
+        self._suspect_packs: dict[str, float] = {}  # The time of the first failure, by key.
         self._batches: collections.deque[pl.DataFrame] = collections.deque()
         self._seconds_per_chunk = 0.0
         self._ends_pass = False
@@ -135,19 +139,57 @@ class Scrub:
                 self._checked_sequence = manifest.sequence if len(batch) == len(keys) else None
 
     def check_packs(self) -> None:
-        """Examine the reported packs, repair older points, and continue the pass."""
-        if keys := {self._reported_packs.popleft() for _ in range(len(self._reported_packs))}:
+        """Examine the reported packs, repair older points, and continue the pass.
+
+        A step that keeps failing does not prevent the others.
+        """
+        while self._reported_packs:
+            self._add_suspect_packs([self._reported_packs.popleft()])
+        errors = []
+        for step in (self._examine_suspect_packs, self._repair_points, self._continue_pass):
+            try:
+                step()
+            except FidsyncError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+
+    def _add_suspect_packs(self, keys: Iterable[str]) -> None:
+        for key in keys:
+            self._suspect_packs.setdefault(key, time.monotonic())
+
+    def _examine_suspect_packs(self) -> None:
+        """Record their damage. A pack stays suspect for as long as its error may be transient."""
+        errors = {}
+        for key, start_time in self._suspect_packs.items():
+            try:
+                with contextlib.suppress(*LOSS_ERRORS):
+                    self._store.get(key)
+            except StoreError as error:
+                is_persistent = time.monotonic() - start_time >= MIN_MEDIA_ERROR_SECONDS
+                if not (isinstance(error, MediaError) and is_persistent):
+                    errors[key] = error
+        if keys := self._suspect_packs.keys() - errors.keys():
+            # This checks them again under a pin, because they may only have been repacked.
             record_damaged_packs(self._repository, keys)
+        self._suspect_packs = {key: self._suspect_packs[key] for key in errors}
+        if errors:
+            raise errors[min(errors)]
+
+    def _repair_points(self) -> None:
         manifest = self._repository.read_manifest()
         complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
         for damage in manifest.damage:
             is_repaired = damage.repaired_point_id and damage.repaired_point_id <= complete_id
             if damage.pack_hashes and is_repaired and not damage.is_final:
-                repair_older_points(self._repository, damage, self._stop)
+                # The last point can need a chunk that was damaged after the record was made.
+                self._add_suspect_packs(repair_older_points(self._repository, damage, self._stop))
+
+    def _continue_pass(self) -> None:
 
         limit, deadline = self._chunk_limit, time.monotonic() + 10
         while (delay := limit.due_time - time.monotonic()) < 1 and time.monotonic() < deadline:
-            if self._stop.wait(delay):
+            if self._stop.wait(delay) or len(self._suspect_packs) >= _MAX_SUSPECT_PACK_COUNT:
                 return
             start_time = time.monotonic()
             with limit.measure_task():
@@ -184,9 +226,13 @@ class Scrub:
         if not self._batches:
             return 0
         batch = self._batches.popleft()
-        if pack_keys := set(find_damaged_chunks(self._store, batch)["pack_key"]):
-            # This checks them again under a pin, because they may only have been repacked.
-            record_damaged_packs(self._repository, pack_keys)
+        try:
+            suspect_rows = find_damaged_chunks(self._store, batch)
+        except StoreError:
+            suspect_rows = batch
+        if suspect_rows.height:
+            self._add_suspect_packs(suspect_rows["pack_key"].unique())
+            self._examine_suspect_packs()
         return batch.height
 
     def _claim_chunks(self, manifest: Manifest) -> None:

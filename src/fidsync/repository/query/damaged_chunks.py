@@ -12,7 +12,7 @@ from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS, Key
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import Store, StoreError
+from fidsync.repository.store.base import Store
 
 BATCH_BYTES = 64 << 20
 
@@ -41,13 +41,7 @@ def split_by_length(rows: pl.DataFrame, batch_bytes: int = BATCH_BYTES) -> list[
 
 
 def find_damaged_chunks(store: Store, chunks: pl.DataFrame) -> pl.DataFrame:
-    try:
-        return chunks.filter([data is None for data in read_intact_chunks(store, chunks)])
-    except StoreError:  # Such as a bad sector, which must not hide the state of the other packs.
-        packs = chunks.partition_by("pack_key")
-        if len(packs) == 1:
-            return chunks
-        return pl.concat(find_damaged_chunks(store, rows) for rows in packs)
+    return chunks.filter([data is None for data in read_intact_chunks(store, chunks)])
 
 
 def read_damaged_rows(

@@ -29,6 +29,10 @@ class ObjectMissingError(StoreError):
     is_request_specific = True
 
 
+class MediaError(StoreError):
+    """The storage could not read a part of one object, as for a bad sector."""
+
+
 class Store(abc.ABC):
     """Objects under slash-separated keys. Thread-safe; writes are atomic and durable on return."""
 
@@ -80,6 +84,9 @@ class Store(abc.ABC):
         """Like `delete` for many objects, in any order. After an error, any of them can remain."""
         for key in keys:
             self.delete(key)
+
+    def reserve_space(self, stored_bytes: int) -> None:  # noqa: B027
+        """Set space aside for pruning a repository of `stored_bytes`, if the storage can fill."""
 
     def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         """Return the keys of the complete objects that start with `prefix`, sorted."""

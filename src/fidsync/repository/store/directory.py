@@ -14,6 +14,7 @@ from fidsync.encoding import Buffer
 from fidsync.files import sync_directory, write_file_atomically
 from fidsync.repository.store import reserve
 from fidsync.repository.store.base import (
+    MediaError,
     ObjectMissingError,
     ObjectRange,
     Store,
@@ -25,6 +26,8 @@ from fidsync.repository.store.nfs import check_mount_options
 
 # NFS reports ESTALE for a file or directory that another host has deleted.
 _MISSING_ERRNOS = (errno.ENOENT, errno.ESTALE)
+# File systems report a bad sector, a failed checksum or a corrupt inode with these.
+_MEDIA_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
 _MAX_WRITE_ATTEMPTS = 100
 _DELETE_THREAD_COUNT = 8
 
@@ -127,6 +130,13 @@ class DirectoryStore(Store):
         with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
             list(executor.map(self.delete, keys))
 
+    def reserve_space(self, stored_bytes: int) -> None:
+        with (
+            contextlib.suppress(reserve.StoreFullError),
+            self._translate_errors("write", reserve.RESERVE_PREFIX),
+        ):
+            self._reserve.extend_files(stored_bytes)
+
     def _get_path(self, key: str) -> Path:
         return self._root / validate_key(key)
 
@@ -166,7 +176,8 @@ class DirectoryStore(Store):
                 raise ObjectMissingError(message) from error
             if error.errno in reserve.NO_SPACE_ERRNOS:
                 raise reserve.StoreFullError(f"{message} (backup disk full)") from error
-            raise StoreError(message) from error
+            is_media_error = operation == "read" and error.errno in _MEDIA_ERRNOS
+            raise (MediaError if is_media_error else StoreError)(message) from error
 
 
 def _may_be_object(entry: os.DirEntry[str]) -> bool:

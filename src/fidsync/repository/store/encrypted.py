@@ -87,6 +87,9 @@ class EncryptedStore(Store):
     def delete_objects(self, keys: Sequence[str]) -> None:
         self._store.delete_objects(keys)
 
+    def reserve_space(self, stored_bytes: int) -> None:
+        self._store.reserve_space(stored_bytes)
+
     def _create_cipher(self, key: str, salt: bytes) -> AESGCM:
         # An operator can replace a damaged object with its second copy.
         context = salt + key.removeprefix(COPY_PREFIX).encode()
