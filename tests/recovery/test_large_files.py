@@ -52,7 +52,7 @@ def test_small_changes_to_a_10_gib_file(cluster, client, tmp_path):
     client.write_file("large", DATA, offset)
     assert replicate_changes(cluster) == (16, 16)
     client.write_file("large", b"x" * 4096, offset + 4096)
-    assert replicate_changes(cluster) == (1, 1)
+    assert replicate_changes(cluster) == (0, 0)
     client.write_file("large", DATA[:BLOCK_BYTES], 10 << 30)
     assert replicate_changes(cluster) == (1, 1)
     client.rename("large", "renamed")
@@ -67,9 +67,10 @@ def test_small_changes_to_a_10_gib_file(cluster, client, tmp_path):
 
 @pytest.mark.parametrize("method", ["rename", "recreate", "truncate"])
 def test_replaced_checkpoint_reuses_its_unchanged_chunks(cluster, client, tmp_path, method):
-    client.write_file(method, DATA)
+    data = random.Random(method).randbytes(len(DATA))  # Not a copy of another test's file.
+    client.write_file(method, data)
     replicate_changes(cluster)
-    expected = b"step 2" + DATA[6:]
+    expected = b"step 2" + data[6:]
     if method == "recreate":
         client.unlink(method)
     client.write_file("temporary" if method == "rename" else method, expected)

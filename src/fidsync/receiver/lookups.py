@@ -1,22 +1,25 @@
 """Lookups of inodes, links and pending ranges in the base of a plan or a backfill job."""
 
+import stat
+
 import polars as pl
 from blake3 import blake3
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
-from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
 from fidsync.receiver import messages
 from fidsync.receiver.messages import PendingPage
 from fidsync.receiver.tasks import encode_frame
-from fidsync.repository.format.tables import PENDING
+from fidsync.repository.format.tables import INODES, PENDING
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
 
 _PENDING_PAGE_FILE_COUNT = 20_000
+_PROBED_FILE_BYTES = 8 << 20
 
 
 def hash_xattrs(inodes: pl.DataFrame) -> pl.Series:
@@ -30,6 +33,13 @@ def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> mes
     job_fids = all_fids & pending.job.fids
     pending_fids = job_fids | (all_fids & pending.later.fids)
     inodes = view.read_inodes(request.fids | pending_fids)
+    manifest = view.manifest
+    if any(d.table == INODES.name and d.repaired_point_id is None for d in manifest.damage):
+        # A lost row may have recorded that the file's data was dropped, because it was excluded.
+        starts = inodes.select("fid").with_columns(offset=0, length=_PROBED_FILE_BYTES)
+        has_data = is_in_bitmap(to_bitmap(view.read_chunks(starts.cast(RANGE_SCHEMA))["fid"]))
+        is_trusted = has_data | ~has_file_type(stat.S_IFREG) | (pl.col("size") == 0)
+        inodes = inodes.with_columns(data_version=pl.when(is_trusted).then("data_version"))
     rows = encode_frame(inodes.with_columns(hash_xattrs(inodes)))
     return messages.BaseInodes(rows, pending_fids, job_fids)
 

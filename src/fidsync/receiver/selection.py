@@ -52,11 +52,13 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
 
 def _select_recent(repository: Repository, view: View, seconds: float) -> BitMap64:
     points = repository.catalog.scan_points(view.manifest)
-    start_clock_ns = next(points).clock_ns - seconds * 1e9
+    if not (last_point := next(points, None)):  # Format 1 has none during initial sync.
+        return BitMap64()
+    start_clock_ns = last_point.clock_ns - seconds * 1e9
     start_id = next((point.point_id for point in points if point.clock_ns < start_clock_ns), 0)
     pages = view.scan_changes(INODES, start_id)
     # A walk also writes the rows of old files. Clients' clocks can differ from the coordinator's.
-    min_time_ns = view.point.cut_time_ns - int(3 * seconds * 1e9)
+    min_time_ns = last_point.cut_time_ns - int(3 * seconds * 1e9)
     return union_bitmaps(select_fids(page, pl.col("ctime_ns") > min_time_ns) for page in pages)
 
 
@@ -64,7 +66,10 @@ def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage
     matcher, old_patterns = compile_patterns(patterns), view.point.exclude_patterns
     # The removal of a literal path needs no search, however much the path holds.
     paths = [p for p in old_patterns if p not in patterns and _LITERAL_PATH.fullmatch(p)]
-    if matcher.includes_matches(compile_patterns(p for p in old_patterns if p not in paths)):
+    is_sufficient = matcher.includes_matches(
+        compile_patterns(p for p in old_patterns if p not in paths)
+    )
+    if is_sufficient and all(damage.repaired_point_id for damage in view.manifest.damage):
         return FidPage(BitMap64(filter(None, (_resolve_path(view, p) for p in paths))), None)
     page = _scan_fids(
         view, INODES, start_fid, lambda rows: rows.filter(rows["data_version"].is_null())

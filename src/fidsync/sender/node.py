@@ -58,6 +58,7 @@ class Sender:
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
         self._cycle_token = CancellationToken()
+        self._stall_seconds = _STALLED_SNAPSHOT_SECONDS
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
         self._cycle_error_time = 0.0
@@ -131,12 +132,18 @@ class Sender:
             self._has_network_error = isinstance(error, UnreachableError)
             self._recover_from_failure()
         else:
-            self._cycle_error = None
+            self._cycle_error, self._stall_seconds = None, _STALLED_SNAPSHOT_SECONDS
             self._progress.completion_time = time.monotonic()
 
     def _watch_coordinator(self) -> None:
         """End work that must not continue, even if its calls never return."""
-        is_stalled = time.monotonic() - self._progress.completion_time > _STALLED_SNAPSHOT_SECONDS
+        idle_seconds = time.monotonic() - self._progress.completion_time
+        is_stalled = (
+            idle_seconds > self._stall_seconds + self._coordinator.controller.cut_interval_seconds
+        )
+        if is_stalled and self._cycle_lock.locked() and self._uplink.receivers.has_idle_server():
+            # One call, such as the source's list of changes, may simply need more time.
+            self._stall_seconds *= 2
         if is_stalled or self._is_paused or not self._lease.is_held:
             self._cycle_token.cancel()
             self._coordinator.jobs.cancel_job()

@@ -54,6 +54,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     # The inodes that have a `pending` row of length 0, and those among them that failed to read.
     unread_fids: BitMap64 = default_to_empty()
     unreadable_fids: BitMap64 = default_to_empty()
+    unwalked_fids: BitMap64 = default_to_empty()  # Unreadable when a walk could have found them.
     unverified_fids: BitMap64 = default_to_empty()  # Unread, and affected by damage.
     exclude_patterns: list[str] = []
     resync_request_ids: list[str] = []  # Accepted, but possibly still among the controls.

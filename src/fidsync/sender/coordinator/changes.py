@@ -44,6 +44,7 @@ def find_changes(
     scan = steps.scan_logs()
     recheck_fids = scan.recheck_fids | plan.cut.open_fids | plan.excluded_fids
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
+    written_fids = scan.dirty_sets[0].written
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
@@ -54,6 +55,7 @@ def find_changes(
                 "and the source cannot list its changes"
             )
         unrecorded_fids = changed_fids | removed_fids  # The source lists no deleted inode.
+        unrecorded_fids |= written_fids  # Nor the writes on a storage server that is down.
     [dirty] = scan.dirty_sets
     migration = find_migration_effects(snapshot, dirty, base)
     rebuild, walk = select_rebuild(steps, state), get_walk(plan, base.walk if base else None)

@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar
 from pyroaring import BitMap64
 
 from fidsync.config import ReplicationConfig
+from fidsync.errors import ConfigurationError
 from fidsync.repository.format.position import Cut
 from fidsync.sender.backlog.segments import require_consumer
 from fidsync.sender.backlog.summaries import SummaryStore
@@ -65,6 +66,12 @@ class SourceController:
     def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
         self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
 
+        if previous and len(previous.indexes) != len(self._source.shards):
+            raise ConfigurationError(
+                f"the source has {len(self._source.shards)} metadata servers, but had "
+                f"{len(previous.indexes)} at the last cut; restore the configuration, or begin a "
+                "new epoch with `fidsync promote` and `fidsync failback --no-copy`"
+            )
         # The order matters. A time-only change is unlogged if its file has had a record since
         # the last clear, and a write is unlogged always. After the repeated clear, each such
         # file has a record past the carry index or is in the list of open files.
@@ -98,7 +105,7 @@ class SourceController:
         unlogged_fids = unlogged.fids
         if previous and unlogged_fids is not None:
             # A server that has stopped cannot say which open files it has received writes for.
-            if not set(unavailable_servers) <= set(previous.unavailable_servers):
+            if unavailable_servers:
                 snapshot = self._source.open_snapshot(snapshot_name, unavailable_servers)
                 unlogged_fids = unlogged_fids | snapshot.select_unavailable(open_fids)
             open_fids &= unlogged_fids | previous.open_fids
@@ -128,7 +135,9 @@ class SourceController:
             if end_index := end_indexes[shard_index]:  # Index 0 would clear every record.
                 shard.clear_records(self._consumer, end_index)
             # Above the backlog cap, `pending` rows take the place of the summaries.
-            SummaryStore(shard, self._consumer).delete_summaries(published.indexes[shard_index])
+            if self._settings.clear_above_cap:
+                end_index = published.indexes[shard_index]
+            SummaryStore(shard, self._consumer).delete_summaries(end_index)
 
         self._map_shards(clear_log)
         logger.info("records cleared", extra={"end_indexes": end_indexes})

@@ -13,12 +13,13 @@ from msgspec.structs import asdict, replace
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
 from fidsync.encoding import encode_msgpack
-from fidsync.errors import CorruptDataError
+from fidsync.errors import CorruptDataError, UnreachableError
 from fidsync.receiver.messages import GetManifest, OpenPlan, Publish, ReplicationState
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.position import Plan
-from fidsync.repository.publication import check_source
-from fidsync.repository.store.base import ObjectMissingError, compute_checksum
+from fidsync.repository.publication import StalePlanError, check_source
+from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
+from fidsync.rpc.cancellation import CancelledError
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.executor import Executor
@@ -27,21 +28,26 @@ from fidsync.sender.coordinator.planning import advance_publication, check_repos
 from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.coordinator.sync_requests import SyncRequests
 from fidsync.sender.coordinator.window import replicate_window
+from fidsync.sender.messages import PausedError
 from fidsync.sender.state import SourceState
 from fidsync.sender.uplink import Uplink
-from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError
+from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from fidsync.source.interface import Source
 
 logger = logging.getLogger(__name__)
 
-# Repeating the plan cannot help after these. After any other error, it resumes.
+# Repeating the plan cannot help after these.
 _PLAN_ERRORS = (
     ConsumerMissingError,
     CorruptDataError,
     MissingRecordsError,
     ObjectMissingError,
     SnapshotMissingError,
+    UnreadableFileError,
 )
+# These say nothing about the plan. It is given up after a few errors of any other kind.
+_TRANSIENT_ERRORS = (CancelledError, PausedError, StalePlanError, StoreError, UnreachableError)
+_MAX_PLAN_FAILURES = 3
 _MAX_RUNS_PER_MESSAGE = 4096
 
 
@@ -64,6 +70,7 @@ class Coordinator:
         self._uplink = uplink
         self._create_executor = create_executor
         self._plan_errors: dict[str | None, MissingRecordsError] = {}  # By the base's cut.
+        self._failure_count = 0  # Of the open plan.
         self._needs_job = False  # The last window left ranges that it could have read.
 
     def run_cycle(self) -> None:
@@ -81,11 +88,13 @@ class Coordinator:
         plan = base.plan
         try:
             state = self._publish_window(base, plan, is_resumed)
-        except _PLAN_ERRORS as error:
+        except Exception as error:
             if isinstance(error, MissingRecordsError):
                 # If another coordinator has published those records, the next base differs.
                 self._plan_errors = {plan.base_snapshot_name: error}
-            self._source.destroy_snapshot(plan.cut.snapshot_name)
+            self._failure_count += not isinstance(error, _TRANSIENT_ERRORS)
+            if isinstance(error, _PLAN_ERRORS) or self._failure_count >= _MAX_PLAN_FAILURES:
+                self._source.destroy_snapshot(plan.cut.snapshot_name)
             raise
         # A window that ran beside a job had to defer the job's files. The next one can usually
         # copy what remains, whereas another job would make it defer them again.
@@ -131,6 +140,7 @@ class Coordinator:
         return state
 
     def _open_plan(self, state: ReplicationState) -> ReplicationState:
+        self._failure_count = 0
         snapshot_name = self.controller.generate_snapshot_name()
         self.sync_requests.assign_cut(snapshot_name)
         previous_cut = state.position.cut if state.position else None

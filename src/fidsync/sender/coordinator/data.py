@@ -21,6 +21,7 @@ from fidsync.sender.coordinator.pending import (
     select_spans,
 )
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
+from fidsync.sender.tasks.context import read_readable_files
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, count_data_bytes
 from fidsync.source.interface import Snapshot
@@ -112,7 +113,7 @@ def find_predecessors(
     if files.is_empty():
         return {}
     largest = files.top_k(_MAX_PREDECESSOR_SEARCHES, by=["byte_count", "fid"])
-    links = snapshot.list_links(to_bitmap(largest["fid"]))
+    links, _ = read_readable_files(to_bitmap(largest["fid"]), snapshot.list_links)
     entries = {fid: (parent_fid, name) for parent_fid, name, fid in links.iter_rows()}
     return executor.call(FindPredecessors(window.plan_id, entries))
 

@@ -65,6 +65,9 @@ def replicate_window(
     total = TaskResult(output.runs).merge_results(TaskResult(r.runs, r.stats) for r in results)
 
     is_idle = not total.runs and _may_refresh_point(plan, state)
+    unwalked_fids = inodes.unreadable_fids
+    if base and not (is_active(changes.walk) or metadata.listed_directories or state.damage):
+        unwalked_fids = unwalked_fids & (base.unwalked_fids | changes.dirty.renamed)
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -73,6 +76,7 @@ def replicate_window(
         directory_aliases=changes.migration.aliases,
         unread_fids=unread_fids,
         unreadable_fids=inodes.unreadable_fids,
+        unwalked_fids=unwalked_fids,
         unverified_fids=inodes.unread_fids & changes.rebuild.fids,
         exclude_patterns=plan.exclude_patterns,
         resync_request_ids=plan.resync_request_ids,
@@ -109,14 +113,24 @@ def _copy_metadata(
     metadata = _compare_changed_directories(steps, changes, metadata)
 
     directories = metadata.inodes.directories - metadata.inodes.absent_fids
-    renamed_fids = (
-        metadata.entries.linked_fids if steps.plan.lists_changed_inodes else dirty.renamed
-    )
+    renamed_fids = dirty.renamed
+    if steps.plan.lists_changed_inodes:
+        renamed_fids = metadata.entries.unlinked_fids
+        if is_active(walk) or state.damage:  # The base can lack the entry that was removed.
+            renamed_fids = renamed_fids | metadata.entries.linked_fids
+        if walk.start_point_id:  # Both parents can be unlisted.
+            renamed_fids = directories - metadata.inodes.found_directories
     moved_fids = (directories & renamed_fids) - dirty.created
     old_patterns = state.position.exclude_patterns if state.position else []
     walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, old_patterns))
+    if changes.rebuild.has_lost_inodes and changes.rebuild.directories:
+        # No table names a directory that lost both its entry and its inode, so none has listed it.
+        linked_fids = directories & (metadata.entries.linked_fids | dirty.renamed)
+        unlisted_fids = linked_fids - dirty.created - metadata.listed_directories
+        walk = add_subtrees(walk, BitMap64(), unlisted_fids)
     # No walk has descended into a directory whose inode it could not read.
-    walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & changes.unread_fids), metadata)
+    unwalked_fids = state.position.unwalked_fids if state.position else BitMap64()
+    walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & unwalked_fids), metadata)
     # A walk that ran far ahead of the link would only make the pending sets grow.
     if not budget.has_job or state.pending_file_count < budget.settings.walk_inodes_per_window:
         walk, metadata = advance_walk(steps, hints, walk, metadata, budget)

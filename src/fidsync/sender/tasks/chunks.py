@@ -56,6 +56,7 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     stored_ranges = _hash_stored_ranges(context, chunks, predecessors)
 
     unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
+    gaps = [spans.filter(~pl.col("has_data"))[RANGE_SCHEMA.names()]]
     for batch in context.split_batches(chunks, deadline):
         read_chunks = functools.partial(_read_chunks, context, batch)
         (batch, data), failed_fids = read_readable_files(
@@ -64,10 +65,12 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
         unreadable_fids |= failed_fids
         ranges = batch[RANGE_SCHEMA.names()]
         with contextlib.suppress(UploadTimeoutError):
-            added += _send_chunks(context, ranges, data, stored_ranges, deadline)
+            rows, shared_holes = _send_chunks(context, ranges, data, stored_ranges, deadline)
+            added += rows
+            gaps += shared_holes
             copied.append(batch)
 
-    remaining, holes = spans.clear(), spans.filter(~pl.col("has_data"))
+    remaining, holes = spans.clear(), pl.concat(gaps)
     if sum(map(len, copied)) < len(all_chunks):
         blocks = align_ranges(subtract_ranges(all_chunks, pl.concat(copied)), BLOCK_BYTES)
         remaining, holes = clip_ranges(spans, blocks), subtract_ranges(holes, blocks)
@@ -128,8 +131,8 @@ def _send_chunks(
     data: memoryview,
     stored_ranges: _StoredRanges,
     deadline: float,
-) -> list[pl.DataFrame]:
-    """Return the new `chunks` rows. The bytes for which there is none are unchanged."""
+) -> tuple[list[pl.DataFrame], list[pl.DataFrame]]:
+    """Return the new `chunks` rows and the holes in shared ranges. Other bytes are unchanged."""
     lengths, hashes = chunks["length"].to_numpy(), hash_chunks(data, chunks["length"]).to_list()
     ends = lengths.cumsum()
     known_lengths = np.zeros_like(lengths)  # Of the start of each chunk that the backup has.
@@ -145,7 +148,7 @@ def _send_chunks(
                 if stored.predecessor:
                     shared_indexes[fid, offset], predecessors[fid] = index, stored.predecessor
 
-    frames = []
+    frames, holes = [], []
     shared = chunks.with_columns(length=known_lengths)[list(shared_indexes.values())]
     for point_id, successors in _group_successors(predecessors):
         ranges = _rename_files(shared, {fid: old_fid for old_fid, fid in successors.items()})
@@ -154,7 +157,9 @@ def _send_chunks(
         )
         rows = decode_frame(context.backup.call(request))
         frames.append(_rename_files(rows, successors))
-        for old_fid, offset, _ in ranges[rows["range_index"].unique()].iter_rows():
+        intact = ranges[rows["range_index"].unique()]
+        holes.append(_rename_files(subtract_ranges(intact, rows), successors))
+        for old_fid, offset, _ in intact.iter_rows():
             del shared_indexes[successors[old_fid], offset]
     known_lengths[list(shared_indexes.values())] = 0  # Their packs are damaged.
 
@@ -172,7 +177,7 @@ def _send_chunks(
             hash=pl.Series(hashes, dtype=pl.Binary),
         )
         frames.append(context.write_pack(missing[indexes], data, deadline))
-    return frames
+    return frames, holes
 
 
 def _write_chunks(

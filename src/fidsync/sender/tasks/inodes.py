@@ -117,7 +117,10 @@ def _apply_path_rules(
     """Return `inodes` without the `data_version` of excluded files, and the priority FIDs."""
     excluded_fids, priority_fids = task.excluded_fids, BitMap64()
     if task.exclude_patterns or task.priority_patterns:
-        paths = LinkedPaths(context.snapshot.list_links, to_bitmap(inodes["fid"]))
+        paths = LinkedPaths(
+            lambda fids: read_readable_files(fids, context.snapshot.list_links)[0],
+            to_bitmap(inodes["fid"]),
+        )
         excluded_fids = excluded_fids | paths.select_excluded(task.exclude_patterns, inodes)
         priority_fids = paths.select_matched(task.priority_patterns, directories)
     if excluded_fids:

@@ -6,6 +6,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_bitmap
 from fidsync.changelog.ranges import END, MAX_FILE_BYTES, overlay_ranges
 from fidsync.repository.format.tables import PENDING
+from fidsync.sender.tasks.context import read_readable_files
 from fidsync.sender.tasks.messages import InodeTask
 from fidsync.source.interface import Snapshot
 
@@ -51,11 +52,14 @@ def list_spans(
     ]
     offset, length = task.unverified_range
     unverified_files = files.filter(is_in_bitmap(task.unverified_fids))
+    extents, unreadable_fids = read_readable_files(to_bitmap(files["fid"]), snapshot.list_extents)
+    unreadable_files = files.filter(is_in_bitmap(unreadable_fids))  # A chunk task reports them.
+    extents = pl.concat([extents, unreadable_files.select("fid", offset=size * 0, length=size)])
     overlay = overlay_ranges(
         is_changed=pl.concat(changes),
         is_unchanged=unchanged.filter(~is_in_bitmap(task.damaged_fids)),
         is_damaged=unverified_files.select("fid").with_columns(offset=offset, length=length),
-        has_data=clip_to_sizes(snapshot.list_extents(to_bitmap(files["fid"])), files, "size"),
+        has_data=clip_to_sizes(extents, files, "size"),
     )
     # A hole matters only where the backup has data, or will get it from a backfill job.
     hole_end = pl.min_horizontal(END, "old_end")
