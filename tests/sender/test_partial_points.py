@@ -38,14 +38,14 @@ def test_small_file_overtakes_a_burst(cluster, client, tmp_path):
     burst_bytes, initial_bytes = 96 << 20, count_sent_bytes(cluster)
     original_rate = cluster.get_link_settings().bytes_per_second
     cluster.set_link(bytes_per_second=4 << 20)
-    end_index = read_stats(cluster.config).shards[0].current_index
     client.write_file("/output/burst", random.Random(1).randbytes(burst_bytes))
     wait_until(lambda: read_manifest(cluster).backfill)
 
+    end_index = read_stats(cluster.config).shards[0].current_index
     client.write_file("/home/note", b"7 bytes")
     point_id = cluster.run_json("sync", "--path", "/home")["point_id"]
     assert read_manifest(cluster).newest_point.point_id < point_id
-    assert read_stats(cluster.config).shards[0].cleared_index <= end_index + 1
+    assert read_stats(cluster.config).shards[0].cleared_index < end_index
     cluster.run("restore", "--path", "/home", tmp_path / "home")
     assert (tmp_path / "home/note").read_bytes() == b"7 bytes"
 
