@@ -1,5 +1,6 @@
 import stat
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -125,8 +126,9 @@ def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
     model.publish()
     corrupt_packs(tmp_path, model["file-0"].chunks[0])
     delays, chunk_counts = [], []
-    monkeypatch.setattr(scrub.time, "sleep", delays.append)
-    monkeypatch.setattr(scrub.time, "monotonic", lambda: sum(delays))
+    # Other threads of this process use the `time` module too.
+    clock = SimpleNamespace(sleep=delays.append, monotonic=lambda: sum(delays))
+    monkeypatch.setattr(scrub, "time", clock)
     monkeypatch.setattr(scrub, "CHECKPOINT_INTERVAL_SECONDS", 0)
 
     def interrupt_once(step, completed, _total):
