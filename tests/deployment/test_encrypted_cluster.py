@@ -19,12 +19,16 @@ def test_encrypted_backup_restores_only_with_its_current_key(create_cluster, tmp
     data = (tmp_path / "secret-name").read_bytes()
     cluster.run("sim", "replay", write_trace(tmp_path / "trace", lines))
     cluster.run("sync", "--hold", "secret-label", "--timeout", 60)
+    assert "equals the source" in cluster.run("verify", "--against-source", env=environment).stdout
     cluster.stop()
 
     repository = cluster.directory / "repository"
     stored = b"".join(path.read_bytes() for path in repository.rglob("*") if path.is_file())
     assert len(stored) > len(data)
     assert b"secret-" not in stored and b"repository_id" not in stored and data[:16] not in stored
+
+    cluster.run("mirror", "--repository", repository, "--once", tmp_path / "copy", env=environment)
+    assert (tmp_path / "copy/secret-name").read_bytes() == data
 
     cluster.run("key", "add", new_key, env=environment)
     cluster.update_settings({"encryption": {"key_file": str(new_key)}})

@@ -65,11 +65,12 @@ DestinationArgument = Annotated[
 
 
 def open_repository(config_path: Path | None, url: str | None) -> Repository:
-    if url is not None:
-        return Repository.open(url)
-    if config_path is None:
+    if config_path is not None:
+        config = load_config(config_path)  # Its key file also applies to `url`.
+        url = config.repository if url is None else url
+    if url is None:
         raise ConfigurationError("select the backup with -c FILE or --repository URL")
-    return Repository.open(load_config(config_path).repository)
+    return Repository.open(url)
 
 
 def select_point(repository: Repository, point_id: int | None, time_text: str | None) -> int | None:
