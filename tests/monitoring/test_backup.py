@@ -2,6 +2,7 @@
 
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,10 @@ from pyroaring import BitMap64
 from fidsync.monitoring import cache
 from fidsync.monitoring.backup import BackupObserver, GetBackupStatus
 from fidsync.monitoring.metrics import StatusCollector
+from fidsync.monitoring.pending import PendingObserver
 from fidsync.monitoring.usage import read_pending_bytes, select_directories
 from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.pending import Backfill, PendingFiles, PendingState
 from fidsync.repository.format.tables import PENDING
 from fidsync.repository.repository import Repository
 from tests.monitoring.test_status import RECEIVER, build_status
@@ -94,3 +97,26 @@ def test_repeated_requests_use_a_bounded_share_of_the_time(monkeypatch):
         assert clock.seconds - result <= 21
         clock.seconds += 1
     assert clock.query_seconds <= 52
+
+
+@pytest.mark.parametrize(
+    ("batches", "expected_rates"),
+    [([(4, 998), (6, 992), (8, 990)], [None, 3, 2]), ([(100, 700)], [3])],
+)
+def test_job_rate_is_not_measured_from_a_recent_start(batches, expected_rates):
+    """Each batch is the job's age in seconds, and the bytes that it has left of 1,000."""
+    repository = MagicMock()
+    repository.catalog.find_point().pending_bytes = 1000
+    observer, rates = PendingObserver(repository), []
+    for seconds, byte_count in batches:
+        manifest = Mock(
+            clock_ns=seconds * 10**9,
+            last_point=Mock(is_complete=False),
+            position=Mock(unreadable_fids=BitMap64(), unread_fids=BitMap64()),
+            backfill=Backfill(job_id=1, batch_id=seconds, point_id=1, snapshot_name="cut"),
+            pending=PendingState(
+                job=PendingFiles(fids=BitMap64(range(20_000)), byte_count=byte_count)
+            ),
+        )
+        rates.append(observer.read_status(manifest).bytes_per_second)
+    assert rates == expected_rates

@@ -151,6 +151,11 @@ def test_backlog_omits_the_indexes_that_a_new_registration_skips(publication):
     assert status.backlog_records == 30
 
 
+def test_all_records_of_an_added_shard_are_backlog():
+    status = build_status(shards=create_shards(110) + create_shards(5, position=0))
+    assert [shard.backlog_records for shard in status.shards] == [10, 5]
+
+
 def test_warning_before_the_cap_has_the_time_left():
     [alert] = build_status(shards=create_shards(700)).alerts  # 600 records in 60 seconds.
     assert alert.name == "backlog_near_cap"

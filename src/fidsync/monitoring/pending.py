@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import posixpath
-from collections import Counter, deque
+from collections import Counter
 
 import msgspec
 from pyroaring import BitMap64
@@ -26,7 +26,9 @@ _MAX_EXACT_FILE_COUNT = 10_000
 _MAX_EXACT_ROW_COUNT = 1_000_000
 _MAX_COVERED_FILE_COUNT = 50_000
 _NAMED_FILE_COUNT = 5
-_RATE_BATCH_COUNT = 30
+# The committed bytes omit those of the running tasks, which are a few seconds of link time. A
+# younger job is therefore measured from a batch, which omits about as many, and not from its start.
+_MIN_JOB_AGE_NS = 60 * 10**9
 
 
 class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -57,7 +59,7 @@ class PendingObserver:
         self._sequence: int | None = None
         self._unreadable_fids = BitMap64()
         self._job_point_id: int | None = None
-        self._job_samples = deque[tuple[int, int]](maxlen=_RATE_BATCH_COUNT)  # Clock, bytes left.
+        self._first_sample = self._last_sample = 0, 0  # The job's clock and remaining bytes.
         self._bytes_per_second: float | None = None
         self._batch_seconds = 0.0
 
@@ -95,23 +97,24 @@ class PendingObserver:
         return self._status
 
     def _measure_job_rate(self, manifest: Manifest) -> None:
-        """Measure from batch to batch. The first one omits the tasks that were still running."""
-        job, samples = manifest.backfill, self._job_samples
+        """Average over the whole job, because windows take a share of the link after each cut."""
+        job = manifest.backfill
         if not job or job.batch_id == job.job_id:
             return
+        clock_ns, byte_count = sample = manifest.clock_ns, manifest.pending.job.byte_count
         if job.point_id != self._job_point_id:
+            start_sample = sample
+            if clock_ns - job.start_clock_ns >= _MIN_JOB_AGE_NS:
+                point = self._repository.catalog.find_point(manifest, job.point_id)
+                start_sample = job.start_clock_ns, point.pending_bytes
             self._job_point_id = job.point_id
-            samples.clear()
-        clock_ns, byte_count = manifest.clock_ns, manifest.pending.job.byte_count
-        if samples and byte_count == samples[-1][1]:
-            return
-        point = self._repository.catalog.find_point(manifest, job.point_id)
-        earlier = list(samples) or [(job.start_clock_ns, point.pending_bytes)]
-        samples.append((clock_ns, byte_count))
-        start_clock_ns, start_bytes = earlier[0]
-        if start_bytes > byte_count and clock_ns > start_clock_ns:
+            self._first_sample = self._last_sample = start_sample
+        start_clock_ns, start_bytes = self._first_sample
+        last_clock_ns, last_bytes = self._last_sample
+        if byte_count < last_bytes and clock_ns > last_clock_ns:
             self._bytes_per_second = (start_bytes - byte_count) * 1e9 / (clock_ns - start_clock_ns)
-            self._batch_seconds = max(clock_ns - earlier[-1][0], 0) / 1e9
+            self._batch_seconds = (clock_ns - last_clock_ns) / 1e9
+            self._last_sample = sample
 
 
 def find_pending_subtrees(repository: Repository, manifest: Manifest) -> list[Subtree]:

@@ -102,7 +102,8 @@ def _evaluate_shard(
 ) -> ShardStatus:
     log, publication = shard.log, observation.publication
     cleared_index = log.consumer.position if log.consumer else log.current_index
-    published_index = publication.indexes[index] if publication else 0
+    published_indexes = publication.indexes if publication else []  # Without shards added since.
+    published_index = published_indexes[index] if index < len(published_indexes) else 0
     # Indexes that neither the log nor a flag holds are no backlog: their records are lost, or a
     # new registration skipped them.
     start_index = cleared_index
