@@ -11,6 +11,8 @@ from fidsync.errors import ConfigurationError
 from fidsync.recovery.times import parse_time
 from fidsync.recovery.tree import PathNotFoundError
 from fidsync.repository.format.catalog import PointMissingError
+from fidsync.repository.format.tables import ENTRIES, INODES
+from tests.recovery.model import delete_run
 
 
 @pytest.fixture
@@ -158,3 +160,31 @@ def test_repeated_or_skipped_local_time_is_refused(local_time_zone, text):
     with pytest.raises(ConfigurationError, match="add an offset"):
         parse_time(text, now)
     assert parse_time(f"{text}+01:00", now) < now
+
+
+@pytest.mark.parametrize("table", [ENTRIES, INODES], ids=lambda table: table.name)
+def test_diff_and_history_mark_what_a_lost_run_can_have_changed(model, run_command, table):
+    for name in ("damaged", "intact"):
+        model.add_directory(name)
+        model.add_file(f"{name}/file", b"old")
+    model.publish()
+    model.unlink("damaged/file")
+    model.add_file("damaged/file", b"replacement")
+    model["damaged"].mtime_ns += 1
+    lost_id = model.publish()
+    model["intact/file"].write_chunk(0, b"newer")
+    model.publish()
+    delete_run(model.repository, table, lost_id)
+
+    def read_history(path, expected_exit_code):
+        result = run_command("history", path, "--json", expected_exit_code=expected_exit_code)
+        return [
+            (row["first_point_id"], row["inode"] and row["inode"]["size"], row["is_damaged"])
+            for row in json.loads(result.stdout)
+        ]
+
+    assert read_history("/intact/file", 0) == [(1, 3, False), (3, 5, False)]
+    assert read_history("/damaged/file", 3) == [(1, 3, False), (2, None, True)]
+    result = run_command("diff", 1, expected_exit_code=3)
+    assert "modified   /intact/file" in result.stdout
+    assert "point 3 is damaged" in result.stderr

@@ -138,7 +138,7 @@ def test_damaged_pack_costs_only_its_files(model, run_command, tmp_path):
     ("table", "lost_paths", "absent_names"),
     [
         (CHUNKS, ["run/modified"], {"modified"}),
-        (INODES, ["run"], {"modified", "new", "nothing"}),
+        (INODES, ["run", "run/modified"], {"modified"}),
         (ENTRIES, ["run", "run/old"], {"new"}),
     ],
 )
@@ -162,10 +162,30 @@ def test_lost_run_costs_only_its_paths(
     for name in absent_names:
         model.unlink(f"run/{name}")
     if table is INODES:
-        model.unlink("run")
+        model["run"].mode, model["run"].mtime_ns = stat.S_IFDIR | 0o700, 0
     assert_trees_equal(tmp_path / "output", model.describe_tree())
     if table is not CHUNKS:
         assert "damaged" in run_command("ls", "/run", expected_exit_code=3).stderr
     assert "damaged" in run_command(*mirror_arguments, expected_exit_code=3).stderr
     # Only the loss of `chunks` rows is found after the mirror has begun its update.
     assert_trees_equal(tmp_path / "mirror", model.describe_tree() if table is CHUNKS else old_tree)
+
+
+def test_lost_directory_inodes_do_not_cost_the_files_below_them(model, run_command, tmp_path):
+    model.add_directory("project")
+    model.publish()
+    model.add_file("project/intact", b"data")
+    model.publish()
+    delete_run(model.repository, INODES, 1)
+
+    result = run_command("restore", "--json", tmp_path / "output", expected_exit_code=3)
+    assert list_lost_paths(json.loads(result.stdout)) == [".", "project"]
+    for path in ("", "project"):
+        model[path].mode, model[path].mtime_ns = stat.S_IFDIR | 0o700, 0
+    assert_trees_equal(tmp_path / "output", model.describe_tree())
+    assert "project" in run_command("ls", expected_exit_code=3).stderr
+    run_command("restore", "--path", "/project/intact", tmp_path / "single")
+    assert (tmp_path / "single/intact").read_bytes() == b"data"
+    arguments = ["restore", "--json", "--files-from", "-", tmp_path / "listed"]
+    result = run_command(*arguments, input="/project/intact", expected_exit_code=3)
+    assert list_lost_paths(json.loads(result.stdout)) == [".", "project"]

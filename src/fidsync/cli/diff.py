@@ -1,21 +1,25 @@
 """`fidsync diff`."""
 
+import functools
 import os
 from typing import Annotated
 
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line, print_warning
+from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     PathOption,
     RepositoryOption,
     open_repository,
 )
-from fidsync.recovery.diff import list_changes
-from fidsync.recovery.point import is_damaged
+from fidsync.recovery.diff import Change, list_changes
+from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.selector import PointSelector
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.damage import list_damage
 
 
 def run_command(
@@ -32,22 +36,28 @@ def run_command(
 ) -> None:
     """List what was added, deleted, renamed or modified between two recovery points."""
     repository = open_repository(config_path, url)
-    selectors, source_path = map(_parse_point, (old_point, new_point)), os.fsencode(path)
-    with repository.pin_manifest() as manifest:
+    selectors, source_path = [_parse_point(old_point), _parse_point(new_point)], os.fsencode(path)
+    warn = functools.cache(print_warning)
+
+    def compare_points(manifest: Manifest) -> tuple[list[Change], set[int]]:
         old, new = (
-            selector.open_view(repository, manifest, [source_path], print_warning)
-            for selector in selectors
+            selector.open_view(repository, manifest, [source_path], warn) for selector in selectors
         )
-        for view in (old, new):
-            if is_damaged(manifest, view.point):
-                print_warning(f"point {view.point_id} is damaged, so changes may be missing")
-        changes = list_changes(old, new, source_path)
+        damaged_ids = {view.point_id for view in (old, new) if list_damage(view, ENTRIES, INODES)}
+        return list_changes(old, new, source_path), damaged_ids
+
+    with repository.pin_manifest() as manifest:
+        changes, damaged_ids = call_despite_losses(repository.catalog, manifest, compare_points)
     if as_json:
         print_json(changes)
-        return
-    for change in changes:
-        paths = b" -> ".join(filter(None, [change.old_path, change.path]))
-        print_line(f"{change.change:10} {os.fsdecode(paths)}{'/' if change.is_directory else ''}")
+    else:
+        for change in changes:
+            paths = os.fsdecode(b" -> ".join(filter(None, [change.old_path, change.path])))
+            print_line(f"{change.change:10} {paths}{'/' if change.is_directory else ''}")
+    for point_id in sorted(damaged_ids):
+        warn(f"point {point_id} is damaged, so changes may be missing or wrong")
+    if damaged_ids:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _parse_point(text: str | None) -> PointSelector:

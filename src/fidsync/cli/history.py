@@ -8,7 +8,7 @@ import typer
 
 from fidsync.changelog.fid import format_fid
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_table, print_warning
+from fidsync.cli.output import ExitCode, print_json, print_table, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     RepositoryOption,
@@ -37,6 +37,8 @@ def run_command(
     else:
         header = ["FIRST POINT", "LAST POINT", "SINCE", "MODE", "OWNER", "SIZE", "FID"]
         print_table(header, map(_format_row, versions))
+    if any(version.is_damaged for version in versions):
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _describe_version(version: Version) -> dict[str, object]:
@@ -45,13 +47,15 @@ def _describe_version(version: Version) -> dict[str, object]:
         "last_point_id": version.last_point.point_id,
         "cut_time": to_datetime(version.first_point.first_cut_time_ns),
         "inode": describe_inode(version.inode) if version.inode else None,
+        "is_damaged": version.is_damaged,
     }
 
 
 def _format_row(version: Version) -> list[object]:
-    first, last, inode = version
+    first, last, inode, is_damaged = version
     row = [first.point_id, last.point_id, format_time(first.first_cut_time_ns)]
     if inode is None:
-        return [*row, "absent", None, None, None]
+        return [*row, "damaged" if is_damaged else "absent", None, None, None]
     owner = f"{inode.uid}:{inode.gid}"
-    return [*row, stat.filemode(inode.mode), owner, inode.size, format_fid(inode.fid)]
+    mode = stat.filemode(inode.mode) + (" (damaged)" if is_damaged else "")
+    return [*row, mode, owner, inode.size, format_fid(inode.fid)]

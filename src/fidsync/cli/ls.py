@@ -54,14 +54,20 @@ def run_command(
 def _list_inodes(
     tree: SalvagingTree, root: Entry, damaged_names: list[bytes]
 ) -> Iterator[tuple[bytes, Inode]]:
-    is_directory = root.inode and stat.S_ISDIR(root.inode.mode)
-    for entry in iterate_directory(tree.run_query, root.fid) if is_directory else [root]:
-        if entry.omission:
+    def is_directory(entry: Entry) -> bool:
+        return entry.inode is not None and stat.S_ISDIR(entry.inode.mode)
+
+    def is_damaged_directory(entry: Entry) -> bool:
+        return is_directory(entry) and bool(
+            tree.run_query(lambda current: current.find_damaged_listings(BitMap64([entry.fid])))
+        )
+
+    for entry in iterate_directory(tree.run_query, root.fid) if is_directory(root) else [root]:
+        if entry.omission or is_damaged_directory(entry):
             damaged_names.append(entry.name)
         if entry.inode:
             yield entry.name, entry.inode
-    fids = BitMap64([root.fid])
-    if is_directory and tree.run_query(lambda current: current.find_damaged_listings(fids)):
+    if is_damaged_directory(root):
         damaged_names.append(b".")
 
 

@@ -52,7 +52,7 @@ def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
 def _has_directory(view: View, path: bytes) -> bool:
     try:
         entry = PointTree(view, applies_rules=False).resolve_path(path)
-        return stat.S_ISDIR(entry.get_inode().mode)
+        return entry.inode is None or stat.S_ISDIR(entry.inode.mode)  # Its row can be lost.
     except PathNotFoundError:
         return False
 

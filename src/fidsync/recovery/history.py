@@ -7,13 +7,16 @@ from collections.abc import Iterator
 from typing import NamedTuple, TypeVar
 
 import polars as pl
+from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.point import is_damaged
+from fidsync.recovery.point import PointTree, is_damaged
 from fidsync.recovery.progress import ReportWarning, ignore_warning
-from fidsync.recovery.tree import Inode, iterate_inodes
-from fidsync.repository.format.manifest import Point
+from fidsync.recovery.salvage import call_despite_losses
+from fidsync.recovery.tree import Inode, PathNotFoundError, iterate_inodes
+from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.damage import find_damaged_inodes
 from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -26,31 +29,61 @@ class Version(NamedTuple):
 
     first_point: Point
     last_point: Point
-    inode: Inode | None  # None if the path does not exist.
+    inode: Inode | None  # None if the path does not exist, or if its attributes are lost.
+    is_damaged: bool = False  # A lost run can have changed the path.
 
 
 def list_versions(
     repository: Repository, path: bytes, warn: ReportWarning = ignore_warning
 ) -> list[Version]:
     """Return the versions, oldest first, starting with the first in which `path` exists."""
-    versions = []
-    with repository.pin_manifest() as manifest:
-        all_points = [
-            point for point in repository.catalog.list_points(manifest) if point.is_complete
-        ]
-        if damaged_ids := [point.point_id for point in all_points if is_damaged(manifest, point)]:
+
+    def read_versions(manifest: Manifest) -> list[Version]:
+        versions: list[Version] = []
+        points = [point for point in repository.catalog.list_points(manifest) if point.is_complete]
+        for _, epoch_points in itertools.groupby(points, lambda point: point.epoch):
+            versions += _read_epoch_versions(repository, manifest, path, list(epoch_points))
+        if damaged_ids := [point.point_id for point in points if is_damaged(manifest, point)]:
             warn(
-                f"points {damaged_ids[0]} to {damaged_ids[-1]} are damaged, "
-                "so their versions may be wrong; `fidsync verify` names the affected paths"
+                f"damaged points: {len(damaged_ids):,} (first {damaged_ids[0]}, "
+                f"last {damaged_ids[-1]}); `fidsync verify` names the affected paths"
             )
-        for _, group in itertools.groupby(all_points, lambda point: point.epoch):
-            points = list(group)
-            view = repository.open_view(manifest, points[-1].point_id)
-            states = zip(points, resolve_at_points(view, path, points), strict=True)
-            for inode, equal_states in itertools.groupby(states, lambda state: state[1]):
-                equal_points = [point for point, _ in equal_states]
-                versions.append(Version(equal_points[0], equal_points[-1], inode))
-    return list(itertools.dropwhile(lambda version: version.inode is None, versions))
+        return versions
+
+    with repository.pin_manifest() as manifest:
+        versions = call_despite_losses(repository.catalog, manifest, read_versions)
+    return list(itertools.dropwhile(lambda item: not (item.inode or item.is_damaged), versions))
+
+
+def _read_epoch_versions(
+    repository: Repository, manifest: Manifest, path: bytes, points: list[Point]
+) -> Iterator[Version]:
+    def check_state(point: Point, inode: Inode | None) -> tuple[Inode | None, bool]:
+        """Return `Version.inode` and `Version.is_damaged` in a damaged `point`."""
+        tree = PointTree(repository.open_view(manifest, point.point_id), applies_rules=False)
+        try:
+            entry = tree.resolve_path(path)
+        except PathNotFoundError:
+            return None, False
+        if entry.inode is None or find_damaged_inodes(tree.view, BitMap64([entry.fid])):
+            return None, True
+        return inode, entry.omission is not None
+
+    def get_state(item: tuple[Point, Inode | None]) -> tuple[Inode | None, list[bool]]:
+        point, inode = item
+        return inode, [loss.affects_point(point.epoch, point.point_id) for loss in manifest.damage]
+
+    view = repository.open_view(manifest, points[-1].point_id)
+    states = zip(points, resolve_at_points(view, path, points), strict=True)
+    versions = []
+    for (inode, damage_flags), group in itertools.groupby(states, get_state):
+        equal_points = [point for point, _ in group]
+        # The last of them depends on the most lost rows.
+        state = check_state(equal_points[-1], inode) if any(damage_flags) else (inode, False)
+        versions.append(Version(equal_points[0], equal_points[-1], *state))
+    for _, equal in itertools.groupby(versions, lambda item: (item.inode, item.is_damaged)):
+        parts = list(equal)
+        yield parts[0]._replace(last_point=parts[-1].last_point)
 
 
 def resolve_at_points(view: View, path: bytes, points: list[Point]) -> Iterator[Inode | None]:

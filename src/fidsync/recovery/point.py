@@ -34,7 +34,7 @@ from fidsync.recovery.tree import (
     reject_entries,
 )
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.format.tables import ENTRIES, PARENTS
+from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.query.damage import (
     drop_damaged_entries,
     find_damaged_directories,
@@ -48,6 +48,22 @@ from fidsync.repository.query.view import View
 from fidsync.text import escape_text
 
 IS_AVAILABLE = pl.col("omission").is_null()
+
+# Of a directory whose `inodes` row is lost. Only root can reach the intact entries below it.
+_PLACEHOLDER_FIELDS = {"mode": stat.S_IFDIR | 0o700, "link_count": 1} | dict.fromkeys(
+    [
+        "uid",
+        "gid",
+        "size",
+        "device",
+        "atime_ns",
+        "mtime_ns",
+        "ctime_ns",
+        "data_version",
+        "point_id",
+    ],
+    0,
+)
 
 
 class OmittedError(FidsyncError):
@@ -96,8 +112,9 @@ class PointTree:
             return rows.filter(~self.rules.match_entries(rows)) if self.rules.may_match else rows
 
     def find_damaged_listings(self, directory_fids: BitMap64) -> BitMap64:
-        """Return the directories that may have lost entries."""
-        return find_damaged_directories(self.view, directory_fids)
+        """Return the directories that may have lost entries, or have placeholder attributes."""
+        damaged_fids = find_damaged_directories(self.view, directory_fids)
+        return damaged_fids | find_damaged_inodes(self.view, directory_fids)
 
     def lookup_entry(self, parent: Entry, name: bytes) -> Entry | None:
         if parent.inode is None:
@@ -161,6 +178,11 @@ class PointTree:
             return read_valid_inodes(view, fids).with_columns(omission=pl.lit(None, pl.String))
         damaged_fids = unconfirmed_fids | find_damaged_inodes(view, fids)
         inodes = read_valid_inodes(view, fids - damaged_fids - self._pending.unread_fids)
+        lost_fids = damaged_fids - unconfirmed_fids - pending_fids
+        if directory_fids := self._select_directories(lost_fids):
+            placeholders = to_series(directory_fids).to_frame().with_columns(**_PLACEHOLDER_FIELDS)
+            inodes = pl.concat([inodes, INODES.conform_rows(placeholders).select(inodes.columns)])
+            damaged_fids -= directory_fids
         has_data = has_file_type(stat.S_IFREG) & (pl.col("size") > 0)
         damaged_fids |= find_damaged_files(view, to_bitmap(inodes.filter(has_data)["fid"]))
         rows = to_series(fids).to_frame().join(inodes, "fid", "left", maintain_order="left")
@@ -170,6 +192,14 @@ class PointTree:
             .when(is_in_bitmap(pending_fids))
             .then(pl.lit(Omission.PENDING.value))
         )
+
+    def _select_directories(self, fids: BitMap64) -> BitMap64:
+        """Return the `fids` that have entries, unless a lost `pending` row can make those stale."""
+        directory_fids = BitMap64()
+        if fids and not list_damage(self.view, PENDING):
+            for entries in self.view.list_entries(fids):
+                directory_fids |= to_bitmap(entries["parent_fid"])
+        return directory_fids
 
     def _may_be_lost(self, parent_fid: int, name: bytes) -> bool:
         return any(

@@ -57,7 +57,7 @@ def add_entries(index: DestinationIndex, rows: pl.DataFrame) -> None:
 
 
 def record_damaged_listings(index: DestinationIndex, tree: PointTree, fids: BitMap64) -> None:
-    reason = "may lack entries, because its listing is damaged in the backup"
+    reason = "may lack entries or its attributes, because it is damaged in the backup"
     damaged_fids = tree.find_damaged_listings(fids)
     index.add_problems(Problem(ProblemKind.INCOMPLETE, fid, b"", reason) for fid in damaged_fids)
 

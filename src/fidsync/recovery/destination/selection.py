@@ -20,6 +20,7 @@ from fidsync.recovery.destination.plan import add_entries, record_damaged_listin
 from fidsync.recovery.point import Entry, PointTree
 from fidsync.recovery.rules import PathRules
 from fidsync.recovery.tree import get_directory_fids
+from fidsync.repository.query.damage import find_damaged_inodes
 from fidsync.repository.query.resolution import split_path
 
 _IS_DIRECTORY = has_file_type(stat.S_IFDIR).fill_null(False)
@@ -90,6 +91,9 @@ class _SelectionPlanner:
         """Add `paths` and their ancestors, with one query per level. Return the directories."""
         directory_fids, level = BitMap64(), [(self._root_fid, names) for names in paths]
         while level:
+            # A lost entry of an ancestor matters only if it is selected, unlike lost attributes.
+            parent_fids = find_damaged_inodes(self._tree.view, BitMap64(fid for fid, _ in level))
+            record_damaged_listings(self._index, self._tree, parent_fids)
             remainders: dict[tuple[int, bytes], list[list[bytes]]] = {}
             for parent_fid, (name, *names) in level:
                 remainders.setdefault((parent_fid, name), []).append(names)
