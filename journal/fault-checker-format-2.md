@@ -43,6 +43,14 @@ excuse a read of the idle subtree; the repair of a lost object that held its row
 | Campaign, seed 20008 | `status` was `ok` although the manifest recorded damage to the newest point. That build preceded the `damaged` state. |
 | Campaign, seed 23002 | The walk of newly included subtrees advanced one level per window, and never caught up with renames. No point was complete for 120 s. |
 
+## What the simulation missed
+
+A review of the window code by another model found eight defects that random seeds had not. The
+in-memory source was too convenient: writes appeared in the metadata servers' list of changes, only
+`read_data` could fail, and extents never included holes. It now has all three behaviours. Most of the
+defects also needed two faults at once, or a file older than the write-back interval, which a random
+run of a few virtual seconds never has. Each is now a script.
+
 ## Mistakes in the checker
 
 - The idle subtree was seconds old, so a stopped storage server rightly made its files pending, which

@@ -1,6 +1,7 @@
 """Deletes or corrupts objects that the newest manifest needs."""
 
 import contextlib
+import functools
 
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.store.base import ObjectMissingError
@@ -37,7 +38,7 @@ class ObjectDamager:
                 # The repair of an entry also reads the inode that it names.
                 rows = read_run_rows(repository.store, runs[key], ["fid"])
                 names_idle_file = any(row["fid"] in idle_fids for row in rows if row["fid"])
-                self._destroy_object(key, names_idle_file or runs[key].overlaps_fids(idle_fids))
+                self.destroy_object(key, names_idle_file or runs[key].overlaps_fids(idle_fids))
                 return True
         return False
 
@@ -53,7 +54,7 @@ class ObjectDamager:
                         if other.overlaps_fids(idle_fids)
                         for row in read_run_rows(repository.store, other, ["fid", "pack_key"])
                     )
-                    self._destroy_object(key, has_idle_files)
+                    self.destroy_object(key, has_idle_files)
                     return True
         return False
 
@@ -65,11 +66,14 @@ class ObjectDamager:
             keys += [run.object_key for run in runs]
             return [key for key in keys if key in damaged_keys and not self._has_equal_copies(key)]
 
+    @functools.cached_property
+    def _store(self):
+        return self._cluster.open_repository().store
+
     @contextlib.contextmanager
     def _pin_manifest(self):
         with self._cluster.repository_lock:
             repository = self._cluster.open_repository()
-            self._store = repository.store
             with repository.pin_manifest() as manifest:
                 yield repository, manifest, repository.catalog.list_runs(manifest)
 
@@ -84,7 +88,7 @@ class ObjectDamager:
         except ObjectMissingError:
             return False
 
-    def _destroy_object(self, key, has_idle_files):
+    def destroy_object(self, key, has_idle_files):
         self._cluster.history.record_event(ObjectDamaged(key, True, has_idle_files))
         for copy_key in list_copy_keys(key):
             self._damage_file(copy_key)

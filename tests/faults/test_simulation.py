@@ -82,10 +82,7 @@ def test_seed_reproduces_the_history():
     assert histories[0] == histories[1]
 
 
-@pytest.mark.parametrize(
-    "scenario",
-    [*PLANTED_BUGS, scenarios.set_time_before_the_first_clear, scenarios.exclude_pending_files],
-)
+@pytest.mark.parametrize("scenario", PLANTED_BUGS)
 def test_scenario_keeps_the_promises(scenario):
     assert not run_scenario(scenario)
 

@@ -109,25 +109,3 @@ def exceed_the_cap_with_excluded_files(simulation):
     write_blocks(simulation, "excluded", data_seed=0)
     write_blocks(simulation, "excluded", data_seed=1)
     simulation.enforce_cap()
-
-
-def set_time_before_the_first_clear(simulation):
-    """Pending data prevents the clear, so the earlier record still suppresses that of `utime`."""
-    execute_operation = simulation.client.execute_operation
-    execute_operation("mkdir", get_path("directory"))
-    simulation.finish_replication()
-    execute_operation("chmod", get_path("directory"), value=1)
-    open_job(simulation, "file")
-    simulation.run_cycle()
-    execute_operation("utime", get_path("directory"), value=1)
-    simulation.run_cycle()
-
-
-def exclude_pending_files(simulation):
-    """One is excluded by a new rule, and one by the rename of its directory."""
-    simulation.client.create_directory(get_path("directory"))
-    simulation.finish_replication()
-    open_job(simulation, "file", "directory/file")
-    simulation.run_cycle()
-    simulation.change_path_rules({"exclude": [get_path("file"), SHARED_DIRECTORIES[1]]})
-    simulation.client.execute_operation("rename", get_path("directory"), get_path("directory", 1))

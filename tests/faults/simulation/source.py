@@ -96,6 +96,8 @@ class MemorySource:
         self.shards = [MemoryShard(index, record_event) for index in range(SHARD_COUNT)]
         self.record_event = record_event
         self.reports_changed_ranges = generator.random() < 0.7
+        self.extent_alignment = generator.choice([1, 1, 1 << 20])  # Extents can include holes.
+        self.failing_method = "read_data"  # For `unreadable_fids`. `read_data` always fails too.
         self.snapshots = {}
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
         self.model = Model()
@@ -137,7 +139,9 @@ class MemorySource:
         if name in RECORD_TYPES:
             shard_index = (fields.get("parent_fid", fid) >> FID_SHARD_SHIFT) - FIRST_SHARD_PREFIX
             self.shards[shard_index].append_record(RECORD_TYPES[name], record_fid, **fields)
-        if name not in ("open", "close"):
+        if name == "write":  # It changes no inode on a metadata server.
+            self._changes[fid] = self._changes[fid][0], time.time_ns()
+        elif name not in ("open", "close"):
             self._changes |= dict.fromkeys(changed_fids, (self._version, time.time_ns()))
         self.model.apply_operation(operation, created_fid)
         return created_fid
@@ -236,6 +240,7 @@ class MemorySnapshot:
         return self._source.get_snapshot_state(self._name)
 
     def read_inodes(self, fids):
+        self._require_readable(fids, "read_inodes")
         self._require_servers(fids)
         self._record_idle_reads(fids)
         rows = self._state.rows
@@ -266,6 +271,7 @@ class MemorySnapshot:
         return BitMap64(fid for fid in state.rows if state.changes[fid][0] > version)
 
     def list_extents(self, fids):
+        self._require_readable(fids, "list_extents")
         self._require_servers(fids)
         rows = []
         for fid in fids:
@@ -275,7 +281,9 @@ class MemorySnapshot:
                     extents.append((start, end))
                 else:
                     extents = [(old_start, min(old_end, start)) for old_start, old_end in extents]
+            alignment, size = self._source.extent_alignment, len(self._state.data.get(fid, b""))
             for start, end in sorted(extents):
+                start, end = start - start % alignment, min(end + -end % alignment, size)
                 if (start := max(start, merged_end)) < end:
                     rows.append((fid, start, end - start))
                     merged_end = end
@@ -295,8 +303,7 @@ class MemorySnapshot:
 
     def read_data(self, ranges):
         self._require_servers(fids := set(ranges["fid"]))
-        if unreadable_fids := fids & self._source.unreadable_fids:
-            raise UnreadableFileError(f"cannot read file {min(unreadable_fids)}")
+        self._require_readable(fids, "read_data")
         self._source.record_event(history.DataRead(self._name, fids))
         return b"".join(
             self._state.data.get(fid, b"")[offset : offset + length].ljust(length, b"\0")
@@ -306,6 +313,11 @@ class MemorySnapshot:
     def _select_on_failing_server(self, fids):
         rows = self._state.rows
         return BitMap64(f for f in fids if f % 2 and f in rows and stat.S_ISREG(rows[f]["mode"]))
+
+    def _require_readable(self, fids, method):
+        unreadable_fids = self._source.unreadable_fids.intersection(fids)
+        if unreadable_fids and method in ("read_data", self._source.failing_method):
+            raise UnreadableFileError(f"cannot read file {min(unreadable_fids)}")
 
     def _require_servers(self, fids):
         is_down = self._state.unavailable_servers or self._source.unavailable_servers

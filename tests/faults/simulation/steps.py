@@ -4,7 +4,6 @@ import contextlib
 import functools
 import logging
 import random
-import stat
 import sys
 import threading
 import time
@@ -70,7 +69,7 @@ class Simulation:
     ):
         self.history = history.MemoryHistory()
         self.repository_lock = contextlib.nullcontext()
-        self._clock = clock
+        self.clock = clock
         self._random = generator = random.Random(seed)
         if fault_names is None:
             fault_names = [name for name in FAULTS if generator.random() < 0.5]
@@ -104,7 +103,7 @@ class Simulation:
         self._executor.pack_bytes = pack_bytes or generator.choice([1, 1, 20_000, 12 << 20])
         self._maintenance = Maintenance(self._repository, 0, threading.Event())
         self._reader = PointReader(self, ParquetTables(), has_only_checked_files=True)
-        self._damager = ObjectDamager(self, random.Random(seed))
+        self.damager = ObjectDamager(self, random.Random(seed))
         self._coordinator = self._create_coordinator()
         self._cycle = self._former_cycle = self._compaction = self._sync = None
         self._jobs, self._coroutines, self._has_job_ended, self._last_error = [], [], False, None
@@ -119,7 +118,7 @@ class Simulation:
         for _ in range(step_count):
             [name] = self._random.choices(list(self._weights), self._weights.values())
             logging.getLogger(__name__).debug(name)
-            self._clock.advance_time(0.1)
+            self.clock.advance_time(0.1)
             sequence = self._repository.read_manifest().sequence
             getattr(self, name)()
             if self._repository.read_manifest().sequence != sequence:
@@ -244,7 +243,10 @@ class Simulation:
         self._executor.seconds_per_pack = self._random.choice([0.01, 0.5, 2])
 
     def toggle_unreadable_files(self):
-        fids = [i.fid for i in self.client.model.inodes.values() if stat.S_ISREG(i.mode)]
+        self.source.failing_method = self._random.choice(
+            ["read_data", "list_extents", "read_inodes"]
+        )
+        fids = [inode.fid for inode in self.client.model.inodes.values()]
         count = 0 if self.source.unreadable_fids else min(len(fids), 3)
         self.source.unreadable_fids = set(self._random.sample(fids, count))
 
@@ -276,7 +278,7 @@ class Simulation:
         self._start_sync()
 
     def damage_object(self):
-        damager, idle_fids = self._damager, self.source.idle_fids
+        damager, idle_fids = self.damager, self.source.idle_fids
         self._random.choice(
             [
                 damager.damage_one_copy,
