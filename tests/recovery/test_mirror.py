@@ -3,6 +3,7 @@ import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
@@ -10,8 +11,10 @@ from fidsync.recovery.destination import content
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
 from fidsync.recovery.tree import PathNotFoundError
+from fidsync.repository.format.tables import CHUNKS, ENTRIES
+from fidsync.repository.losses import remove_lost_objects
 from fidsync.repository.repository import Repository
-from tests.recovery.model import Model, create_failure
+from tests.recovery.model import Model, create_failure, delete_run
 from tests.support.cli import run_fidsync, run_fidsync_json, start_fidsync
 from tests.support.trees import assert_trees_equal
 from tests.support.waiting import wait_until
@@ -328,4 +331,29 @@ def test_command_follows_new_points(model, repository_arguments, tmp_path):
         wait_until(lambda: read_point_id(destination) == point_id)
         assert "another restore or mirror" in run_fidsync(*arguments, expected_exit_code=1).stderr
         assert f"equals point {point_id}" in run_fidsync("mirror", "--status", destination).stdout
+    assert_trees_equal(destination, model.describe_tree())
+
+
+@pytest.mark.parametrize("table", [ENTRIES, CHUNKS], ids=lambda table: table.name)
+def test_change_that_reverts_a_lost_row_of_the_base_is_applied(model, tmp_path, table):
+    repository, destination = model.repository, tmp_path / "mirror"
+    model.add_file("file", b"old")
+    model.publish()
+    model.link("file", "link")
+    model["file"].write_chunk(0, b"new")
+    base_id = model.publish()
+    update_mirror(model, destination)
+    model.unlink("link")
+    model["file"].write_chunk(0, b"old")
+    rebuilt_id = model.publish()
+    # The source equals the remaining rows of `table`, so a rebuild writes none.
+    keys = {delete_run(repository, table, point_id) for point_id in (base_id, rebuilt_id)}
+
+    def record_repair(manifest):
+        manifest = remove_lost_objects(repository.catalog, manifest, keys)
+        [damage] = [damage for damage in manifest.damage if damage.min_point_id == base_id]
+        return replace(manifest, damage=[replace(damage, repaired_point_id=rebuilt_id)])
+
+    repository.chain.commit(record_repair)
+    update_mirror(model, destination)
     assert_trees_equal(destination, model.describe_tree())

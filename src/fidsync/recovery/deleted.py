@@ -14,7 +14,7 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap,
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.history import resolve_at_points
 from fidsync.recovery.paths import find_paths
-from fidsync.recovery.point import Omission, PointTree
+from fidsync.recovery.point import Omission, PointTree, is_damaged
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.rules import PathRules
 from fidsync.recovery.selector import PointSelector
@@ -43,6 +43,8 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
         if point.epoch == last_point.epoch
         and min(first_point_id, last_point.point_id) <= point.point_id <= last_point.point_id
     ]
+    if damaged_ids := [point.point_id for point in points if is_damaged(manifest, point)]:
+        restore.warn(f"point {damaged_ids[0]} is damaged, so some deleted files may not be found")
     restore.report_progress("Listing deleted files", 0, None)
     total = Report(point_id=last_point.point_id)
     for point_id, paths in _list_deleted_paths(restore, points):

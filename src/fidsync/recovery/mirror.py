@@ -47,7 +47,6 @@ from fidsync.recovery.tree import BATCH_ROW_COUNT, Link, iterate_inodes
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
@@ -156,8 +155,10 @@ class Mirror:
             and base.point_id in get_point_ids(manifest)
             and not self._state.is_base_incomplete
             and not index.list_problems(ProblemKind.INCOMPLETE)
+            # A rebuild writes no tombstone for a lost row, even if the base has that row.
             and not any(
-                damage.max_point_id > base.point_id and damage.table == ENTRIES.name
+                damage.pack_hashes is None
+                and damage.affects_point(base.epoch, max(base.point_id, damage.min_point_id))
                 for damage in manifest.damage
             )
         )

@@ -176,7 +176,10 @@ def plan_comparison(
     is_changed = (pl.col("point_id") > base.point_id) | has_file_type(stat.S_IFDIR)
     for rows in tree.walk_directories(BitMap64([target.root_fid])):
         add_entries(index, rows)
-        changed_fids |= to_bitmap(rows.filter(is_changed)["fid"])
+        changed_fids |= (fids := to_bitmap(rows.filter(is_changed)["fid"]))
+        # A lost row of the base can expose an older chunk, so changed files are copied whole.
+        statement = "DELETE FROM signatures WHERE fid = ?"
+        index.connection.executemany(statement, zip(fids - get_directory_fids(rows)))
     is_same_entry = """
         pending.fid = unchanged.fid AND pending.parent_fid = unchanged.parent_fid
         AND pending.name = unchanged.name
