@@ -89,7 +89,9 @@ def _select_damaged(view: View, damage: Damage, start_fid: int) -> FidPage:
     fids, last_fid = damage.fids, damage.last_fid
     if fids is None:
         # The lost rows may have added these FIDs to one table, or removed them from it.
-        tables = {TABLES[damage.table], PARENTS if damage.table == INODES.name else INODES}
+        tables = {TABLES[damage.table], INODES}
+        if damage.table == INODES.name:
+            tables |= {PARENTS, CHUNKS, PENDING}  # An inode without a name can still have data.
         fids = BitMap64([ROOT_FID])
         if damage.table == PENDING.name and (position := view.manifest.position):
             tables, fids = {PENDING}, view.manifest.pending.files.fids | position.unread_fids
