@@ -56,7 +56,7 @@ def _check_tree(handle: ViewHandle) -> Problems:
     view = open_cached_view(handle)
     problems: Problems = defaultdict(BitMap64)
     pending = PendingTree(view)
-    inode_fids, directory_fids = BitMap64(), BitMap64()
+    inode_fids, directory_fids, dataless_fids = BitMap64(), BitMap64(), BitMap64()
     # The rows of each file sum to its links in the inode table minus those in the entry table.
     link_balances = [pl.DataFrame(schema={"fid": pl.UInt64, "count": pl.Int64})]
     for inodes in view.scan_table(INODES):
@@ -65,7 +65,7 @@ def _check_tree(handle: ViewHandle) -> Problems:
         if unversioned_fids:
             paths = LinkedPaths(functools.partial(read_links, view), unversioned_fids)
             unversioned_fids -= paths.select_excluded(view.point.exclude_patterns)
-        problems["inode has no data version, but is not excluded"] |= unversioned_fids
+        dataless_fids |= unversioned_fids
         inode_fids |= to_bitmap(inodes["fid"])
         directory_fids |= get_directory_fids(inodes)
         linked = inodes.filter(~has_file_type(stat.S_IFDIR) & (pl.col("link_count") != 1))
@@ -84,6 +84,8 @@ def _check_tree(handle: ViewHandle) -> Problems:
         named_fids |= fids
 
     balances = pl.concat(link_balances).group_by("fid").sum().filter(pl.col("count") != 0)
+    # No rule applies to an inode without a name.
+    problems["inode has no data version, but is not excluded"] = dataless_fids & named_fids
     problems["entry has no inode"] = named_fids - inode_fids - pending.unread_fids
     if view.point.is_complete:  # Otherwise a pending directory can hold further entries.
         problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
