@@ -42,6 +42,12 @@ excuse a read of the idle subtree; the repair of a lost object that held its row
 | Seeds 1035, 1052, 1067 and 1225 | A pending file that became excluded was still copied. A script now reproduces it. |
 | Campaign, seed 20008 | `status` was `ok` although the manifest recorded damage to the newest point. That build preceded the `damaged` state. |
 | Campaign, seed 23002 | The walk of newly included subtrees advanced one level per window, and never caught up with renames. No point was complete for 120 s. |
+| Campaign, seed 25001 | A mirror did not follow the repair of a lost run. |
+| Campaign, seeds 25004 and 25015 | After the loss of an `inodes` run, the chunks of an inode without a name remained. |
+| Campaign, seeds 25006, 25009 and 25011; the trial of `make test` | `verify` rejected an excluded inode that a shard's disk copy had left without a name. |
+
+Those last three are from the first campaign for 1,000 faults, seeds 25000 to 25019 on 32 cores, in
+which 14 of 20 trials passed.
 
 ## What the simulation missed
 
@@ -61,6 +67,10 @@ run of a few virtual seconds never has. Each is now a script.
   trial's own process now writes to the repository: its mirror commits a hold, and its reader creates
   `pins/` and the second copy of an interrupted commit. It had no probes, and now has them.
 - The repair of a lost `entries` run reads the inodes that it names, which counted as a rescan.
+- Late in a run of the whole suite on a saturated machine, client operations took 8.3 s on a healthy
+  source. The servers took a cut in 0.1 s meanwhile, and the trial's own process recorded nothing for
+  6.8 s. The guess is a garbage collection over the objects of earlier tests, which a trial now freezes.
+  The limit is unchanged.
 
 ## The 73 s of release 0.1
 

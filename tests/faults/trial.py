@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import gc
 import itertools
 import json
 import random
@@ -265,6 +266,8 @@ class Trial(contextlib.ExitStack):
         return True
 
     def _start_source(self):
+        gc.freeze()  # Collecting the objects of earlier tests would count as client latency.
+        self.callback(gc.unfreeze)
         cluster = self.enter_context(self.cluster)
         if self.options.uses_volumes:
             cluster.mount_volumes()
