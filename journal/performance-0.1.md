@@ -1,13 +1,13 @@
-# Performance
+# The measurements of release 0.1
 
 ## Method
 
 Both sites and the load generator run on one virtual machine with 32 AMD EPYC cores. The source is
-the [simulator](simulator.md), with 8 shards and 4 storage servers; no figure comes from Lustre. The
+the [simulator](../docs/simulator.md), with 8 shards and 4 storage servers; no figure comes from Lustre. The
 emulated link has 10 Gb/s and a 4 ms round trip. TLS, fsync and compaction are on. Data is on ext4,
 except that `--directory /dev/shm` selects tmpfs.
 
-The [load](workloads.md) offers 40,000 changes/s, which produce 78,000 records/s. It writes 20 MB/s
+The [load](../docs/workloads.md) offers 40,000 changes/s, which produce 78,000 records/s. It writes 20 MB/s
 to files of 1 KiB on average, and 175 MB/s to one checkpoint. Point age is sampled every 100 ms.
 
 ```sh
@@ -18,7 +18,7 @@ python -m benchmarks.replication   # Point age and catch-up rate, with 1 million
 Each row below names one of these runs, which end with `verify --against-source`. `--nodes` is the
 number of senders and also of receivers. A range covers three runs; a single value is one run. The
 host has other tenants, and slow runs are included. A host that withholds several cores saturates the
-simulator, and the point age then [exceeds 20 s](../journal/baseline.md#measurements-that-misled).
+simulator, and the point age then [exceeds 20 s](baseline.md#measurements-that-misled).
 
 | Run | Arguments of `benchmarks.replication` |
 |---|---|
@@ -216,3 +216,84 @@ Restoring that tree takes 96–117 s.
 With `python -m benchmarks.simulator --files 500000 --duration 5`, the simulator alone completes
 85,000–89,000 of 100,000 offered changes/s, and creates 120,000–147,000 files/s. At 40,000 changes/s,
 a barrier freezes it for 7.3–9.3 ms.
+
+## 200 million rows
+
+`python -m benchmarks.repository_scale` on 8 cores and ext4, with 8 compacting processes. It
+builds the tables of 67 million synthetic files, without packs, and then publishes 400 windows of
+100,000 rows. One such window is about a second at 40,000 changes/s. Half of its files are new, and the
+age of the others is log-uniform. The run ends by checking the FID and point ID of every row.
+Each figure covers three runs.
+
+| Measure | Build | Steady windows |
+|---|---|---|
+| Rows published per second | 4.3–5.0 million | 300,000, as offered |
+| Manifest commit, p50 | 3.8–4.1 ms | 4.8–6.0 ms |
+| Manifest commit, p99 | 18–30 ms | 17–23 ms |
+| Largest manifest | 113–123 KiB | 125–128 KiB |
+| Most runs | 403–451 | 497–512 |
+| Compaction finished, after the last window | 75–78 s | 9–17 s |
+| Write amplification of the tables | 4.0 | 13.5–14.2, including work left from the build |
+| Published rows per CPU-second of compaction | 414,000–436,000 | 81,000–84,000 |
+| Peak memory per process | 877–975 MiB | 980–1,020 MiB |
+
+A file takes 12 bytes in `entries`, 17 in `inodes` and 20 per chunk in `chunks`. Names here have 64
+random bits, and there are no xattrs.
+
+| Read by one thread, from the page cache | Median |
+|---|---|
+| Open the newest point | 12–19 ms |
+| Look up one name and its inode: first time; again | 40–49 ms; 2.1–2.4 ms |
+| 100,000 inodes of files created together | 0.30–0.43 s |
+| 500 inodes chosen at random | 1.66–1.68 s |
+| The inodes of one steady window | 13–16 s |
+
+**Scattered lookups are slow**: each decodes a row group, about 3 ms per file. Replication looks up
+only existing files that may have changed without a record, written files over 64 KiB, and the files of
+a comparison. Renames, creations and deletions need no lookup. Plan one more receiver core per 100
+large, unrelated, old files that are modified per second. On S3, each row group is one more request.
+
+## Projection
+
+Only the first column is measured. **The other two are projected** from the bytes per row above.
+
+| | Measured | Projected | Projected |
+|---|---|---|---|
+| Files; data | 67 million; none | 2 billion; 4 PB | 10 billion; 40 PB |
+| Rows, at most | 200 million | 10 billion | 68 billion |
+| Tables, without history | 3.3 GB | 175 GB | 1.3 TB |
+| Runs | 403–451 | 9,500 | 65,000 |
+| Largest manifest, with 3,600 points in the projections | 113–128 KiB | 0.2 MiB | 0.5 MiB |
+| Changes per second | 120,000 | 40,000 | 400,000 |
+| Cores for compaction | 3.6–3.7 | 1.1–1.2 | 13–14 |
+| One rotation that finds the dead rows of `chunks` | not run | 32 hours | 11 days |
+
+The core counts use the rate of the steady windows, 1.0–1.1 million rewritten rows per CPU-second, and
+assume a write amplification of 13 and 15. The first comes from running the real compaction policy on
+scaled-down keys: `python -m experiments.compaction_levels --files 2000000000 --windows 20000`.
+
+Known limits at these sizes:
+
+- Merges into level 2 are serial within a table. That limits compaction to an estimated 300,000
+  changes/s, so the last column needs those merges split by key range.
+- Each process that reads the tables loads all run descriptors, one per million rows.
+- The space of deleted files returns only after one or more rotations. `fidsync prune` does not wait.
+- A garbage collection pass lists every object. 4 PB is over 100 million packs, so a pass takes hours.
+
+## Soak
+
+`python -m benchmarks.soak --directory /dev/shm` on 6 cores and tmpfs: 2 senders, 2 receivers, no link
+delay, cuts as fast as possible, and 5 s of retention. A client makes 100 changes/s to 20,000
+incompressible files of 32 KiB on average. Each row covers 1,000 points; memory and objects are the
+maximum of 10 samples. There was one run, and `verify --against-source` passed at its end.
+
+| Up to point | Time per point | Sender | Receiver | Objects | Stored bytes per retained byte |
+|---|---|---|---|---|---|
+| 1,012 | 145 ms | 180 MiB | 429 MiB | 617 | 1.06-1.20 |
+| 2,023 | 162 ms | 181 MiB | 465 MiB | 600 | 1.12-1.22 |
+| 3,035 | 142 ms | 181 MiB | 487 MiB | 669 | 1.12-1.21 |
+| 4,049 | 130 ms | 181 MiB | 491 MiB | 659 | 1.12-1.23 |
+| 5,064 | 109 ms | 181 MiB | 483 MiB | 875 | 1.11-1.24 |
+
+A restart of all senders and receivers took 1.1 s to the first new point before the run, and 1.0 s
+after it. Repacking wrote 5.5 GB, about three times the data that the client wrote.
