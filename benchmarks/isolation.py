@@ -34,11 +34,14 @@ from fidsync.sim.stats import read_stats
 
 BLOCK_BYTES = 16 << 20
 HOME_FILE = "/home/notes"
+CHECKPOINT_FILE = "/scratch/checkpoint"
 
 
 class Case(enum.StrEnum):
     BURST = "burst"
-    CHECKPOINT = "checkpoint"
+    CHECKPOINT_IN_PLACE = "checkpoint-in-place"
+    CHECKPOINT_RENAME = "checkpoint-rename"
+    CHECKPOINT_RECREATE = "checkpoint-recreate"
     UNREADABLE = "unreadable"
     STORAGE_DOWN = "storage-down"
     RESYNC = "resync"
@@ -76,19 +79,26 @@ class Benchmark:
             "link_ratio": sent_bytes / (burst_bytes + load_bytes),
         }
 
-    def measure_checkpoint(self):
-        path, size, results = "/scratch/checkpoint", self.get_link_capacity(60), {}
-        with self.generate_load():
-            for method in ("in-place", "rename", "recreate"):
-                end_time = time.time() + 600 * self.time_scale
-                with self.report_ages() as results[method]:
-                    while time.time() < end_time:
-                        if method == "recreate":
-                            self.client.unlink(path)
-                        self.write_large_file(f"{path}.new" if method == "rename" else path, size)
-                        if method == "rename":
-                            self.client.rename(f"{path}.new", path)
-        return results
+    def measure_checkpoint_in_place(self):
+        return self.measure_checkpoint(CHECKPOINT_FILE)
+
+    def measure_checkpoint_rename(self):
+        return self.measure_checkpoint(f"{CHECKPOINT_FILE}.new")
+
+    def measure_checkpoint_recreate(self):
+        self.client.mknod(CHECKPOINT_FILE)
+        return self.measure_checkpoint(CHECKPOINT_FILE, unlinks_first=True)
+
+    def measure_checkpoint(self, written_path, unlinks_first=False):
+        with self.generate_load(), self.report_ages() as result:
+            end_time = time.time() + 600 * self.time_scale
+            while time.time() < end_time:
+                if unlinks_first:
+                    self.client.unlink(CHECKPOINT_FILE)
+                self.write_large_file(written_path, self.get_link_capacity(60))
+                if written_path != CHECKPOINT_FILE:
+                    self.client.rename(written_path, CHECKPOINT_FILE)
+        return result
 
     def measure_unreadable(self):
         def add_fault():

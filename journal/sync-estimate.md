@@ -19,7 +19,7 @@ committed 2.4 MB while 10 MB had crossed the link. There is now no estimate unti
 2 s later. A rate over 30 batches also erred by 65% with cuts 120 s apart, because each window takes
 half of the link for a while; hence the mean over the job.
 
-That case is not solved. One `benchmarks.isolation initial-sync` run at time scale 0.3, on a machine
+One `benchmarks.isolation initial-sync` run at time scale 0.3, on a machine
 with a load of over 20, estimated totals from about 45% too long to 25% too short. The load deleted
 pending files: the last point then lacked 172 MB, but the job still had to copy 405 MB from its
-snapshot. The estimate of an initial sync should count the job's bytes.
+snapshot. The estimate now uses the larger of the two.

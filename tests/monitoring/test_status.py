@@ -220,3 +220,8 @@ def test_hung_query_times_out_and_is_not_repeated(monkeypatch):
         assert isinstance(probe.wait_for_result(), UnreachableError)
     assert len(set(threading.enumerate()) - old_threads) == 1
     released.set()
+
+
+def test_estimate_includes_deleted_files_that_the_job_still_copies():
+    pending = PendingStatus(file_count=1, byte_count=100, job_byte_count=400, bytes_per_second=10)
+    assert pending.seconds_left == 40

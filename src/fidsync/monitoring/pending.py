@@ -34,6 +34,7 @@ _MIN_JOB_AGE_NS = 60 * 10**9
 class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     file_count: int = 0
     byte_count: int = 0
+    job_byte_count: int = 0  # The job also copies files that were deleted after its cut.
     bytes_per_second: float | None = None  # Of the last backfill job.
     batch_seconds: float = 0.0  # The duration of its last batch.
     start_indexes: list[int] = []  # Of the cut before the oldest pending change.
@@ -44,7 +45,7 @@ class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     @property
     def seconds_left(self) -> float | None:
         if self.byte_count and self.bytes_per_second:
-            seconds = self.byte_count / self.bytes_per_second
+            seconds = max(self.byte_count, self.job_byte_count) / self.bytes_per_second
             # On average, half a batch has been copied but not committed.
             return seconds - min(self.batch_seconds, seconds) / 2
         return None if self.file_count else 0.0
@@ -86,6 +87,7 @@ class PendingObserver:
             # The point keeps its count while a job drains it.
             file_count=len(files.fids | position.unread_fids) or point.pending_file_count,
             byte_count=byte_count,
+            job_byte_count=manifest.pending.job.byte_count,
             bytes_per_second=self._bytes_per_second if is_draining else None,
             batch_seconds=self._batch_seconds,
             start_indexes=files.start_indexes or [],

@@ -255,9 +255,6 @@ class MemorySnapshot:
         rows = [row for row in self._state.entries if row[2] in fids]
         return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
 
-    def list_parents(self, fids):
-        return BitMap64(self.list_links(fids)["parent_fid"])
-
     def resolve_migrations(self, _fids):
         return {}
 
