@@ -17,7 +17,7 @@ from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import failed_keys, put_redundant
 from tests.repository.model import (
     KEEP_NOTHING,
@@ -283,3 +283,23 @@ def test_damaged_chunk_stays_in_its_pack_and_is_reported(repository):
     assert pack_key in failed_keys
     with pytest.raises(CorruptDataError, match=pack_key):
         read_newest_state(repository)
+
+
+def test_failed_listing_does_not_restart_at_the_oldest_key(repository):
+    publish_files(repository, [1])
+    create_maintenance(repository).collect_garbage()
+    old_prefix = get_plan_prefix(repository.read_manifest().sequence)
+    repository.store.put(get_plan_prefix(Window(repository).plan_id) + "abandoned.pack", b"")
+    repository.chain.commit(close_writers)
+
+    def fail_data_listing(prefix, *arguments):
+        if "data/" in prefix:
+            raise StoreError("SlowDown")
+        return repository.store.scan_keys(prefix, *arguments)
+
+    store = mock.Mock(wraps=repository.store)
+    with mock.patch.object(store, "scan_keys", fail_data_listing), pytest.raises(StoreError):
+        create_maintenance(Repository(store)).collect_garbage()
+    assert create_maintenance(Repository(store)).collect_garbage().deleted_count == 1
+    prefixes = [call.args[0] for call in store.scan_keys.call_args_list]
+    assert min(prefix for prefix in prefixes if prefix.startswith("data/")) > old_prefix

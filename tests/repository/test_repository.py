@@ -1,5 +1,6 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -156,3 +157,15 @@ def test_manifest_stays_small_with_an_hour_of_points_and_many_runs(repository, m
     assert len(encode_json(manifest)) < 64 << 10
     assert [point.point_id for point in catalog.list_points(manifest)] == list(range(1, 3601))
     assert len(catalog.list_runs(manifest)) == 10_003
+
+
+def test_manifests_are_listed_from_the_last_known_sequence(repository):
+    Window(repository).publish()
+    store = mock.Mock(wraps=repository.store)
+    reader = Repository(store)
+    sequence = reader.read_manifest().sequence
+    store.reset_mock()
+    assert reader.chain.find_newest_sequence() == sequence
+    listings = [list(repository.store.scan_keys(*call.args)) for call in store.scan_keys.mock_calls]
+    assert len(repository.store.list_keys("manifests/")) > 1
+    assert [len(keys) for keys in listings] == [1, 1]
