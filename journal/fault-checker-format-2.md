@@ -72,6 +72,18 @@ run of a few virtual seconds never has. Each is now a script.
   6.8 s. The guess is a garbage collection over the objects of earlier tests, which a trial now freezes.
   The limit is unchanged.
 
+## Checks that had become weaker
+
+Another model compared these tests with those of 0.1. It accepted the job's extra snapshot and the
+day-old idle subtree, and found six losses of strictness, all since reversed:
+
+- `sync` could return before the reply that confirmed its point.
+- The loss of any object skipped the full `verify`, and the reads of older points through `View`.
+- A lost pack excused reads of the whole idle subtree. A lost run still does, if it overlaps that subtree.
+- Appends had diluted the actions of the existing clients. They now have their own.
+- A round of the short trial had three faults, not two, so fewer rounds qualified for the failover check.
+- No planted bug showed that the cluster's probes detect an early clear, and four asserted no message.
+
 ## The 73 s of release 0.1
 
 That figure is the maximum point age of seeds 12300 to 12303 on MinIO, while two other campaigns

@@ -235,6 +235,7 @@ def check_no_rescan(events, _config):
     for resync in events[history.IdleResyncRequested]:
         end_times = (sync.time_ns for sync in syncs if sync.start_ns > resync.time_ns)
         walks.append((resync.start_ns, next(end_times, math.inf)))
+    repairs = []
     for loss in events[history.ObjectDamaged]:
         if loss.has_idle_files:
             reads = (read for read in events[history.PointRead] if loss.key in read.lost_keys)
@@ -244,10 +245,15 @@ def check_no_rescan(events, _config):
                 for cut, reply in points
                 if reply.complete_point_id > point_id and cut.start_ns > loss.time_ns
             )
-            walks.append((loss.time_ns, next(end_times, math.inf)))
+            repairs.append((loss, next(end_times, math.inf)))
     for event in events[history.IdleSubtreeRead]:
         cut = cuts[event.snapshot_name]
-        if not any(start < event.time_ns and cut.start_ns < end for start, end in walks):
+        intervals = walks + [
+            (loss.time_ns, end)
+            for loss, end in repairs
+            if loss.idle_fids is None or event.fids <= loss.idle_fids
+        ]
+        if not any(start < event.time_ns and cut.start_ns < end for start, end in intervals):
             yield str(event)
 
 
@@ -258,7 +264,7 @@ def check_sync(events, _config):
         if not any(
             (reply.point_id if sync.path else reply.complete_point_id) == sync.point_id
             and sync.start_ns < cut.start_ns
-            and reply.start_ns < sync.time_ns
+            and reply.time_ns < sync.time_ns
             for cut, reply in (windows if sync.path else points)
         ):
             yield f"the point of {sync} was not cut and published during the call"

@@ -48,13 +48,14 @@ class ObjectDamager:
             for run in self._random.sample(runs, len(runs)):
                 rows = read_run_rows(repository.store, run, ["fid", "pack_key"])
                 for key in self._shuffle_intact_keys({row["pack_key"] for row in rows} - {None}):
-                    has_idle_files = any(
-                        row["pack_key"] == key and row["fid"] in idle_fids
+                    fids = frozenset(
+                        row["fid"]
                         for other in runs
                         if other.overlaps_fids(idle_fids)
                         for row in read_run_rows(repository.store, other, ["fid", "pack_key"])
+                        if row["pack_key"] == key and row["fid"] in idle_fids
                     )
-                    self.destroy_object(key, has_idle_files)
+                    self.destroy_object(key, bool(fids), fids)
                     return True
         return False
 
@@ -88,8 +89,8 @@ class ObjectDamager:
         except ObjectMissingError:
             return False
 
-    def destroy_object(self, key, has_idle_files):
-        self._cluster.history.record_event(ObjectDamaged(key, True, has_idle_files))
+    def destroy_object(self, key, has_idle_files, idle_fids=None):
+        self._cluster.history.record_event(ObjectDamaged(key, True, has_idle_files, idle_fids))
         for copy_key in list_copy_keys(key):
             self._damage_file(copy_key)
 

@@ -123,6 +123,7 @@ class FlagDeleted(Event):
 class IdleSubtreeRead(Event):
     snapshot_name: str
     inode_count: int
+    fids: frozenset[int] = frozenset()
 
 
 class DataRead(Event):
@@ -179,6 +180,7 @@ class ObjectDamaged(Event):
     key: str
     is_lost: bool  # No intact copy remains.
     has_idle_files: bool = False  # Its repair may have to read the idle subtree.
+    idle_fids: frozenset[int] | None = None  # Those in a pack. A run's repair can list directories.
 
 
 class RulesChanged(Event):

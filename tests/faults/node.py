@@ -186,7 +186,9 @@ class Probes:
                 self._record_event(events.FlagDeleted(self._shard_index, end_index))
             case "ReadInodes" | "ListEntries":
                 if fids := self.state.idle_fids.intersection(array("Q", bytes(request.fids))):
-                    self._record_event(events.IdleSubtreeRead(request.snapshot_name, len(fids)))
+                    self._record_event(
+                        events.IdleSubtreeRead(request.snapshot_name, len(fids), frozenset(fids))
+                    )
             case "ReadData" if self.state.records_data_reads:
                 fids = set(array("Q", bytes(request.ranges))[::3])
                 self._record_event(events.DataRead(request.snapshot_name, fids))

@@ -11,6 +11,12 @@ from msgspec.structs import replace
 from tests.faults.wrapping import wrap_function
 
 
+def clear_before_publish():
+    from tests.faults.simulation import planted_bugs
+
+    planted_bugs.clear_before_publish().start()
+
+
 def omit_fsync(is_omitted_type):
     @wrap_function(os, "fsync")
     def sync_file(original, descriptor):
@@ -29,6 +35,7 @@ def cut_without_barrier():
 
 
 PLANTED_BUGS = {
+    "clear_before_publish": ("sender", clear_before_publish),
     "omit_file_fsync": ("receiver", lambda: omit_fsync(stat.S_ISREG)),
     "omit_directory_fsync": ("receiver", lambda: omit_fsync(stat.S_ISDIR)),
     "cut_without_barrier": ("sender", cut_without_barrier),

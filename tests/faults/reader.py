@@ -16,7 +16,6 @@ from fidsync.recovery.progress import ignore_progress
 from fidsync.repository.query.pending import PendingTree
 from tests.faults.consistency import list_differences, list_pending_paths
 from tests.faults.history import (
-    ObjectDamaged,
     PointRead,
     PointsListed,
     PromiseViolated,
@@ -131,6 +130,7 @@ class PointReader:
         self._history = cluster.history
         self._recorder = PointRecorder(tables, cluster.history.record_event, has_only_checked_files)
         self._pending_counts = {}  # By point ID, at its last read.
+        self._damaged_point_ids = set()
 
     def read_new_points(self, repeated_ids=()):
         """Read `repeated_ids`, the new points, and those that backfill has changed."""
@@ -146,14 +146,14 @@ class PointReader:
                     or point.point_id in repeated_ids
                 ):
                     self._pending_counts[point.point_id] = counts
-                    self._recorder.record_point(point)
+                    if self._recorder.record_point(point).lost_keys:
+                        self._damaged_point_ids.add(point.point_id)
 
     def read_all_points(self):
         """Read every retained point again, and once more through fidsync's own query code."""
         self.read_new_points(repeated_ids=range(sys.maxsize))
-        if not any(event.is_lost for event in self._history.read_events(ObjectDamaged)):
-            with mock.patch.object(self._recorder, "tables", ViewTables()):
-                self.read_new_points(repeated_ids=range(sys.maxsize))
+        with mock.patch.object(self._recorder, "tables", ViewTables()):
+            self.read_new_points(self._pending_counts.keys() - self._damaged_point_ids)
 
     def list_lost_keys(self):
         """Return the objects that the newest complete point needs and lacks."""

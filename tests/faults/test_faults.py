@@ -9,7 +9,7 @@ from tests.faults.report import create_report
 from tests.faults.trial import Trial, TrialOptions
 
 SEED = 1
-FAULTS_PER_ROUND = 3
+FAULTS_PER_ROUND = 2
 
 
 @pytest.mark.timeout(600)

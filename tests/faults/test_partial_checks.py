@@ -137,6 +137,12 @@ CASES = {
         [],
         [create_event(history.IdleSubtreeRead, 9, "cut8", 1)],
     ),
+    "rescan after a lost pack": (
+        "no_rescan",
+        [*COMPLETE, create_event(history.ObjectDamaged, 3, "a.pack", True, True, {FID})],
+        [create_event(history.IdleSubtreeRead, 9, "cut8", 1, {FID})],
+        [create_event(history.IdleSubtreeRead, 9, "cut8", 2, {FID, FID + 1})],
+    ),
     "partial points hide lag": (
         "no_silent_lag",
         [*BASE, create_status(402, "ok")],

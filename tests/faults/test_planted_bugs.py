@@ -8,6 +8,7 @@ from tests.support.waiting import wait_until
 
 # The promise that each bug violates, and a part of the checker's message.
 EXPECTED_VIOLATIONS = {
+    "clear_before_publish": ("purge_safety", "neither published nor flagged"),
     "omit_file_fsync": ("durability", "before the fsync of its data"),
     "omit_directory_fsync": ("durability", "before the fsync of the directory entry"),
     "cut_without_barrier": ("consistency", "differences from the closest state"),

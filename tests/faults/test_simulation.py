@@ -40,6 +40,12 @@ PLANTED_BUGS = {
         bugs.copy_excluded_files: "path_rules",
     },
 }
+EXPECTED_MESSAGES = {
+    bugs.ignore_unlogged_writes: "has stripe_hashes",
+    bugs.ignore_recheck_fids: "has mtime_ns",
+    bugs.clear_before_publish: "neither published nor flagged",
+    bugs.purge_before_flag: "neither published nor flagged",
+}
 SLOW_WALK_SCENARIOS = {
     scenarios.unlink_in_an_unlisted_directory,
     scenarios.rename_out_of_an_unlisted_directory,
@@ -94,4 +100,6 @@ def test_scenario_keeps_the_promises(scenario):
 def test_checker_detects_planted_bug(scenario, plant_bug):
     with plant_bug():
         violations = run_scenario(scenario)
-    assert PLANTED_BUGS[scenario][plant_bug] in violations
+    promise = PLANTED_BUGS[scenario][plant_bug]
+    assert promise in violations
+    assert EXPECTED_MESSAGES.get(plant_bug, "") in str(violations[promise])

@@ -388,17 +388,26 @@ class Trial(contextlib.ExitStack):
     def _verify_against_source(self):
         """Cover what the model does not: the background load, and the times that clocks set."""
         self.cluster.update_states(self.cluster.nodes, idle_fids=set(), records_data_reads=False)
-        has_losses = any(e.is_lost for e in self.history.read_events(history.ObjectDamaged))
-        # Older points can need a lost object, and `verify` must then fail on them.
+        lost_keys = {e.key for e in self.history.read_events(history.ObjectDamaged) if e.is_lost}
         point_id = self.history.read_events(history.SyncReturned)[-1].point_id
-        point_options = ["--point", point_id] if has_losses else []
-        for arguments in (["verify", *point_options], ["verify", "--against-source"]):
-            result = self.cluster.run(*arguments, expected_exit_code=None)
-            if result.returncode:
-                message = (
-                    f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}"
-                )
-                self.history.record_event(history.PromiseViolated("restorability", message))
+        # Older points can need a lost object, and `verify` must then name no other.
+        self._run_verify(lost_keys=lost_keys)
+        if lost_keys:
+            self._run_verify("--point", point_id)
+        self._run_verify("--against-source")
+
+    def _run_verify(self, *options, lost_keys=()):
+        result = self.cluster.run("verify", "--json", *options, expected_exit_code=None)
+        if result.returncode == 3 and lost_keys:
+            report = json.loads(result.stdout)
+            damaged_keys = {damage["key"] for damage in report["damaged_objects"]}
+            if not report["problems"] and damaged_keys <= lost_keys:
+                return
+        if result.returncode:
+            message = f"verify {options} exited with {result.returncode}: {result.stdout}"
+            self.history.record_event(
+                history.PromiseViolated("restorability", message + result.stderr)
+            )
 
     def _restore_without_nodes(self):
         self.cluster.kill_nodes(self.cluster.nodes)

@@ -49,6 +49,7 @@ NAMESPACE_ACTIONS = {
     "remove_tree": 1,
 }
 ATTRIBUTE_ACTIONS = {"create_file": 1, "create_directory": 0.3, "set_attribute": 3, "set_time": 6}
+REWRITE_ACTIONS = {"create_file": 1, "rewrite_file": 4, "truncate_file": 3, "rewrite_checkpoint": 2}
 DATA_ACTIONS = {
     "create_file": 1,
     "rewrite_file": 4,
@@ -57,21 +58,18 @@ DATA_ACTIONS = {
     "truncate_file": 3,
     "rewrite_checkpoint": 2,
 }
-OPEN_FILE_ACTIONS = {
-    "write_open_file": 100,
-    "append_to_open_file": 100,
-    "hold_file_open": 2,
-    "remove_tree": 0.2,
-}
+OPEN_FILE_ACTIONS = {"hold_file_open": 1, "remove_tree": 0.1}
 
 # Client name to its actions per second and their weights. A lost change stays visible only until
 # its file changes again, so the slow clients are the ones that expose it.
 CLIENT_PROFILES = {
     "renamer": (15, NAMESPACE_ACTIONS),
-    "mixed": (15, NAMESPACE_ACTIONS | ATTRIBUTE_ACTIONS | DATA_ACTIONS | {"hold_file_open": 1}),
+    "mixed": (15, NAMESPACE_ACTIONS | ATTRIBUTE_ACTIONS | REWRITE_ACTIONS | {"hold_file_open": 1}),
     "toucher": (10, ATTRIBUTE_ACTIONS),
-    "rewriter": (5, DATA_ACTIONS),
-    "logger": (5, OPEN_FILE_ACTIONS),
+    "rewriter": (5, REWRITE_ACTIONS),
+    "logger": (5, {"write_open_file": 100} | OPEN_FILE_ACTIONS),
+    "editor": (3, DATA_ACTIONS),
+    "appender": (3, {"write_open_file": 30, "append_to_open_file": 70} | OPEN_FILE_ACTIONS),
 }
 
 

@@ -7,7 +7,10 @@ WORKLOADS = [
     workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
     workload.DATA_ACTIONS | {"create_file": 0.5, "write_large_file": 0.5, "create_link": 0.5},
     workload.NAMESPACE_ACTIONS | {"rewrite_file": 2},
-    workload.CLIENT_PROFILES["mixed"][1],
+    workload.NAMESPACE_ACTIONS
+    | workload.ATTRIBUTE_ACTIONS
+    | workload.DATA_ACTIONS
+    | {"hold_file_open": 1},
 ]
 
 

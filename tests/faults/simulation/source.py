@@ -323,4 +323,6 @@ class MemorySnapshot:
 
     def _record_idle_reads(self, fids):
         if idle_fids := fids & self._source.idle_fids:
-            self._source.record_event(history.IdleSubtreeRead(self._name, len(idle_fids)))
+            self._source.record_event(
+                history.IdleSubtreeRead(self._name, len(idle_fids), frozenset(idle_fids))
+            )
