@@ -47,7 +47,9 @@ excuse a read of the idle subtree; the repair of a lost object that held its row
 | Campaign, seeds 25006, 25009 and 25011; the trial of `make test` | `verify` rejected an excluded inode that a shard's disk copy had left without a name. |
 
 Those last three are from the first campaign for 1,000 faults, seeds 25000 to 25019 on 32 cores, in
-which 14 of 20 trials passed.
+which 14 of 20 trials passed. After the fixes, the same seeds had 1,014 faults and one violation, of
+durability, in seed 25009. Its history shows both fsyncs of a repeated write. The collector had unlinked
+the first temporary file, so the probe recorded its name with the kernel's suffix ` (deleted)`.
 
 ## What the simulation missed
 

@@ -18,10 +18,9 @@ def probe_disk_calls(root, record_event):
     top_directories = set()
 
     def sync_file(original, descriptor):
-        key, start_ns = (
-            get_key(root, os.readlink(f"/proc/self/fd/{descriptor}")),
-            time.monotonic_ns(),
-        )
+        # Garbage collection can unlink the temporary file of a closed plan before its fsync.
+        path = os.readlink(f"/proc/self/fd/{descriptor}").removesuffix(" (deleted)")
+        key, start_ns = get_key(root, path), time.monotonic_ns()
         original(descriptor)
         if key:
             record_event(PathSynced(key, start_ns))
