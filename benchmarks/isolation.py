@@ -160,6 +160,7 @@ class Benchmark:
             "seconds": seconds,
             "link_busy": sent_bytes / seconds / self.link_rate,
             "estimate_error": max(errors, default=None),
+            "estimated_totals": {str(round(past)): round(past + left) for past, left in estimates},
         }
 
     def measure_exclude(self):
