@@ -251,7 +251,7 @@ def check_no_rescan(events, _config):
         intervals = walks + [
             (loss.time_ns, end)
             for loss, end in repairs
-            if loss.idle_fids is None or event.fids <= loss.idle_fids
+            if loss.idle_fids is None or len(event.fids & loss.idle_fids) == event.inode_count
         ]
         if not any(start < event.time_ns and cut.start_ns < end for start, end in intervals):
             yield str(event)

@@ -74,14 +74,15 @@ class DurabilityModel:
 
     def __init__(self):
         self._synced_paths = set()
-        self._source_paths = {}
+        self._source_paths = defaultdict(set)  # A link that failed is repeated with a new file.
         self._durable_entries = {"."}
         self._unsynced_events = defaultdict(list)  # By directory.
 
     def apply_event(self, event):
         match event:
             case PathLinked(path, source_path):
-                self._source_paths.setdefault(path, source_path)
+                if source_path:
+                    self._source_paths[path].add(source_path)
                 self._unsynced_events[get_parent(path)].append(event)
             case PathUnlinked(path):
                 self._unsynced_events[get_parent(path)].append(event)
@@ -114,14 +115,14 @@ class DurabilityModel:
                     os.link(change.saved_path, path)
             elif change.path not in self._durable_entries and path.exists():
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
-        for key, source_path in self._source_paths.items():
-            if source_path and not self._has_durable_data(key) and (root / key).exists():
+        for key in self._source_paths:
+            if not self._has_durable_data(key) and (root / key).exists():
                 os.truncate(root / key, 0)
         self._durable_entries.update(c.path for c in changes if (root / c.path).exists())
         self._unsynced_events.clear()
 
     def _has_durable_data(self, key):
-        return not self._synced_paths.isdisjoint([key, self._source_paths.get(key)])
+        return key in self._synced_paths or self._source_paths.get(key, {key}) <= self._synced_paths
 
 
 def get_parent(path):

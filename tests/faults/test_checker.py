@@ -137,6 +137,8 @@ BASE_HISTORY = [
     history.PathLinked("durable", "durable.tmp", time_ns=1),
     history.PathLinked("unsynced_data", "unsynced_data.tmp", time_ns=1),
     history.PathLinked("unsynced_entry", "unsynced_entry.tmp", time_ns=3),
+    history.PathLinked("repeated", "durable.tmp", time_ns=1),
+    history.PathLinked("repeated", "unsynced_data.tmp", time_ns=1),
     history.PathSynced("durable.tmp", 0, time_ns=0),
     history.PathSynced("unsynced_entry.tmp", 0, time_ns=0),
     history.PathSynced(".", 2, time_ns=4),
@@ -152,6 +154,7 @@ MKDIR = Operation("mkdir", "/checked/shard0/first-directory")
         ("purge_safety", history.FlagDeleted, (0, 10), (0, 20)),
         ("durability", history.ObjectsConfirmed, (["durable"],), (["unsynced_data"],)),
         ("durability", history.ObjectsConfirmed, (["durable"],), (["unsynced_entry"],)),
+        ("durability", history.ObjectsConfirmed, (["durable"],), (["repeated"],)),
         (
             "monotonicity",
             history.WindowConfirmed,
