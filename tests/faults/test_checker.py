@@ -205,7 +205,7 @@ def test_power_loss_drops_unsynced_objects(tmp_path):
             (tmp_path / event.path).write_text("data")
     model.cut_power(tmp_path, random.Random(0))
     contents = {path.name: path.read_text() for path in tmp_path.iterdir()}
-    assert contents == {"durable": "data", "unsynced_data": ""}
+    assert contents == {"durable": "data", "unsynced_data": "", "repeated": ""}
 
 
 @pytest.mark.skipif(not can_mount_volumes(), reason="needs root and loop devices")
