@@ -8,8 +8,10 @@ The seed determines the settings, the operations, the faults and the interleavin
 import argparse
 import contextlib
 import logging
+import pkgutil
 import random
 import sys
+import threading
 import traceback
 import uuid
 from collections import Counter
@@ -34,6 +36,17 @@ THRESHOLDS = {
 }
 
 
+def patch_for_new_threads(name, replacement):
+    """Daemon threads of earlier tests would spin on a virtual `sleep`, and advance the clock."""
+    original = pkgutil.resolve_name(name)
+    old_threads = set(threading.enumerate()) - {threading.current_thread()}
+
+    def call_function(*arguments):
+        return (original if threading.current_thread() in old_threads else replacement)(*arguments)
+
+    return mock.patch(name, call_function)
+
+
 @contextlib.contextmanager
 def create_simulation(seed, **options):
     clock, names = VirtualClock(), random.Random(seed)
@@ -47,7 +60,7 @@ def create_simulation(seed, **options):
     }
     with contextlib.ExitStack() as stack:
         for name, value in replacements.items():
-            stack.enter_context(mock.patch(name, value))
+            stack.enter_context(patch_for_new_threads(name, value))
         simulation = Simulation(seed, clock, **options)
         job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
         stack.enter_context(mock.patch("fidsync.sender.coordinator.jobs.threading", job_threading))
