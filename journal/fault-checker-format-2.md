@@ -51,6 +51,11 @@ which 14 of 20 trials passed. After the fixes, the same seeds had 1,014 faults a
 durability, in seed 25009. Its history shows both fsyncs of a repeated write. The collector had unlinked
 the first temporary file, so the probe recorded its name with the kernel's suffix ` (deleted)`.
 
+The next run had the stricter checks below, and 31% more operations. Twenty clusters and two benchmarks
+put a load of about 300 on 32 cores, and 14 trials exceeded their total time limit, most of them in the final
+checks. Their histories had no other violation, except clients that the timeout had closed. The limit is
+unchanged; we gave each cluster twice the cores instead.
+
 ## What the simulation missed
 
 A review of the window code by another model found eight defects that random seeds had not. The

@@ -23,3 +23,6 @@ One `benchmarks.isolation initial-sync` run at time scale 0.3, on a machine
 with a load of over 20, estimated totals from about 45% too long to 25% too short. The load deleted
 pending files: the last point then lacked 172 MB, but the job still had to copy 405 MB from its
 snapshot. The estimate now uses the larger of the two.
+
+At full scale, the mean over the job had not changed the error: 66% of the total duration. Counting the
+job's bytes reduced it to 9%, and to 13% at time scale 0.3, in one run each.
