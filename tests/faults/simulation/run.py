@@ -44,7 +44,7 @@ def patch_for_new_threads(name, replacement):
     def call_function(*arguments):
         return (original if threading.current_thread() in old_threads else replacement)(*arguments)
 
-    return mock.patch(name, call_function)
+    return mock.patch(name, call_function if callable(original) else replacement)
 
 
 @contextlib.contextmanager
