@@ -38,4 +38,14 @@ The means differ by 7% and 4%, but the noise is larger, so **this does not estab
 In memory, packs encrypt at 2.2 to 3.1 GB per CPU-second and decrypt at 1.6 to 1.7. However, a 12 MB
 `get_range` from a cached file cost 4.3 to 4.4 CPU-seconds per GB at a load average of 20, against 0.14 to
 0.17 without encryption. Page faults on its three extra buffers are the likely cause. Collecting the
-segments in one `BytesIO` gave 2.8 in a single run; that change has not been tested or adopted.
+segments in one `BytesIO` gave 2.8 in a single run; that change was adopted.
+
+On an idle 32-core machine, nine pairs gave these medians and ranges, in seconds:
+
+| | Unencrypted | Encrypted |
+|---|---|---|
+| Sync | 2.82 (2.62 to 3.33) | 2.94 (2.77 to 3.24) |
+| Receiver CPU | 1.21 (1.06 to 1.41) | 1.56 (1.33 to 1.67) |
+| Restore, one worker | 1.79 (1.52 to 2.48) | 2.17 (2.01 to 2.51) |
+
+Replication meets the goal, because the sender is its limit. A restore that is bound by one core does not.
