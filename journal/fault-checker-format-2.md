@@ -54,7 +54,8 @@ the first temporary file, so the probe recorded its name with the kernel's suffi
 The next run had the stricter checks below, and 31% more operations. Twenty clusters and two benchmarks
 put a load of about 300 on 32 cores, and 14 trials exceeded their total time limit, most of them in the final
 checks. Their histories had no other violation, except clients that the timeout had closed. The limit is
-unchanged; we gave each cluster twice the cores instead.
+unchanged; we gave each cluster twice the cores instead. Ten trials of 100 faults then passed. Two of their
+594 rounds took over 10 s to a new point.
 
 ## What the simulation missed
 
