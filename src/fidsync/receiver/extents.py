@@ -93,6 +93,8 @@ def _open_view(repository: Repository, request: HashRanges | LookupIntactChunks)
 def _clip_chunks(chunks: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
     """Return rows for the parts of `chunks` in `ranges`, with the column `range_index`."""
     parts = clip_ranges(chunks.with_columns(chunk_length=_CHUNK_LENGTH), ranges)
+    # The parts of overlapping rows are out of order, which would hide the overlap.
+    parts = parts.sort(CHUNKS.key_columns, maintain_order=True)
     is_slice = pl.col("length") < pl.col("chunk_length")
     offset_in_chunk = pl.col("offset_in_chunk").fill_null(0) + pl.col("skipped_bytes")
     return parts.with_columns(
