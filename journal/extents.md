@@ -43,3 +43,15 @@ data next changes.
 
 0.1 compared every open file in every window, and stored the set in each point. The source's list of
 changed objects already finds every write, so only files that are open and written are kept.
+
+## Wrong bytes after a lost run
+
+The short fault trial published four complete points with outdated bytes, after a campaign of 1,001
+faults had passed. A lost run had held the tombstone of the extent 5,185 to 55,342, which then
+overlapped the current one at 2,622 to 15,943. The file also changed in the window that rebuilt it, so
+its block was compared as two ranges.
+
+Clipping rows to ranges left the parts in the order of their rows. The current part of the second range
+was therefore hashed alone, matched the source and was not sent. Both rows were then kept under one key.
+The rows of that window had been collected; we derived this from those of its base, and a test
+reproduces the wrong hashes. The parts are now sorted, so any overlap makes the whole range differ.
