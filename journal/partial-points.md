@@ -67,3 +67,10 @@ the recent ones, starting at 2 s. The error is always toward keeping points long
 - A shard restored from a copy brings back a name whose inode another shard has deleted. That
   directory is not among the changed inodes, so the point had an entry without an inode. A window
   without records now also lists the directories that link to a deleted inode.
+
+## An open problem: checkpoints that are rewritten without a pause
+
+With a checkpoint of 60 s of link time, `/home` was up to 69 to 81 s behind. We blamed an overloaded
+host, but a second run on a much quieter one gave 70 to 100 s, and 316 s for the complete point with renames.
+A single burst delays `/home` by only 12 s. The cause is not isolated. The writer is unthrottled, so a
+slow barrier may lengthen the cut interval; or some windows may copy the whole checkpoint.
