@@ -72,5 +72,6 @@ the recent ones, starting at 2 s. The error is always toward keeping points long
 
 With a checkpoint of 60 s of link time, `/home` was up to 69 to 81 s behind. We blamed an overloaded
 host, but a second run on a much quieter one gave 70 to 100 s, and 316 s for the complete point with renames.
-A single burst delays `/home` by only 12 s. The cause is not isolated. The writer is unthrottled, so a
-slow barrier may lengthen the cut interval; or some windows may copy the whole checkpoint.
+A single burst delays `/home` by only 12 s. Barriers took 10 to 30 ms, so they are not the cause. The
+logs show windows that send nothing: the likely cause is that a job which would miss the objective gets
+the whole link, while windows defer all data outside the priority paths. A small share for windows is untried.
