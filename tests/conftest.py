@@ -5,6 +5,7 @@ import hypothesis
 import pytest
 
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.sim.client import SimulatorClient
 from tests.support.cluster import Cluster
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
@@ -47,3 +48,9 @@ create_module_cluster = pytest.fixture(
 @pytest.fixture
 def cluster(create_cluster):
     return create_cluster()
+
+
+@pytest.fixture
+def client(cluster):
+    with SimulatorClient(cluster.config) as client:
+        yield client

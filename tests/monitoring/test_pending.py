@@ -5,7 +5,6 @@ import random
 import pytest
 
 from fidsync.monitoring.reader import StatusReader
-from fidsync.sim.client import SimulatorClient
 from tests.monitoring.test_service import scrape_metrics
 from tests.support.backup import sync_cluster
 from tests.support.waiting import wait_until
@@ -24,12 +23,6 @@ def cluster(create_module_cluster):
     cluster = create_module_cluster(SETTINGS, shards=1, storage_nodes=1, backlog_cap=CAP)
     sync_cluster(cluster)
     return cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with SimulatorClient(cluster.config) as client:
-        yield client
 
 
 def write_file(client, path, data):

@@ -31,12 +31,6 @@ def cluster(create_module_cluster):
 
 
 @pytest.fixture
-def client(cluster):
-    with SimulatorClient(cluster.config) as client:
-        yield client
-
-
-@pytest.fixture
 def repository(cluster):
     return Repository.open(cluster.config.repository)
 

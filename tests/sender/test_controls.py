@@ -6,7 +6,6 @@ import re
 import pytest
 
 from fidsync.sender.client import request_sync
-from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.support.waiting import wait_until
@@ -17,12 +16,6 @@ BACKLOG_CAP = 100
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster):
     return create_module_cluster(senders=2, backlog_cap=BACKLOG_CAP)
-
-
-@pytest.fixture
-def client(cluster):
-    with SimulatorClient(cluster.config) as client:
-        yield client
 
 
 def list_backlogs(cluster):

@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import (
     MANUAL_CUTS,
@@ -26,12 +25,6 @@ def cluster(create_module_cluster, request):
     yield cluster
     assert_backup_equals_source(cluster)
     cluster.stop()
-
-
-@pytest.fixture
-def client(cluster):
-    with SimulatorClient(cluster.config) as client:
-        yield client
 
 
 def sync_data(cluster):

@@ -28,12 +28,6 @@ def cluster(create_module_cluster):
     return cluster
 
 
-@pytest.fixture
-def client(cluster):
-    with SimulatorClient(cluster.config) as client:
-        yield client
-
-
 def test_small_file_overtakes_a_burst(cluster, client, tmp_path):
     burst_bytes, initial_bytes = 96 << 20, count_sent_bytes(cluster)
     original_rate = cluster.get_link_settings().bytes_per_second
