@@ -6,7 +6,7 @@ import pytest
 
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.sim.client import SimulatorClient
-from tests.support.cluster import Cluster
+from tests.support.cluster import SMALL_CLUSTER, Cluster
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
 hypothesis.settings.load_profile("seeded")
@@ -26,9 +26,8 @@ def _provide_cluster_factory(tmp_path_factory):
     with contextlib.ExitStack() as stack:
 
         def create_cluster(settings=None, start=True, **options):
-            defaults = {"shards": 2, "storage_nodes": 2, "senders": 1, "receivers": 1}
             cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-            cluster.configure(ClusterOptions(**defaults | options))
+            cluster.configure(ClusterOptions(**SMALL_CLUSTER | options))
             stack.callback(cluster.stop)
             cluster.update_settings(settings or {})
             print(f"Node logs: {cluster.directory / 'logs'}")

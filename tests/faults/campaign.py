@@ -1,6 +1,7 @@
 """Runs fault trials on parallel local clusters, and checks their histories.
 
 Usage: python -m tests.faults.campaign --seed 1 --faults 1000 --clusters 16
+       python -m tests.faults.campaign --seed 1 --procedures seeding --runs 10 --clusters 4
 """
 
 import argparse
@@ -18,6 +19,7 @@ from pathlib import Path
 
 from tests.faults.checker import check_history
 from tests.faults.disks import can_mount_volumes
+from tests.faults.procedure import SCENARIO_NAMES, raise_timeout, run_procedure
 from tests.faults.report import Report, create_report, print_diagnosis, print_violations
 from tests.faults.s3_cluster import BUCKET, S3Cluster
 from tests.faults.trial import Trial, TrialOptions
@@ -34,6 +36,10 @@ def parse_arguments():
     add_argument("--seed", type=int, required=True, help="cluster N uses this seed plus N")
     add_argument("--faults", type=int, default=20, help="minimum total over all clusters")
     add_argument("--clusters", type=int, default=1, help="each needs about one core")
+    add_argument(
+        "--procedures", nargs="+", choices=SCENARIO_NAMES, help="run these instead of trials"
+    )
+    add_argument("--runs", type=int, default=1, help="of each procedure, with consecutive seeds")
     add_argument("--load-rate", type=int, default=0, help="background changes/s on each cluster")
     add_argument("--load-profile", help="of the background load, such as `lab`")
     add_argument(
@@ -55,10 +61,6 @@ def parse_arguments():
         "--s3-host", default="127.0.0.1", help="in a container, MinIO needs a non-loopback address"
     )
     return parser.parse_args()
-
-
-def raise_timeout(_signal_number, _frame):
-    raise TimeoutError("the trial did not end")
 
 
 def run_trial(directory, options, fault_count):
@@ -142,14 +144,47 @@ def run_campaign(arguments, directory, stack):
     return total
 
 
+def run_procedures(arguments, directory):
+    """Return the number of failed runs."""
+    context = multiprocessing.get_context("spawn")
+    all_kills, failure_count = [], 0
+    with concurrent.futures.ProcessPoolExecutor(
+        arguments.clusters, context, max_tasks_per_child=1
+    ) as pool:
+        run_directories = {}
+        for seed in range(arguments.seed, arguments.seed + arguments.runs):
+            for name in arguments.procedures:
+                path = directory / f"{name}-seed{seed}"
+                run_directories[pool.submit(run_procedure, name, path, seed)] = path
+        for future in concurrent.futures.as_completed(run_directories):
+            (kills, failure), path = future.result(), run_directories[future]
+            all_kills += kills
+            print(f"{path.name} {'FAILED' if failure else 'passed'}: {len(kills)} kills")
+            if failure:
+                failure_count += 1
+                print(*(f"  killed {name} before {step}" for name, step in kills), sep="\n")
+                print(f"{failure}  kept {path}")
+            else:
+                shutil.rmtree(path)
+    print(
+        f"{len(run_directories)} runs, {failure_count} failed, "
+        f"{len(all_kills)} kills at {len(set(all_kills))} distinct steps"
+    )
+    return failure_count
+
+
 def main():
     arguments = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)
     directory = Path(tempfile.mkdtemp(prefix="fidsync-faults-"))
-    with contextlib.ExitStack() as stack:
-        report = run_campaign(arguments, directory, stack)
-    report.print_summary()
-    if report.totals["violations"]:
+    if arguments.procedures:
+        failure_count = run_procedures(arguments, directory)
+    else:
+        with contextlib.ExitStack() as stack:
+            report = run_campaign(arguments, directory, stack)
+        report.print_summary()
+        failure_count = report.totals["violations"]
+    if failure_count:
         sys.exit(1)
     shutil.rmtree(directory)
 

@@ -17,7 +17,11 @@ def build_command(*arguments):
 def run_fidsync(*arguments, expected_exit_code=0, **options):
     """Return the completed process. An `expected_exit_code` of None accepts any code."""
     result = subprocess.run(build_command(*arguments), capture_output=True, text=True, **options)
-    description = f"{arguments} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    return check_result(result, expected_exit_code)
+
+
+def check_result(result, expected_exit_code):
+    description = f"{result.args} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
     assert expected_exit_code in (None, result.returncode), description
     assert "Traceback (most recent call last)" not in result.stderr, description
     return result

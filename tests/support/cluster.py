@@ -7,6 +7,8 @@ from fidsync.cluster.process import stop_nodes
 from fidsync.config import read_settings
 from tests.support.cli import run_fidsync, run_fidsync_json
 
+SMALL_CLUSTER = {"shards": 2, "storage_nodes": 2, "senders": 1, "receivers": 1}
+
 
 class Cluster(LocalCluster):
     @property
