@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from fidsync.sender.coordinator.budget import needs_whole_link
+from fidsync.sender.coordinator.budget import LinkShare, compute_link_share
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import (
@@ -94,6 +94,17 @@ def test_stopped_storage_server_leaves_only_its_files_pending(cluster, client):
     assert_backup_equals_source(cluster)
 
 
-@pytest.mark.parametrize(("remaining_bytes", "expected"), [(50, False), (200, True), (300, False)])
-def test_job_gets_the_whole_link_only_if_that_meets_the_objective(remaining_bytes, expected):
-    assert needs_whole_link(remaining_bytes, 10, 10, 10.0, objective_seconds=300.0) == expected
+@pytest.mark.parametrize(
+    ("remaining_bytes", "window_bytes", "expected"),
+    [
+        (5000, 100, LinkShare(200)),  # The rest of a quarter.
+        (5000, 500, LinkShare(5, is_exhausted=True)),
+        (11_120, 100, LinkShare(100)),  # What the job can spare.
+        (13_000, 100, LinkShare(5, is_exhausted=True)),
+        (20_000, 100, LinkShare(200)),
+        (30_000, 100, LinkShare()),  # The job misses the objective even with the whole link.
+    ],
+)
+def test_link_share_of_a_window(remaining_bytes, window_bytes, expected):
+    job_bytes = 1000 - window_bytes
+    assert compute_link_share(remaining_bytes, job_bytes, window_bytes, 10, 300) == expected

@@ -5,7 +5,7 @@ from typing import Any
 
 from fidsync.receiver import commits, extents, lookups, messages, predecessors
 from fidsync.receiver.reduce import reduce_weights
-from fidsync.receiver.selection import select_inodes
+from fidsync.receiver.selection import measure_pending_data, select_inodes
 from fidsync.repository.query.pending import find_exact_point
 from fidsync.repository.repository import Repository
 
@@ -32,6 +32,7 @@ HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.LookupAncestors: lookups.lookup_ancestors,
     messages.ListWindowRanges: lookups.list_window_ranges,
     messages.ListJobRanges: lookups.list_job_ranges,
+    messages.MeasurePendingData: measure_pending_data,
     messages.SelectInodes: select_inodes,
     messages.HashRanges: extents.hash_ranges,
     messages.LookupIntactChunks: extents.lookup_intact_chunks,

@@ -205,6 +205,17 @@ class ListJobRanges(Request[PendingPage]):
     is_priority: bool
 
 
+class PendingData(msgspec.Struct, frozen=True):
+    total_bytes: int
+    open_bytes: int  # In the files that were being written at the cut.
+
+
+class MeasurePendingData(Request[PendingData | None]):
+    """Return None if the point has very many pending ranges, or any that could not be read."""
+
+    point_id: int
+
+
 class RecentInodes(msgspec.Struct, frozen=True, tag=True):
     """At least those that changed within this time before the base."""
 
@@ -216,7 +227,9 @@ class OrphanInodes(msgspec.Struct, frozen=True, tag=True):
 
 
 class PendingInodes(msgspec.Struct, frozen=True, tag=True):
-    """Those with pending ranges."""
+    """Of those with pending ranges, at least the ones below `directories`."""
+
+    directories: BitMap64
 
 
 class DamagedInodes(msgspec.Struct, frozen=True, tag=True):

@@ -1,5 +1,6 @@
 """Searches of the backup for the inodes that a window must read although no record names them."""
 
+import contextlib
 import functools
 import re
 from collections.abc import Callable
@@ -7,13 +8,17 @@ from collections.abc import Callable
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import select_fids, to_bitmap
+from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap
 from fidsync.changelog.fid import ROOT_FID, slice_fids, take_first_fids, union_bitmaps
 from fidsync.changelog.matching import LinkedPaths
+from fidsync.changelog.ranges import merge_ranges
+from fidsync.errors import CorruptDataError
 from fidsync.patterns import compile_patterns
 from fidsync.receiver import messages
 from fidsync.receiver.messages import FidPage
+from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import (
     CHUNKS,
     ENTRIES,
@@ -21,13 +26,16 @@ from fidsync.repository.format.tables import (
     PARENTS,
     PENDING,
     TABLES,
+    PendingReason,
     Table,
 )
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import ObjectMissingError
 
 _PAGE_FID_COUNT = 500_000
+_MAX_MEASURED_ROWS = 100_000
 
 _LITERAL_PATH = re.compile(r"(/[^/*?[\\ ]+)+/?")
 
@@ -37,8 +45,8 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
     match request.selection:
         case messages.RecentInodes(seconds):
             return FidPage(_select_recent(repository, view, seconds), None)
-        case messages.PendingInodes():
-            return FidPage(view.manifest.pending.files.fids, None)
+        case messages.PendingInodes(directories):
+            return FidPage(_select_pending(view, directories), None)
         case messages.OrphanInodes():
             page = _scan_fids(view, INODES, start_fid)
             linked_fids = to_bitmap(read_links(view, page.fids)["fid"]) | BitMap64([ROOT_FID])
@@ -48,6 +56,40 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
         case messages.DamagedInodes(object_key):
             damage = {damage.object_key: damage for damage in view.manifest.damage}[object_key]
             return _select_damaged(view, damage, max(start_fid, damage.first_fid))
+
+
+def measure_pending_data(
+    repository: Repository, request: messages.MeasurePendingData
+) -> messages.PendingData | None:
+    def measure_point(manifest: Manifest) -> messages.PendingData | None:
+        view, rows = repository.open_view(manifest, request.point_id), PENDING.schema.to_frame()
+        for page in view.scan_table(PENDING):
+            rows = rows.vstack(page)
+            if len(rows) > _MAX_MEASURED_ROWS or (page["reason"] != PendingReason.DEFERRED).any():
+                return None
+        ranges = merge_ranges(rows.filter("has_data"))
+        open_ranges = ranges.filter(is_in_bitmap(view.point.open_fids))
+        return messages.PendingData(int(ranges["length"].sum()), int(open_ranges["length"].sum()))
+
+    # The result only saves time, so damage that the scrub has yet to find must not fail a cycle.
+    with contextlib.suppress(CorruptDataError, ObjectMissingError, PointMissingError):
+        return repository.chain.apply_to_newest(measure_point)[1]
+    return None
+
+
+def _select_pending(view: View, directories: BitMap64) -> BitMap64:
+    """Return all pending files if they are fewer than the entries below `directories`."""
+    pending_fids, descendants = view.manifest.pending.files.fids, BitMap64()
+    if ROOT_FID in directories:
+        return pending_fids
+    while directories:
+        children = BitMap64()
+        for entries in view.list_entries(directories):
+            children |= to_bitmap(entries["fid"]) - descendants
+            if len(descendants) + len(children) > len(pending_fids):
+                return pending_fids
+        descendants, directories = descendants | children, children
+    return pending_fids & descendants
 
 
 def _select_recent(repository: Repository, view: View, seconds: float) -> BitMap64:

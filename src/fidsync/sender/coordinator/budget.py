@@ -1,5 +1,6 @@
-"""How much time a window may spend on data and on a walk. No I/O."""
+"""How much a window may spend on data and on a walk. No I/O."""
 
+import math
 from typing import NamedTuple
 
 from fidsync.config import ReplicationConfig
@@ -7,13 +8,27 @@ from fidsync.config import ReplicationConfig
 # While it sends, a window has as many tasks as the backfill job. Each of the two therefore gets
 # at least a quarter of the link.
 _INTERVAL_SHARE = 0.5
+_MAX_WINDOW_BYTES_PER_JOB_BYTE = 1 / 3  # Beside a job that can end within the objective.
+_JOB_BYTES_MARGIN = 1.25
+_MIN_LINK_SECONDS = 0.05  # Per window, so that no job delays the smallest changes.
+
+
+class LinkShare(NamedTuple):
+    """The bytes outside the priority paths that one window may send beside a job."""
+
+    max_bytes: float = math.inf
+    is_exhausted: bool = False  # Small files, which are otherwise always sent, count too.
 
 
 class Budget(NamedTuple):
     settings: ReplicationConfig
     cut_interval_seconds: float
     has_job: bool
-    is_priority_only: bool = False  # Other data is deferred, so that the job has the whole link.
+    link_share: LinkShare = LinkShare()
+
+    @property
+    def small_file_seconds(self) -> float:
+        return 0 if self.link_share.is_exhausted else self.settings.window_budget_seconds
 
     @property
     def data_seconds(self) -> float:
@@ -27,21 +42,25 @@ class Budget(NamedTuple):
         return max(self.cut_interval_seconds * _INTERVAL_SHARE, min_seconds)
 
 
-def needs_whole_link(
+def compute_link_share(
     remaining_bytes: int,
     job_bytes: int,
     window_bytes: int,
     elapsed_seconds: float,
     objective_seconds: float,
-) -> bool:
-    """Return whether a job would miss the objective with its share of the link, but not with all.
+) -> LinkShare:
+    """Return the next window's share of the link, beside a job with `remaining_bytes` to send.
 
-    The job and the windows have sent `job_bytes` and `window_bytes` in `elapsed_seconds`. While
-    jobs follow each other, the age of the newest complete point reaches twice their duration.
+    The job and the windows have sent `job_bytes` and `window_bytes` in `elapsed_seconds`.
     """
-    if not job_bytes:
-        return False
-    available_seconds = objective_seconds / 2 - elapsed_seconds
-    shared_seconds = elapsed_seconds * remaining_bytes / job_bytes
-    exclusive_seconds = elapsed_seconds * remaining_bytes / (job_bytes + window_bytes)
-    return exclusive_seconds <= available_seconds < 1.25 * shared_seconds
+    if not job_bytes or not elapsed_seconds:
+        return LinkShare()
+    bytes_per_second = (job_bytes + window_bytes) / elapsed_seconds
+    if remaining_bytes > bytes_per_second * (objective_seconds - elapsed_seconds):
+        return LinkShare()  # A deferred file would wait too long for the next job.
+    max_bytes = job_bytes * _MAX_WINDOW_BYTES_PER_JOB_BYTE - window_bytes
+    # While jobs follow each other, the newest complete point reaches twice their duration in age.
+    capacity_bytes = bytes_per_second * (objective_seconds / 2 - elapsed_seconds)
+    if remaining_bytes <= capacity_bytes:
+        max_bytes = min(max_bytes, capacity_bytes - _JOB_BYTES_MARGIN * remaining_bytes)
+    return LinkShare(max(max_bytes, bytes_per_second * _MIN_LINK_SECONDS), max_bytes <= 0)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.patterns import compile_patterns
 from fidsync.receiver.messages import IncludedInodes, PendingInodes, RecentInodes, ReplicationState
@@ -71,7 +72,7 @@ def find_changes(
             # Pending data has prevented a log's first clear, so its older records still count.
             recheck_fids |= base.recheck_fids
         if plan.exclude_patterns != base.exclude_patterns and state.pending_file_count:
-            compared_fids |= steps.select_inodes(PendingInodes())
+            compared_fids |= steps.select_inodes(PendingInodes(BitMap64([ROOT_FID])))
         if not compile_patterns(plan.exclude_patterns).includes_matches(
             compile_patterns(base.exclude_patterns)
         ):
@@ -97,7 +98,7 @@ def find_changes(
         exclude_patterns=plan.exclude_patterns,
         priority_patterns=plan.priority_patterns,
         walk_point_id=walk.start_point_id,
-        max_data_seconds=0 if budget.is_priority_only else budget.settings.window_budget_seconds,
+        max_data_seconds=budget.small_file_seconds,
     )
     return Changes(
         scan=scan,

@@ -96,6 +96,7 @@ class Coordinator:
             if isinstance(error, _PLAN_ERRORS) or self._failure_count >= _MAX_PLAN_FAILURES:
                 self._source.destroy_snapshot(plan.cut.snapshot_name)
             raise
+        state = self.jobs.advance_job(state)
         # A window that ran beside a job had to defer the job's files. The next one can usually
         # copy what remains, whereas another job would make it defer them again.
         if not base.backfill or self._has_time_for_job():
@@ -168,7 +169,7 @@ class Coordinator:
             self._config.replication,
             self.controller.cut_interval_seconds,
             has_job=base.backfill is not None,
-            is_priority_only=self.jobs.needs_whole_link(),
+            link_share=self.jobs.get_link_share(),
         )
         request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()

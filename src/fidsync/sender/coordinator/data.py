@@ -18,6 +18,7 @@ from fidsync.sender.coordinator.pending import (
     list_remaining_ranges,
     merge_spans,
     replace_rows,
+    select_excess_files,
     select_spans,
 )
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
@@ -58,8 +59,6 @@ def copy_data(
     if page:
         skipped_fids = page.fids & inodes.unread_fids
         loaded_fids, priority_fids = page.fids - skipped_fids, priority_fids | page.priority_fids
-        if budget.is_priority_only:
-            loaded_fids &= priority_fids
         rows = decode_frame(page.rows).filter(is_in_bitmap(loaded_fids))
         loaded_bytes, rows = (
             count_data_bytes(rows),
@@ -72,8 +71,9 @@ def copy_data(
     is_deferred = is_in_bitmap(
         (inodes.pending_fids - inodes.obsolete_fids - loaded_fids) | inodes.job_fids
     )
-    if budget.is_priority_only:
-        is_deferred |= ~is_in_bitmap(priority_fids)
+    if budget.has_job:
+        limited = spans.filter(~is_deferred & ~is_in_bitmap(priority_fids))
+        is_deferred |= is_in_bitmap(select_excess_files(limited, budget.link_share.max_bytes))
     queue = SpanQueue(spans.filter(~is_deferred), priority_fids)
     predecessors = _list_replaced_files(metadata, to_bitmap(queue.spans["fid"]))
     predecessors |= find_predecessors(executor, steps.window, snapshot, queue.spans, predecessors)

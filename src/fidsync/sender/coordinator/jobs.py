@@ -8,12 +8,13 @@ from collections.abc import Callable
 
 from fidsync.config import Config
 from fidsync.errors import CorruptDataError
-from fidsync.receiver.messages import OpenBackfill, ReplicationState
+from fidsync.receiver.messages import MeasurePendingData, OpenBackfill, ReplicationState
+from fidsync.repository.format.pending import Backfill
 from fidsync.repository.publication import StalePlanError
 from fidsync.repository.store.base import ObjectMissingError
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.sender.coordinator.backfill import BackfillJob, abandon_job
-from fidsync.sender.coordinator.budget import needs_whole_link
+from fidsync.sender.coordinator.budget import LinkShare, compute_link_share
 from fidsync.sender.coordinator.executor import Executor
 from fidsync.sender.errors import log_error
 from fidsync.sender.messages import PausedError
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 _MIN_FREE_FRACTION = 0.05
 _FULL_SOURCE_JOB_SECONDS = 600.0
 _RETRY_DELAY_SECONDS = 0.5
+_MIN_SAVED_FRACTION = 0.05  # Replacing a job loses its running tasks.
 
 # Taking the job over cannot help after these.
 _JOB_ERRORS = (CorruptDataError, ObjectMissingError, SnapshotMissingError)
@@ -39,7 +41,8 @@ class _RunningJob:
     token: CancellationToken = dataclasses.field(default_factory=CancellationToken)
     start_time: float = dataclasses.field(default_factory=time.monotonic)
     window_bytes: int = 0
-    has_whole_link: bool = False
+    predecessor_bytes: int = 0  # Sent by the jobs that this one has replaced since `start_time`.
+    may_advance: bool = True
     is_stopped: bool = False
     error: Exception | None = None
 
@@ -109,19 +112,57 @@ class JobSupervisor:
         if running := self._running:
             running.window_bytes += byte_count
 
-    def needs_whole_link(self) -> bool:
+    def get_link_share(self) -> LinkShare:
         if not (running := self._running) or running.is_stopped:
-            return False
-        elapsed_seconds = time.monotonic() - running.start_time
-        objective_seconds = self._config.monitoring.max_point_age_seconds
-        running.has_whole_link = running.has_whole_link or needs_whole_link(
+            return LinkShare()
+        return compute_link_share(
             running.job.remaining_bytes,
-            running.job.sent_bytes,
+            running.predecessor_bytes + running.job.sent_bytes,
             running.window_bytes,
-            elapsed_seconds,
-            objective_seconds,
+            time.monotonic() - running.start_time,
+            self._config.monitoring.max_point_age_seconds,
         )
-        return running.has_whole_link and elapsed_seconds < objective_seconds
+
+    def advance_job(self, state: ReplicationState) -> ReplicationState:
+        """Replace the job by one on the point just published, if that can be complete sooner.
+
+        A cut can catch a checkpoint beside its almost finished successor, which doubles the job.
+        """
+        running, job, position = self._running, state.backfill, state.position
+        if not (running and job and position and running.job_id == job.job_id):
+            return state
+        can_complete = not (
+            state.damage or position.unread_fids or position.cut.unavailable_servers
+        )
+        if state.plan or is_blocked or not self._is_cheaper(running, job, position.point_id):
+            return state
+        self.cancel_job()
+        state = abandon_job(self._uplink, state)
+        if state.pending_file_count:
+            state = self.start_job(position.point_id, position.cut.snapshot_name)
+            assert self._running is not None
+            self._running.start_time = running.start_time
+            self._running.window_bytes = running.window_bytes
+            self._running.predecessor_bytes = running.predecessor_bytes + running.job.sent_bytes
+        return state
+
+    def _is_cheaper(self, running: _RunningJob, job: Backfill, point_id: int) -> bool:
+        """Only a saving in open files counts.
+
+        Jobs would otherwise prefer the cuts between the deletion of a checkpoint and its rewrite.
+        """
+        elapsed_seconds = time.monotonic() - running.start_time
+        running.may_advance &= elapsed_seconds < self._config.monitoring.max_point_age_seconds
+        if not running.may_advance or point_id == job.point_id:
+            return False
+        old = self._uplink.call(MeasurePendingData(job.point_id))
+        if not old or old.open_bytes <= _MIN_SAVED_FRACTION * old.total_bytes:
+            running.may_advance = False
+            return False
+        if not (new := self._uplink.call(MeasurePendingData(point_id))):
+            return False
+        saved_bytes = min(old.total_bytes - new.total_bytes, old.open_bytes - new.open_bytes)
+        return saved_bytes > _MIN_SAVED_FRACTION * old.total_bytes
 
     def _run_job(self, running: _RunningJob) -> None:
         try:

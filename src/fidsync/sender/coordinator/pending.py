@@ -5,7 +5,7 @@ import polars as pl
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_series
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_series
 from fidsync.changelog.ranges import (
     MAX_FILE_BYTES,
     Integers,
@@ -40,6 +40,15 @@ def merge_spans(rows: pl.DataFrame, new_spans: pl.DataFrame) -> pl.DataFrame:
 
 def select_spans(spans: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
     return clip_ranges(spans, merge_ranges(ranges))[SPAN_SCHEMA.names()]
+
+
+def select_excess_files(spans: pl.DataFrame, max_bytes: float) -> BitMap64:
+    """Return the files with the largest changes, without which `spans` fit in `max_bytes`.
+
+    Sending a part of a file would make no subtree exact.
+    """
+    files = spans.group_by("fid").agg(byte_count=DATA_BYTES.sum()).sort("byte_count", "fid")
+    return select_fids(files, pl.col("byte_count").cum_sum() > max_bytes)
 
 
 def list_remaining_ranges(result: ChunkResult) -> pl.DataFrame:
