@@ -131,9 +131,7 @@ class JobSupervisor:
         running, job, position = self._running, state.backfill, state.position
         if not (running and job and position and running.job_id == job.job_id):
             return state
-        can_complete = not (
-            state.damage or position.unread_fids or position.cut.unavailable_servers
-        )
+        is_blocked = state.damage or position.unread_fids or position.cut.unavailable_servers
         if state.plan or is_blocked or not self._is_cheaper(running, job, position.point_id):
             return state
         self.cancel_job()
