@@ -192,8 +192,8 @@ class Model:
 
     def begin_epoch(self):
         """Return an empty model whose FIDs collide with this one's."""
-        self.repository.promote_backup()
-        self.repository.begin_epoch("source", "fidsync")
+        epoch = self.repository.promote_backup().epoch
+        self.repository.begin_epoch(f"source{epoch + 1}", "fidsync")
         return Model(self.repository, self.random.random())
 
     def prune_points(self, *point_ids):

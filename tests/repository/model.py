@@ -33,7 +33,7 @@ class State:
 class Window:
     """An open plan, and the rows that it will publish."""
 
-    def __init__(self, repository, state=None, time_ns=0, source_identity="source", **plan_fields):
+    def __init__(self, repository, state=None, time_ns=0, source_identity=None, **plan_fields):
         self.repository = repository
         self.state = copy.deepcopy(state) or State()
         manifest = repository.read_manifest()
@@ -48,7 +48,7 @@ class Window:
             unlogged_cursor=b"",
         )
         defaults = {
-            "source_identity": source_identity,
+            "source_identity": source_identity or manifest.source_identity or "source",
             "consumer": "fidsync",
             "base_snapshot_name": manifest.position and manifest.position.cut.snapshot_name,
             "point_id": self.point_id,

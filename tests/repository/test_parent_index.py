@@ -25,7 +25,7 @@ def history(repository, small_limits):
     history.publish_windows(2)
     first_state, history.states[2] = history.states[2], State()
     repository.promote_backup()
-    repository.begin_epoch("source", "fidsync")
+    repository.begin_epoch("new", "fidsync")
     history.publish_windows(7)
     history.states[2] = first_state
     repository.chain.commit(lose_index)

@@ -47,8 +47,8 @@ def check_source(manifest: Ownership, source_identity: str, consumer: str) -> No
     """Raise an error unless this source and consumer may publish onto `manifest`."""
     if manifest.promoted:
         raise PromotedError(
-            f"the backup was promoted, which ended epoch {manifest.epoch}; "
-            "`fidsync failback` resumes replication from a new source"
+            f"the backup was promoted, which fenced the source of epoch {manifest.epoch}; "
+            "`fidsync failback` resumes replication"
         )
     owner = (manifest.source_identity, manifest.consumer)
     if owner not in ((None, None), (source_identity, consumer)):
@@ -107,6 +107,7 @@ def publish_window(
         position=position,
         plan=None,
         plan_id=None,
+        accepts_rollback=False,
         last_point_id=position.point_id,
         abandoned_point_ids=manifest.abandoned_point_ids
         | BitMap64(range(manifest.last_point_id + 1, position.point_id)),

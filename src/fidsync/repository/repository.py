@@ -12,6 +12,7 @@ from fidsync.repository import publication
 from fidsync.repository.automatic_holds import AUTOMATIC_LABEL_PREFIX
 from fidsync.repository.backfill import BackfillBatch, commit_batch, open_job
 from fidsync.repository.chain import ManifestChain
+from fidsync.repository.epochs import accept_source
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import (
     Manifest,
@@ -19,13 +20,13 @@ from fidsync.repository.format.manifest import (
     WindowStats,
     close_writers,
 )
-from fidsync.repository.format.pending import PendingChanges, PendingState
+from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import validate_label
 from fidsync.repository.locks import set_lock
 from fidsync.repository.pins import pin_newest_manifest
-from fidsync.repository.publication import StalePlanError, check_source
+from fidsync.repository.publication import StalePlanError
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import ObjectMissingError, Store, open_store
@@ -119,28 +120,20 @@ class Repository:
         )
 
     def promote_backup(self) -> Manifest:
-        """End the epoch, so that its source can never publish again. Idempotent."""
+        """Fence the source, so that it cannot publish until a failback. Idempotent."""
         return self.chain.commit(lambda manifest: replace(close_writers(manifest), promoted=True))
 
-    def begin_epoch(self, source_identity: str, consumer: str) -> Manifest:
-        """Accept a new source after a promotion. Its tables start empty. Idempotent."""
+    def begin_epoch(
+        self, source_identity: str, consumer: str, point_id: int | None = None
+    ) -> Manifest:
+        """Let a source publish after a promotion. Idempotent.
 
-        def update(manifest: Manifest) -> Manifest:
-            if not manifest.promoted:
-                check_source(manifest, source_identity, consumer)
-                return manifest
-            return replace(
-                manifest,
-                epoch=manifest.epoch + 1,
-                source_identity=source_identity,
-                consumer=consumer,
-                promoted=False,
-                position=None,
-                entry_count=0,
-                pending=PendingState(),
-            )
-
-        return self.chain.commit(update)
+        The former primary continues its epoch from its position. The tables of any other source
+        start empty, and share the data of `point_id`, by default the newest point.
+        """
+        return self.chain.commit(
+            lambda base: accept_source(self.catalog, base, source_identity, consumer, point_id)
+        )
 
     def add_hold(
         self,

@@ -14,6 +14,7 @@ from fidsync.repository.format.garbage import GarbageState
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.pending import Backfill, PendingState
 from fidsync.repository.format.position import Plan, ResumePosition
+from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run, UInt63
 from fidsync.repository.format.tables import Key
 
@@ -128,6 +129,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     source_identity: str | None = None  # None until the first plan.
     consumer: str | None = None
     promoted: bool = False
+    origin_point_id: int | None = None  # The point of an earlier epoch that filled the source.
+    resumption_count: int = 0  # Of failbacks to the former primary, which keep the epoch.
+    accepts_rollback: bool = False  # From such a failback until the next publication.
+    rollbacks: list[Rollback] = []
     position: ResumePosition | None = None
     entry_count: int = 0  # At `position`.
     plan: Plan | None = None
@@ -164,6 +169,20 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     lost_keys: frozenset[str] = frozenset()
     garbage: GarbageState = GarbageState()
     totals: WriteCounters = WriteCounters()
+
+    @property
+    def failback_count(self) -> int:
+        return self.epoch - 1 + self.resumption_count
+
+    @property
+    def adopted_point_id(self) -> int | None:
+        """The point whose data new files can share, until this epoch has a complete point."""
+        is_complete = self.newest_point and self.newest_point.epoch == self.epoch
+        return None if is_complete else self.origin_point_id
+
+    def list_rollbacks(self, *point_ids: int) -> list[Rollback]:
+        """Return the rollbacks of source servers that separate `point_ids`."""
+        return [item for item in self.rollbacks if min(point_ids) < item.point_id <= max(point_ids)]
 
     @property
     def open_ids(self) -> set[int]:

@@ -246,6 +246,8 @@ def _select_unchanged_slices(
     slices = rows.filter(pl.col("chunk_length").is_not_null(), epoch=view.point.epoch)
     frames = [slices.clear()]
     for point in repository.catalog.scan_points(view.manifest) if slices.height else ():
+        if view.manifest.list_rollbacks(point.point_id, view.point_id):
+            continue  # Data versions can repeat.
         has_point = pl.lit(point.point_id).is_between("point_id", "last_point_id")
         if not point.is_complete or (group := slices.filter(has_point)).is_empty():
             continue

@@ -103,6 +103,8 @@ def _list_expired(
         if damage.epoch == manifest.epoch and not is_repaired:
             return []
     held_ids = set(manifest.holds.values())
+    if manifest.adopted_point_id:
+        held_ids.add(manifest.adopted_point_id)
     if manifest.backfill:
         held_ids.add(manifest.backfill.point_id)
     return select_expired_points(points, held_ids, retention)
