@@ -180,3 +180,26 @@ def test_missing_object_suspends_no_server(start_server):
     with pytest.raises(ObjectMissingError):
         pool.call(Write())
     assert pool.count_available_servers() == 1
+
+
+def test_pool_moves_calls_from_a_slow_server_that_answers_probes(
+    start_server, hung_disk, monkeypatch
+):
+    monkeypatch.setattr("fidsync.rpc.pool._MIN_PENALTY_SECONDS", 0.5)
+    handlers = [hung_disk.write, lambda _: time.sleep(0.1) or "fast"]
+    pool = ServerPool([start_server({Write: write}) for write in handlers], Ping())
+    with ThreadPoolExecutor(6) as executor:
+        assert set(executor.map(pool.call, [Write()] * 12)) == {"fast"}
+    wait_until(lambda: pool.count_available_servers() == 2)
+
+
+def test_suspected_server_is_used_only_if_there_is_no_other(start_server, hung_disk):
+    clients = [
+        start_server({Write: lambda _, name=name: name, Probe: hung_disk.write}) for name in "ab"
+    ]
+    pool = ServerPool(clients, Probe())
+    pool.suspect_server(0)
+    assert {pool.call(Write()) for _ in range(20)} == {"b"}
+    pool.suspect_server(1)
+    assert pool.get_outage_error() is None
+    wait_until(lambda: pool.call(Write()) == "a", interval_seconds=0)

@@ -84,3 +84,28 @@ def test_renewal_during_probe_does_not_prevent_takeover(poll_leases):
     second = Lease(register, "second", 4, lambda: True, probe_slowly)
     assert poll_leases(100, first, second) == [True, False]
     assert poll_leases(103, second, first) == [True, False]
+
+
+@pytest.mark.parametrize(("peer_probe_seconds", "expected_holders"), [(0, ["first"]), (2, [])])
+def test_blocked_holder_loses_lease_only_to_much_faster_peer(
+    monkeypatch, peer_probe_seconds, expected_holders
+):
+    clock, previous_holders = SimpleNamespace(now=0, monotonic=lambda: clock.now), []
+    monkeypatch.setattr(lease_module, "time", clock)
+
+    def probe_as_peer():
+        clock.now += peer_probe_seconds
+        return True
+
+    def block_probe():
+        while clock.now < 8:
+            clock.now += 0.5
+            first.renew_or_acquire()
+            second.renew_or_acquire()
+
+    register = CasRegister(MemoryStateStore(), "lease/", LeaseClaim)
+    first = Lease(register, "first", 4, lambda: True, block_probe)
+    second = Lease(register, "second", 4, lambda: True, probe_as_peer, previous_holders.append)
+    first.probe_as_holder()
+    assert previous_holders == expected_holders
+    assert second.is_held == bool(expected_holders) != first.is_held

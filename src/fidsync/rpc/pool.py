@@ -1,9 +1,12 @@
 """Load balancing and failover over servers that can each execute any request."""
 
+import logging
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Callable, Container, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,6 +18,7 @@ from fidsync.rpc.cancellation import (
     check_cancellation,
 )
 from fidsync.rpc.client import Client
+from fidsync.rpc.latency import LatencySample, find_slow_server
 from fidsync.rpc.probing import (
     MAX_PROBE_DEADLINE_SECONDS,
     PROBE_DEADLINE_SECONDS,
@@ -23,18 +27,41 @@ from fidsync.rpc.probing import (
 )
 from fidsync.rpc.protocol import ReplyT, Request
 
-_WATCHDOG_INTERVAL_SECONDS = 0.6  # Also the age at which a call causes probes.
+logger = logging.getLogger(__name__)
+
+_WATCHDOG_INTERVAL_SECONDS = 0.6  # Between rounds of probes, and the age of a call that causes one.
+_CHECKS_PER_WATCHDOG_INTERVAL = 3
+_SAMPLES_PER_SERVER = 16
+_SAMPLE_LIFETIME_SECONDS = 3.0
+_MAX_MOVED_CALL_SECONDS = 10.0  # A slow server keeps an older call, which may be nearly finished.
+_MIN_PENALTY_SECONDS = 10.0
+_MAX_PENALTY_SECONDS = 160.0
 
 
 @dataclass(eq=False)
 class _Attempt:
     client: Client
+    request_type: type
     min_seconds: float  # The watchdog does not cancel the attempt earlier.
     start_time: float = field(default_factory=time.monotonic)
     token: CancellationToken = field(default_factory=CancellationToken)
 
     def is_older_than(self, seconds: float) -> bool:
         return time.monotonic() - self.start_time >= seconds
+
+    def cancel_unless_exempt(self) -> None:
+        if self.is_older_than(self.min_seconds):
+            self.token.cancel()
+
+    def create_sample(self, is_finished: bool) -> LatencySample[Client]:
+        seconds = time.monotonic() - self.start_time
+        return LatencySample(self.client, self.request_type, seconds, is_finished)
+
+
+@dataclass
+class _Penalty:
+    seconds: float = 0.0
+    end_time: float = 0.0
 
 
 class ServerPool:
@@ -46,6 +73,9 @@ class ServerPool:
     A server whose storage hangs still sends heartbeats. So during long calls a watchdog sends
     `probe` to all servers, and moves the calls of those that fail it while another answers.
     `probe` should therefore use every resource that requests need.
+
+    A server is avoided, which means used only if there is no other, while its reply to a probe
+    is late, and for a time after its calls have been much slower than those of the others.
     """
 
     def __init__(
@@ -54,19 +84,33 @@ class ServerPool:
         probe: Request[Any],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
     ) -> None:
+        self.on_late_reply: Callable[[int], None] = lambda _server_index: None  # Must not block.
         self._clients = clients
         self._probe = probe
         self._server_errors = server_errors
         self._attempts: dict[Client, set[_Attempt]] = {client: set() for client in clients}
         self._failures: dict[Client, FidsyncError] = {}
+        self._suspected_clients: set[Client] = set()
+        self._penalties = {client: _Penalty() for client in clients}
+        self._samples = deque[tuple[float, LatencySample[Client]]](
+            maxlen=_SAMPLES_PER_SERVER * len(clients)
+        )
         self._has_watchdog = False
         self._lock = threading.Lock()
 
     def count_available_servers(self) -> int:
-        return len(self._clients) - len(self._failures)
+        return len(self._list_candidates())
 
     def has_idle_server(self) -> bool:
-        return any(not self._attempts[c] and c not in self._failures for c in self._clients)
+        return any(not self._attempts[client] for client in self._list_candidates())
+
+    def suspect_server(self, server_index: int) -> None:
+        """Avoid `clients[server_index]`, if there is one, until it answers a probe."""
+        with self._lock:
+            for client in self._clients[server_index : server_index + 1]:
+                if client not in self._suspected_clients:
+                    self._suspected_clients.add(client)
+                    _start_thread(self._clear_suspicion, client)
 
     def get_outage_error(self) -> FidsyncError | None:
         """Return the cause if no server is available."""
@@ -78,12 +122,15 @@ class ServerPool:
         errors: dict[Client, FidsyncError] = {}
         min_seconds = 0.0
         check_cancellation()
-        while attempt := self._start_attempt(errors, min_seconds):
+        while attempt := self._start_attempt(type(request), errors, min_seconds):
             try:
                 with cancellation_scope(attempt.token):
-                    return attempt.client.call(request)
+                    reply = attempt.client.call(request)
+                self._record_sample(attempt, is_finished=True)
+                return reply
             except CancelledError:
                 if not attempt.token.is_cancelled:
+                    self._record_sample(attempt, is_finished=False)
                     raise
                 # The request itself may be what delays the probes, and must not move forever.
                 min_seconds = 2 * max(min_seconds, PROBE_DEADLINE_SECONDS)
@@ -97,48 +144,103 @@ class ServerPool:
                     self._attempts[attempt.client].remove(attempt)
         raise _select_cause(errors)
 
+    def _list_candidates(self, excluded_clients: Container[Client] = ()) -> list[Client]:
+        clients = [
+            c for c in self._clients if c not in excluded_clients and c not in self._failures
+        ]
+        avoided_clients = self._suspected_clients | self._list_slow_clients()
+        return [client for client in clients if client not in avoided_clients] or clients
+
+    def _list_slow_clients(self) -> set[Client]:
+        now = time.monotonic()
+        return {client for client, penalty in self._penalties.items() if now < penalty.end_time}
+
     def _start_attempt(
-        self, errors: dict[Client, FidsyncError], min_seconds: float
+        self, request_type: type, errors: dict[Client, FidsyncError], min_seconds: float
     ) -> _Attempt | None:
         with self._lock:
-            candidates = [c for c in self._clients if c not in errors and c not in self._failures]
-            if not candidates:
+            if not (candidates := self._list_candidates(errors)):
                 errors.update(self._failures | errors)
                 return None
             client = min(candidates, key=lambda c: (len(self._attempts[c]), random.random()))
-            self._attempts[client].add(attempt := _Attempt(client, min_seconds))
+            self._attempts[client].add(attempt := _Attempt(client, request_type, min_seconds))
             if not self._has_watchdog and len(self._clients) > 1:
                 self._has_watchdog = True
-                threading.Thread(target=self._run_watchdog, daemon=True).start()
+                _start_thread(self._run_watchdog)
             return attempt
 
+    def _record_sample(self, attempt: _Attempt, is_finished: bool) -> None:
+        with self._lock:
+            self._samples.append((time.monotonic(), attempt.create_sample(is_finished)))
+
     def _run_watchdog(self) -> None:
+        probe_thread, probe_time = None, 0.0
         while True:
-            time.sleep(_WATCHDOG_INTERVAL_SECONDS)
+            time.sleep(_WATCHDOG_INTERVAL_SECONDS / _CHECKS_PER_WATCHDOG_INTERVAL)
             with self._lock:
                 attempts = set[_Attempt]().union(*self._attempts.values())
+                self._penalize_slow_server(attempts)
                 if not attempts:
                     self._has_watchdog = False
                     return
                 clients = [c for c in self._clients if self._attempts[c] or c not in self._failures]
-            has_long_call = any(a.is_older_than(_WATCHDOG_INTERVAL_SECONDS) for a in attempts)
-            if has_long_call and len(clients) > 1:
-                for client in find_unresponsive_servers(clients, self._probe):
-                    self._move_calls(client)
+            if probe_thread and probe_thread.is_alive():
+                continue
+            start_time = max(probe_time, min(attempt.start_time for attempt in attempts))
+            if time.monotonic() - start_time >= _WATCHDOG_INTERVAL_SECONDS and len(clients) > 1:
+                probe_time = time.monotonic()
+                probe_thread = _start_thread(self._suspend_unresponsive_servers, clients)
 
-    def _move_calls(self, client: Client) -> None:
-        message = f"{client.address} does not answer {type(self._probe).__name__}"
-        self._suspend_client(client, UnreachableError(message))
+    def _penalize_slow_server(self, attempts: set[_Attempt]) -> None:
+        now, slow_clients = time.monotonic(), self._list_slow_clients()
+        candidates = set(self._list_candidates())
+        # The limit bounds the capacity that wrong verdicts can cost.
+        if len(slow_clients) >= max(len(self._clients) // 4, 1):
+            return
+        samples = [s for end_time, s in self._samples if now - end_time < _SAMPLE_LIFETIME_SECONDS]
+        samples += [attempt.create_sample(is_finished=False) for attempt in attempts]
+        client = find_slow_server(s for s in samples if s.server not in slow_clients)
+        if not client or not candidates - {client}:
+            return
+        penalty = self._penalties[client]
+        is_repeated = now < penalty.end_time + penalty.seconds
+        seconds = (
+            min(2 * penalty.seconds, _MAX_PENALTY_SECONDS) if is_repeated else _MIN_PENALTY_SECONDS
+        )
+        self._penalties[client] = _Penalty(seconds, now + seconds)
+        logger.warning(
+            "avoiding a slow server", extra={"address": client.address, "seconds": seconds}
+        )
+        for attempt in self._attempts[client]:
+            if not attempt.is_older_than(_MAX_MOVED_CALL_SECONDS):
+                attempt.cancel_unless_exempt()
+
+    def _suspend_unresponsive_servers(self, clients: list[Client]) -> None:
+        def report_late_reply(client: Client) -> None:
+            self.suspect_server(server_index := self._clients.index(client))
+            self.on_late_reply(server_index)
+
+        for client in find_unresponsive_servers(clients, self._probe, report_late_reply):
+            message = f"{client.address} does not answer {type(self._probe).__name__}"
+            self._suspend_client(client, UnreachableError(message))
+            with self._lock:
+                for attempt in self._attempts[client]:
+                    attempt.cancel_unless_exempt()
+
+    def _clear_suspicion(self, client: Client) -> None:
+        while True:
+            with suppress(FidsyncError):
+                client.call(self._probe, MAX_PROBE_DEADLINE_SECONDS)
+                break
+            time.sleep(_WATCHDOG_INTERVAL_SECONDS)
         with self._lock:
-            for attempt in self._attempts[client]:
-                if attempt.is_older_than(attempt.min_seconds):
-                    attempt.token.cancel()
+            self._suspected_clients.remove(client)
 
     def _suspend_client(self, client: Client, error: FidsyncError) -> None:
         with self._lock:
             if client not in self._failures:
                 self._failures[client] = error
-                threading.Thread(target=self._readmit_client, args=[client], daemon=True).start()
+                _start_thread(self._readmit_client, client)
 
     def _readmit_client(self, client: Client) -> None:
         client.close()  # Its idle connections have probably failed too.
@@ -154,6 +256,12 @@ class ServerPool:
                 self._failures[client] = error
         with self._lock:
             del self._failures[client]
+
+
+def _start_thread(function: Callable[..., None], *arguments: object) -> threading.Thread:
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
 
 
 def _select_cause(errors: dict[Client, FidsyncError]) -> FidsyncError:

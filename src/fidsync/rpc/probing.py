@@ -3,7 +3,7 @@
 import queue
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
@@ -15,13 +15,17 @@ from fidsync.rpc.protocol import Request
 PROBE_INTERVAL_SECONDS = 0.1
 PROBE_DEADLINE_SECONDS = 2.0  # If another server has answered.
 MAX_PROBE_DEADLINE_SECONDS = 30.0
-_LATENCY_FACTOR = 4  # A probe on a new connection takes up to this many round trips.
+_LATE_REPLY_SECONDS = 0.3
+LATENCY_FACTOR = 4  # A probe on a new connection takes up to this many round trips.
 
 
-def find_unresponsive_servers(clients: Collection[Client], probe: Request[Any]) -> set[Client]:
+def find_unresponsive_servers(
+    clients: Collection[Client], probe: Request[Any], on_late_reply: Callable[[Client], None]
+) -> set[Client]:
     """Return those of `clients` that still fail `probe` long after the first has answered it.
 
-    If none answers, the cause is common to all, and the result is empty.
+    If none answers, the cause is common to all, and the result is empty. `on_late_reply` is
+    called much sooner, for each server that may become part of the result.
     """
     token = CancellationToken()
     replies = queue.SimpleQueue[tuple[Client, float]]()
@@ -36,14 +40,21 @@ def find_unresponsive_servers(clients: Collection[Client], probe: Request[Any]) 
                     return
                 time.sleep(PROBE_INTERVAL_SECONDS)
 
+    def receive_replies(deadline: float) -> None:
+        with suppress(queue.Empty):
+            while unresponsive:
+                unresponsive.remove(replies.get(timeout=max(deadline - time.monotonic(), 0))[0])
+
     for client in clients:
         threading.Thread(target=repeat_probe, args=[client], daemon=True).start()
     unresponsive: set[Client] = set()
     with suppress(queue.Empty):
         fastest_client, latency = replies.get(timeout=MAX_PROBE_DEADLINE_SECONDS)
         unresponsive = set(clients) - {fastest_client}
-        deadline = time.monotonic() + PROBE_DEADLINE_SECONDS + (_LATENCY_FACTOR - 1) * latency
-        while unresponsive:
-            unresponsive.remove(replies.get(timeout=max(deadline - time.monotonic(), 0))[0])
+        expected_time = time.monotonic() + (LATENCY_FACTOR - 1) * latency
+        receive_replies(expected_time + min(_LATE_REPLY_SECONDS, PROBE_DEADLINE_SECONDS))
+        for client in unresponsive:
+            on_late_reply(client)
+        receive_replies(expected_time + PROBE_DEADLINE_SECONDS)
     token.cancel()
     return unresponsive

@@ -29,6 +29,12 @@ class ProbeSites(Request[None]):
     """Fail unless this sender reaches a receiver and every server of the source."""
 
 
+class SuspectReceiver(Request[None]):
+    """A receiver is late to answer the caller. Otherwise each sender would wait for it in turn."""
+
+    receiver_index: int
+
+
 class ApplyControls(Request[None]):
     """Reload the controls. If they pause replication, return once the running cycle has ended."""
 

@@ -48,16 +48,20 @@ class Sender:
             config.replication.lease_timeout_seconds,
             self._is_connected,
             self._can_reach_sites,
+            self._suspect_predecessor,
         )
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
         self._senders = ServerPool(list(self._clients.values()), messages.ProbeSites())
         self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
+        self._uplink.receivers.on_late_reply = self._report_late_receiver
         self._coordinator = Coordinator(config, source, self._uplink, self._create_dispatcher)
         self._progress = Progress()
         self._is_paused = False
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
         self._cycle_token = CancellationToken()
+        self._cycle_start_time = 0.0
+        self._probe_end_time = 0.0
         self._stall_seconds = _STALLED_SNAPSHOT_SECONDS
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
@@ -71,6 +75,7 @@ class Sender:
             **dict.fromkeys(TASK_HANDLERS, self._execute_task),
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.ProbeSites: lambda _: self._probe_sites(),
+            messages.SuspectReceiver: self._suspect_receiver,
             messages.ApplyControls: lambda _: self._apply_controls(),
             messages.HoldPoint: self._hold_point,
             messages.WaitForPaths: self._wait_for_paths,
@@ -82,6 +87,8 @@ class Sender:
         self._start_loop("lease", self._lease.renew_or_acquire, lease_interval)
         self._start_loop("controls", self._load_controls, _POLL_INTERVAL_SECONDS)
         self._start_loop("watchdog", self._watch_coordinator, _POLL_INTERVAL_SECONDS / 2)
+        if len(config.senders) > 1:
+            self._start_loop("probe", self._probe_if_stalled, _POLL_INTERVAL_SECONDS / 2)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
             limiter = BacklogLimiter(shard, index, config.replication, is_preferred)
@@ -115,7 +122,7 @@ class Sender:
         coordinator = self._coordinator
         delay_seconds = coordinator.controller.next_cut_time - time.monotonic()
         is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
-        self._cycle_token = CancellationToken()
+        self._cycle_token, self._cycle_start_time = CancellationToken(), time.monotonic()
         try:
             with self._cycle_lock, cancellation_scope(self._cycle_token):
                 self._load_controls()
@@ -150,6 +157,30 @@ class Sender:
         if is_stalled and self._lease.is_held:
             self._coordinator.release_snapshots()
             self._progress.completion_time = time.monotonic()
+
+    def _probe_if_stalled(self) -> None:
+        """Show the peers whether a cycle without progress is merely long, or this node hangs."""
+        times = self._cycle_start_time, self._progress.completion_time, self._probe_end_time
+        timeout_seconds = self._config.replication.lease_timeout_seconds / 8
+        if self._cycle_lock.locked() and time.monotonic() - max(times) > timeout_seconds:
+            self._lease.probe_as_holder()
+            self._probe_end_time = time.monotonic()
+
+    def _suspect_predecessor(self, name: str) -> None:
+        logger.warning("lease taken over", extra={"previous_holder": name})
+        if name in self._clients:
+            self._senders.suspect_server(list(self._clients).index(name))
+
+    def _suspect_receiver(self, request: messages.SuspectReceiver) -> None:
+        self._uplink.receivers.suspect_server(request.receiver_index)
+
+    def _report_late_receiver(self, receiver_index: int) -> None:
+        def notify_peer(name: str) -> None:
+            with contextlib.suppress(FidsyncError):
+                self._clients[name].call(messages.SuspectReceiver(receiver_index))
+
+        for name in self._clients.keys() - {self._node.name}:
+            threading.Thread(target=notify_peer, args=[name], daemon=True).start()
 
     def _recover_from_failure(self) -> None:
         self._coordinator.sync_requests.interrupt_wait()  # A job may have to be taken over.

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from fidsync.rpc.probing import LATENCY_FACTOR
 from fidsync.sender.state import CasRegister, LeaseClaim
 
 
@@ -12,7 +13,8 @@ class Lease:
     """The holder keeps writing new versions. The others take over when the version stalls.
 
     Each node measures the stall on its own monotonic clock, so clock skew has no effect. A node
-    that reaches both sites also takes over from a holder that reports that it does not.
+    that reaches both sites also takes over from a holder that reports that it does not, or
+    that its calls are blocked.
     """
 
     def __init__(
@@ -22,6 +24,7 @@ class Lease:
         timeout_seconds: float,
         is_connected: Callable[[], bool],
         probe_sites: Callable[[], bool],
+        on_takeover: Callable[[str], None] = lambda _previous_holder: None,
     ) -> None:
         self._held = threading.Event()
         self._register = register
@@ -29,6 +32,8 @@ class Lease:
         self._timeout_seconds = timeout_seconds
         self._is_connected = is_connected  # Must not block, or the lease would expire.
         self._probe_sites = probe_sites
+        self._on_takeover = on_takeover
+        self._probe_start_time = math.inf
         self._preemption_time = math.inf
         self._observed_version = 0
         self._observation_time = 0.0
@@ -40,12 +45,22 @@ class Lease:
     def wait_until_held(self) -> None:
         self._held.wait()
 
+    def probe_as_holder(self) -> None:
+        """Call this from another thread. If it blocks, the renewals report for how long."""
+        self._probe_start_time = time.monotonic()
+        try:
+            self._probe_sites()
+        finally:
+            self._probe_start_time = math.inf
+
     def renew_or_acquire(self) -> None:
         version, claim = self._register.read_version()
-        if may_preempt := claim is not None and self._should_preempt(claim):
+        may_preempt = False
+        if claim and self._should_preempt(claim):
             # The holder may have renewed during the probe.
-            version, newest_claim = self._register.read_version()
-            may_preempt = newest_claim == claim
+            holder = claim.holder
+            version, claim = self._register.read_version()
+            may_preempt = claim is not None and claim.holder == holder and self._is_impaired(claim)
         if version != self._observed_version:
             self._observed_version, self._observation_time = version, time.monotonic()
         is_available = (
@@ -54,18 +69,29 @@ class Lease:
             or time.monotonic() - self._observation_time > self._timeout_seconds
             or may_preempt
         )
-        own_claim = LeaseClaim(self._node_name, self._is_connected())
+        blocked_seconds = max(time.monotonic() - self._probe_start_time, 0.0)
+        own_claim = LeaseClaim(self._node_name, self._is_connected(), blocked_seconds)
         if is_available and self._register.swap_value(version, own_claim):
             self._preemption_time = math.inf
+            if claim and claim.holder != self._node_name:
+                self._on_takeover(claim.holder)
             self._held.set()
         else:
             self._held.clear()
 
+    def _is_impaired(self, claim: LeaseClaim) -> bool:
+        return not claim.is_connected or claim.blocked_seconds > self._timeout_seconds / 8
+
     def _should_preempt(self, claim: LeaseClaim) -> bool:
-        if claim.is_connected or claim.holder == self._node_name or not self._probe_sites():
+        start_time = time.monotonic()
+        if claim.holder == self._node_name or not (
+            self._is_impaired(claim) and self._probe_sites()
+        ):
             self._preemption_time = math.inf
             return False
         # Wait, because this node may only be the first to notice the end of an outage.
-        now = time.monotonic()
-        self._preemption_time = min(self._preemption_time, now + self._timeout_seconds / 2)
-        return now >= self._preemption_time
+        now, delay_seconds = time.monotonic(), self._timeout_seconds / 2
+        self._preemption_time = min(self._preemption_time, now + delay_seconds)
+        # On a slow link, every node's probes take long.
+        is_blocked = claim.blocked_seconds > delay_seconds + LATENCY_FACTOR * (now - start_time)
+        return now >= self._preemption_time and (is_blocked or not claim.is_connected)
