@@ -1,0 +1,120 @@
+"""Measures the maximum point age while one node is faulty and after it returns, under load."""
+
+import contextlib
+import dataclasses
+import enum
+import itertools
+import random
+import signal
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from benchmarks.testbed import call_periodically, create_testbed
+from fidsync.cluster.launcher import FIDSYNC_COMMAND
+from fidsync.cluster.topology import ClusterOptions
+from fidsync.sim.load.generator import populate_files
+from fidsync.sim.load.workload import WorkloadSettings
+
+SLOWDOWN_FACTOR = 10
+TIME_SLICE_SECONDS = 0.002
+RECOVERY_SECONDS = 4
+
+
+class Fault(enum.StrEnum):
+    KILLED = "killed"
+    PAUSED = "paused"
+    HUNG = "hung"
+    SLOW = "slow"
+
+
+class Role(enum.StrEnum):
+    COORDINATOR = "coordinator"
+    SENDER = "sender"
+    RECEIVER = "receiver"
+
+
+def get_flag_path(node):
+    return node.pid_path.with_suffix(".hung")
+
+
+def start_replicator(testbed):
+    def add_launcher(node):
+        launcher = [sys.executable, "-m", "benchmarks.hung_node", get_flag_path(node)]
+        return dataclasses.replace(node, command=launcher + node.command[len(FIDSYNC_COMMAND) :])
+
+    testbed.start(list(map(add_launcher, testbed.select_nodes("receiver", "sender"))))
+
+
+def run_time_slice(node):
+    start_time = time.monotonic()
+    node.send_signal(signal.SIGCONT)
+    time.sleep(TIME_SLICE_SECONDS)
+    node.send_signal(signal.SIGSTOP)
+    time.sleep((SLOWDOWN_FACTOR - 1) * (time.monotonic() - start_time))
+
+
+@contextlib.contextmanager
+def inject_fault(testbed, fault, node):
+    with contextlib.ExitStack() as stack:
+        stack.callback(node.send_signal, signal.SIGCONT)
+        match fault:
+            case Fault.KILLED:
+                testbed.kill_node(node.name)
+                stack.callback(start_replicator, testbed)
+            case Fault.PAUSED:
+                node.send_signal(signal.SIGSTOP)
+            case Fault.HUNG:
+                get_flag_path(node).touch()
+                stack.callback(get_flag_path(node).unlink)
+            case Fault.SLOW:
+                stack.enter_context(call_periodically(lambda: run_time_slice(node), 0))
+        yield
+
+
+def select_node(testbed, role):
+    coordinator = testbed.find_coordinator()
+    if role == Role.COORDINATOR:
+        return coordinator
+    return random.choice([node for node in testbed.select_nodes(role) if node != coordinator])
+
+
+def measure_fault(testbed, fault, role, duration_seconds):
+    time.sleep(random.random())  # The fault begins at any phase of a window.
+    node, start_text = select_node(testbed, role), time.strftime("%X")
+    with testbed.sample_point_ages() as ages:
+        with inject_fault(testbed, fault, node):
+            time.sleep(duration_seconds)
+        testbed.wait_for_point(time.time() + RECOVERY_SECONDS)
+    peaks = " ".join(f"{age:.1f}" for age, next_age in itertools.pairwise(ages) if next_age < age)
+    print(f"{start_text} {fault} {role} ({node.name}): max age {max(ages):.1f} s; peaks {peaks}")
+
+
+def run_benchmark(
+    faults: Annotated[list[Fault] | None, typer.Argument(help="By default, all.")] = None,
+    role: Annotated[list[Role] | None, typer.Option(help="By default, all.")] = None,
+    files: int = 100_000,
+    rate: Annotated[int, typer.Option(help="Changes per second.")] = 40_000,
+    duration: Annotated[float, typer.Option(help="Seconds of each fault.")] = 15,
+    nodes: Annotated[int, typer.Option(help="Senders, and receivers.")] = 4,
+    directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
+):
+    sys.stdout.reconfigure(line_buffering=True)
+    options = ClusterOptions(shards=8, storage_nodes=4, senders=nodes, receivers=nodes)
+    with create_testbed(directory, options) as testbed:
+        populate_files(testbed.config, WorkloadSettings(mean_file_bytes=64), files)
+        start_replicator(testbed)
+        testbed.wait_for_point(time.time())
+        with testbed.generate_load(WorkloadSettings(), rate) as load:
+            testbed.wait_for_point(time.time() + RECOVERY_SECONDS)
+            for fault, node_role in itertools.product(faults or Fault, role or Role):
+                measure_fault(testbed, fault, node_role, duration)
+        print(f"load: {load.wait_for_report().changes_per_second:.0f} changes/s")
+        testbed.verify_backup()
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)
