@@ -77,8 +77,6 @@ def test_diff_reports_each_kind_of_change(model, run_query):
     assert list_changes(new_id) == []
     with pytest.raises(PathNotFoundError):
         list_changes(old_id, "--path", "/misspelled")
-    with pytest.raises(ConfigurationError, match="failback"):
-        list_changes(old_id, model.begin_epoch().publish())
 
 
 def test_history_follows_the_path_through_renames_and_epochs(model, run_query):

@@ -44,7 +44,7 @@ def run_command(
             selector.open_view(repository, manifest, [source_path], warn) for selector in selectors
         )
         damaged_ids = {view.point_id for view in (old, new) if list_damage(view, ENTRIES, INODES)}
-        return list_changes(old, new, source_path), damaged_ids
+        return list_changes(repository.store, old, new, source_path), damaged_ids
 
     with repository.pin_manifest() as manifest:
         changes, damaged_ids = call_despite_losses(repository.catalog, manifest, compare_points)

@@ -1,6 +1,7 @@
 """Restoring the files that were deleted since some time, each from the last point that has it."""
 
 import dataclasses
+import itertools
 import stat
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -11,8 +12,10 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.history import resolve_at_points
+from fidsync.recovery.pairing import pair_trees
 from fidsync.recovery.paths import find_paths
 from fidsync.recovery.point import Omission, PointTree, is_damaged
 from fidsync.recovery.restore import Restore
@@ -22,7 +25,9 @@ from fidsync.recovery.tree import PathNotFoundError, get_directory_fids
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
 
 
@@ -40,8 +45,7 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     points = [
         point
         for point in repository.catalog.list_points(manifest)
-        if point.epoch == last_point.epoch
-        and min(first_point_id, last_point.point_id) <= point.point_id <= last_point.point_id
+        if min(first_point_id, last_point.point_id) <= point.point_id <= last_point.point_id
     ]
     if damaged_ids := [point.point_id for point in points if is_damaged(manifest, point)]:
         restore.warn(f"point {damaged_ids[0]} is damaged, so some deleted files may not be found")
@@ -64,20 +68,63 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
 
 def _list_deleted_paths(restore: Restore, points: list[Point]) -> Iterator[tuple[int, list[bytes]]]:
     """Yield point IDs, newest first, each with the deleted files that it is the last to have."""
-    repository, selection = restore.repository, restore.selection
-    last_view = repository.open_view(restore.manifest, points[-1].point_id)
-    root_paths, root_fids = selection.paths or [selection.root], BitMap64()
+    epochs = [list(group) for _, group in itertools.groupby(points, lambda point: point.epoch)]
+    views = [restore.repository.open_view(restore.manifest, group[-1].point_id) for group in epochs]
+    root_paths = restore.selection.paths or [restore.selection.root]
+    root_fids = [BitMap64() for _ in epochs]
     for path in root_paths:
-        inodes = resolve_at_points(last_view, path, points)
-        fids = {inode.fid for inode in inodes if inode and stat.S_ISDIR(inode.mode)}
-        if not fids:
+        path_fids = [
+            _find_directories(view, path, group) for view, group in zip(views, epochs, strict=True)
+        ]
+        if not any(path_fids):
             raise PathNotFoundError(
                 f"{escape_text(path)} is not a directory in any point since {points[0].point_id}"
             )
-        root_fids.update(fids)
+        root_fids = list(map(BitMap64.union, root_fids, path_fids))
 
+    yield from _list_epoch_deletions(restore, epochs[-1], root_fids[-1], BitMap64())
+    for index in reversed(range(len(epochs) - 1)):
+        group, view = epochs[index], views[index]
+        later_ids = (p.point_id for p in points if p.point_id > view.point_id and p.is_complete)
+        successor = restore.repository.open_view(
+            restore.manifest, next(later_ids, points[-1].point_id)
+        )
+        omitted_fids = union_bitmaps(
+            _find_omitted_files(restore.repository.store, view, successor, path)
+            for path in root_paths
+        )
+        for point_id, paths in _list_epoch_deletions(
+            restore, group, root_fids[index], omitted_fids
+        ):
+            if paths := [path for path in paths if not _resolve_path(views[-1], path)]:
+                yield point_id, paths
+
+
+def _find_directories(view: View, path: bytes, points: list[Point]) -> BitMap64:
+    inodes = resolve_at_points(view, path, points)
+    return BitMap64({inode.fid for inode in inodes if inode and stat.S_ISDIR(inode.mode)})
+
+
+def _resolve_path(view: View, path: bytes) -> int | None:
+    fids = lookup_names(view, names := split_path(path))
+    return fids[-1] if len(fids) > len(names) else None
+
+
+def _find_omitted_files(store: Store, old: View, new: View, path: bytes) -> BitMap64:
+    """Return the FIDs in `old`, below `path`, whose path `new` lacks."""
+    pages = pair_trees(store, old, new, _resolve_path(old, path), _resolve_path(new, path))
+    return union_bitmaps(to_bitmap(page.filter(page["fid"].is_null())["old_fid"]) for page in pages)
+
+
+def _list_epoch_deletions(
+    restore: Restore, points: list[Point], root_fids: BitMap64, omitted_fids: BitMap64
+) -> Iterator[tuple[int, list[bytes]]]:
+    """`omitted_fids` are in the last of `points`, but did not reach the next epoch."""
+    repository, selection = restore.repository, restore.selection
+    last_view = repository.open_view(restore.manifest, points[-1].point_id)
+    root_paths = selection.paths or [selection.root]
     point_ids = BitMap64(point.point_id for point in points)
-    fids_by_point: dict[int, BitMap64] = defaultdict(BitMap64)
+    fids_by_point: dict[int, BitMap64] = defaultdict(BitMap64, {last_view.point_id: omitted_fids})
     for fid, end_point_id in _scan_deletions(last_view, root_fids):
         if count := point_ids.rank(end_point_id - 1):
             fids_by_point[point_ids[count - 1]].add(fid)

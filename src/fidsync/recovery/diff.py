@@ -6,16 +6,29 @@ from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
+import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
-from fidsync.errors import ConfigurationError
+from fidsync.changelog.columns import to_bitmap, to_series
+from fidsync.recovery.pairing import compare_inodes, have_same_fids, pair_trees
 from fidsync.recovery.paths import find_paths
 from fidsync.recovery.point import PointTree
 from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
+
+_KIND = (
+    pl.when(pl.col("fid").is_null())
+    .then(pl.lit("deleted"))
+    .when(pl.col("old_fid").is_null())
+    .then(pl.lit("added"))
+    .when(~pl.col("has_same_data"))
+    .then(pl.lit("modified"))
+    .when(~pl.col("has_same_attributes"))
+    .then(pl.lit("attributes"))
+)
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -25,36 +38,63 @@ class Change(msgspec.Struct, frozen=True):
     old_path: bytes | None = None  # Of a rename.
 
 
-def list_changes(old: View, new: View, path: bytes = b"/") -> list[Change]:
+def list_changes(store: Store, old: View, new: View, path: bytes = b"/") -> list[Change]:
     """Return the changes below the directory `path`. A renamed directory is one change."""
-    if old.point.epoch != new.point.epoch:
-        raise ConfigurationError(
-            f"points {old.point_id} and {new.point_id} have unrelated FIDs, because a failback "
-            "separates them; mount both and compare the trees"
-        )
-    fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
-    if not _has_directory(old, path) and not _has_directory(new, path):
+    old_root_fid, root_fid = _find_directory(old, path), _find_directory(new, path)
+    if not old_root_fid and not root_fid:
         raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
+    if have_same_fids(new.manifest, old.point_id, old.point.epoch, new.point):
+        changes = _compare_by_fid(store, old, new, path)
+    else:
+        changes = _compare_by_path(
+            old, new, path, pair_trees(store, old, new, old_root_fid, root_fid)
+        )
+    return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+
+
+def _compare_by_fid(store: Store, old: View, new: View, path: bytes) -> Iterator[Change]:
+    fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
     old_paths, new_paths = (find_paths(view, fids, path) for view in (old, new))
-    changes: list[Change] = []
     old_inodes, new_inodes = (
         {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
         for view, paths in ((old, old_paths), (new, new_paths))
     )
+    common_fids = BitMap64(old_inodes.keys() & new_inodes.keys())
+    if new.manifest.list_rollbacks(old.point_id, new.point_id):  # Data versions mean nothing.
+        pairs = to_series(common_fids).to_frame().with_columns(old_fid="fid")
+        kinds = dict(compare_inodes(store, old, new, pairs).select("fid", _KIND).rows())
+    else:
+        kinds = {fid: _compare_versions(old_inodes[fid], new_inodes[fid]) for fid in common_fids}
     for fid, inode in (old_inodes | new_inodes).items():
         is_directory = stat.S_ISDIR(inode.mode)
-        changes += _compare_links(old_paths.get(fid, {}), new_paths.get(fid, {}), is_directory)
-        if kind := _compare_inodes(old_inodes.get(fid, inode), inode):
-            changes += [Change(kind, path, is_directory) for path in new_paths[fid].values()]
-    return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+        yield from _compare_links(old_paths.get(fid, {}), new_paths.get(fid, {}), is_directory)
+        if kind := kinds.get(fid):
+            yield from (Change(kind, path, is_directory) for path in new_paths[fid].values())
 
 
-def _has_directory(view: View, path: bytes) -> bool:
+def _compare_by_path(
+    old: View, new: View, path: bytes, pages: Iterator[pl.DataFrame]
+) -> Iterator[Change]:
+    """A rename appears as a deletion and an addition."""
+    for page in pages:
+        changes = page.with_columns(kind=_KIND).drop_nulls("kind")
+        for view, prefix, rows in (
+            (old, "old_", changes.filter(kind="deleted")),
+            (new, "", changes.remove(kind="deleted")),
+        ):
+            paths = find_paths(view, to_bitmap(rows[f"{prefix}fid"]), path)
+            columns = "kind", "is_directory", f"{prefix}fid", f"{prefix}parent_fid", "name"
+            for kind, is_directory, fid, *link in rows[columns].iter_rows():
+                yield Change(kind, paths[fid][Link(*link)], is_directory)
+
+
+def _find_directory(view: View, path: bytes) -> int | None:
     try:
         entry = PointTree(view, applies_rules=False).resolve_path(path)
-        return entry.inode is None or stat.S_ISDIR(entry.inode.mode)  # Its row can be lost.
     except PathNotFoundError:
-        return False
+        return None
+    is_directory = entry.inode is None or stat.S_ISDIR(entry.inode.mode)  # Its row can be lost.
+    return entry.fid if is_directory else None
 
 
 def _find_changed_fids(earlier: View, later: View) -> BitMap64:
@@ -77,7 +117,7 @@ def _compare_links(
     yield from (Change("added", path, is_directory) for path in added[len(removed) :])
 
 
-def _compare_inodes(old: Inode, new: Inode) -> Literal["modified", "attributes"] | None:
+def _compare_versions(old: Inode, new: Inode) -> Literal["modified", "attributes"] | None:
     is_directory = stat.S_ISDIR(new.mode)
     get_version = operator.attrgetter(
         "size", "mtime_ns" if old.is_excluded or new.is_excluded else "data_version"

@@ -10,6 +10,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.pairing import compare_inodes
 from fidsync.recovery.point import PointTree, is_damaged
 from fidsync.recovery.progress import ReportWarning, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
@@ -41,8 +42,13 @@ def list_versions(
     def read_versions(manifest: Manifest) -> list[Version]:
         versions: list[Version] = []
         points = [point for point in repository.catalog.list_points(manifest) if point.is_complete]
-        for _, epoch_points in itertools.groupby(points, lambda point: point.epoch):
-            versions += _read_epoch_versions(repository, manifest, path, list(epoch_points))
+        for _, group in itertools.groupby(
+            points, lambda point: (point.epoch, manifest.list_rollbacks(0, point.point_id))
+        ):
+            first, *others = _read_epoch_versions(repository, manifest, path, list(group))
+            if versions and _is_continued(repository, manifest, versions[-1], first):
+                first = first._replace(first_point=versions.pop().first_point)
+            versions += [first, *others]
         if damaged_ids := [point.point_id for point in points if is_damaged(manifest, point)]:
             warn(
                 f"damaged points: {len(damaged_ids):,} (first {damaged_ids[0]}, "
@@ -53,6 +59,22 @@ def list_versions(
     with repository.pin_manifest() as manifest:
         versions = call_despite_losses(repository.catalog, manifest, read_versions)
     return list(itertools.dropwhile(lambda item: not (item.inode or item.is_damaged), versions))
+
+
+def _is_continued(repository: Repository, manifest: Manifest, old: Version, new: Version) -> bool:
+    """Compare by content, because a failback changes FIDs, data versions and change times."""
+    if old.is_damaged or new.is_damaged:
+        return False
+    if not old.inode or not new.inode:
+        return old.inode == new.inode
+    old_view, view = (
+        repository.open_view(manifest, point.point_id)
+        for point in (old.last_point, new.first_point)
+    )
+    pair = pl.DataFrame({"old_fid": old.inode.fid, "fid": new.inode.fid}).cast(pl.UInt64)
+    rows = compare_inodes(repository.store, old_view, view, pair)
+    is_equal = rows["has_same_data"].all() and rows["has_same_attributes"].all()
+    return is_equal and old.inode.mtime_ns == new.inode.mtime_ns
 
 
 def _read_epoch_versions(
