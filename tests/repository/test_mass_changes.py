@@ -12,6 +12,7 @@ from fidsync.repository import automatic_holds
 from fidsync.repository.automatic_holds import list_unacknowledged_changes
 from fidsync.repository.format.manifest import WindowStats
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
+from fidsync.repository.maintenance import runner
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY
 from fidsync.repository.mass_changes.detector import detect_mass_changes
@@ -269,3 +270,21 @@ def test_few_changes_list_no_directory(repository, monkeypatch):
     tree.publish(Tree.delete_file, create_project(tree)[:100])
     monkeypatch.delattr(View, "list_entries")
     assert tree.apply_retention() == []
+
+
+def test_failing_detector_neither_stops_pruning_nor_loses_its_base(repository, monkeypatch):
+    tree, maintenance = Tree(repository), create_maintenance(repository)
+    files = create_project(tree)
+    clean_id = tree.publish()
+    tree.apply_retention()
+    for start in range(0, 900, 300):
+        last_id = tree.publish(Tree.overwrite_file, files[start : start + 300])
+    with monkeypatch.context() as patch:
+        patch.setattr(runner, "detect_mass_changes", lambda _: 1 / 0)
+        for _ in range(runner.MAX_DETECTOR_FAILURES):
+            assert len(repository.list_points()) == 4
+            with pytest.raises(ZeroDivisionError):
+                maintenance.apply_retention(KEEP_NOTHING)
+    assert [point.point_id for point in repository.list_points()] == [clean_id, last_id]
+    assert len(tree.apply_retention()) == 1
+    assert list(repository.read_manifest().holds.values()) == [clean_id]

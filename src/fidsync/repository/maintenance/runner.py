@@ -37,13 +37,14 @@ from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.maintenance.scrub import Scrub
-from fidsync.repository.mass_changes.detector import detect_mass_changes
+from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError
 
 POLL_INTERVAL_SECONDS = 1.0
 COLLECTION_TIME_FRACTION = 0.2  # Of one thread.
+MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
 # In poll intervals:
 MAX_IDLE_INTERVALS = 30  # Between the runs of a task while nothing is committed.
 COLLECTOR_TIMEOUT_INTERVALS = 5  # After which another receiver takes over collection.
@@ -72,6 +73,7 @@ class Maintenance:
         self._next_collection_time = 0.0
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
+        self._detector_failure_count = 0
         self._has_recorded_retention = False
         self._start_sequence = repository.chain.last_read_sequence
         self._damaged_inputs: tuple[Set[str], FidsyncError] | None = None
@@ -163,7 +165,16 @@ class Maintenance:
         if not self._has_recorded_retention:  # `fidsync prune` compares its own with it.
             repository.chain.commit(lambda manifest: replace(manifest, retention=retention))
             self._has_recorded_retention = True
-        prune_points(repository, retention, may_prune=detect_mass_changes(repository))
+        try:
+            may_prune = detect_mass_changes(repository)
+        except Exception:
+            # A failure that persists must not fill the repository.
+            self._detector_failure_count += 1
+            if self._detector_failure_count >= MAX_DETECTOR_FAILURES:
+                prune_points(repository, retention, may_prune=protect_examined_points(repository))
+            raise
+        self._detector_failure_count = 0
+        prune_points(repository, retention, may_prune=may_prune)
 
     def clean_chain(self) -> None:
         """Cancel abandoned compactions and delete old manifests."""

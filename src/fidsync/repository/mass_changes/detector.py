@@ -70,6 +70,25 @@ def detect_mass_changes(repository: Repository) -> Callable[[int], bool]:
             return _advance_cursor(repository)
 
 
+def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
+    """Return whether retention may prune a point ID although the detector fails.
+
+    The cursor's point precedes every undetected change, and is the base once the detector recovers.
+    """
+    counters = read_counters(repository.store)
+    _, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    if not points:
+        return lambda _: False
+    points = [point for point in points if point.epoch == points[-1].epoch]
+    cursor = _find_retained_point(points, counters.point_id)
+    complete_points = [point for point in points if point.is_complete] or points
+    protected_ids = counters.list_protected_ids(cursor.clock_ns) | {
+        cursor.point_id,
+        _find_retained_point(complete_points, cursor.point_id).point_id,
+    }
+    return lambda point_id: point_id not in protected_ids
+
+
 def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
     counters = read_counters(repository.store)
     manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
