@@ -30,6 +30,7 @@ from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES
 from fidsync.repository.query.damaged_chunks import split_by_length
 from fidsync.repository.query.view import View
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Snapshot
 
 # Called for each batch in worker processes, so it must be picklable and should cache its result.
@@ -74,6 +75,11 @@ def _compare_inodes(
 ) -> Problems:
     view, snapshot = open_cached_view(handle), open_snapshot()
     fids = to_bitmap(inodes["fid"])
+    for fid in fids & view.point.excluded_fids:
+        try:
+            snapshot.read_inodes(BitMap64([fid]))
+        except UnreadableFileError:  # The backup has a placeholder.
+            fids.remove(fid)
     pairs = inodes.join(snapshot.read_inodes(fids), on="fid", suffix="_source")
     differences = {"existence": fids - to_bitmap(pairs["fid"])}
     for name in _COMPARED_COLUMNS:

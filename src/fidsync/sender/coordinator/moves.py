@@ -1,10 +1,12 @@
-"""Finds the renamed directories that must be walked, although no record names their content."""
+"""Finds what the rename of a directory affects, although no record names its content."""
 
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import derive_values, read_ancestor_links
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.matching import match_directories
+from fidsync.patterns import compile_patterns
+from fidsync.receiver.messages import PendingInodes
 from fidsync.repository.format.position import Walk
 from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.source.interface import Snapshot
@@ -46,3 +48,19 @@ def find_moved_subtrees(
             if fid in new and not new[fid].includes_matches(old[fid])
         )
     return select_descendants(walk.subtree_fids), missing_fids
+
+
+def find_excluded_pending(
+    steps: WindowSteps, snapshot: Snapshot, directories: BitMap64
+) -> BitMap64:
+    """Return at least the pending files that the renames of `directories` have excluded."""
+    if not (directories and (patterns := steps.plan.exclude_patterns)):
+        return BitMap64()
+    old = match_directories(steps.lookup_ancestors(directories), patterns)
+    new = match_directories(read_ancestor_links(snapshot.list_links, directories), patterns)
+    roots = BitMap64(
+        fid
+        for fid in directories
+        if fid in new and not old.get(fid, compile_patterns([])).includes_matches(new[fid])
+    )
+    return steps.select_inodes(PendingInodes(roots)) if roots else roots

@@ -18,7 +18,7 @@ from fidsync.repository.format.tables import PENDING, PendingReason
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.changes import Changes, find_changes
 from fidsync.sender.coordinator.data import copy_data
-from fidsync.sender.coordinator.moves import find_moved_subtrees
+from fidsync.sender.coordinator.moves import find_excluded_pending, find_moved_subtrees
 from fidsync.sender.coordinator.pending import create_inode_rows
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
 from fidsync.sender.coordinator.walk import add_subtrees, advance_walk, is_active, visit_inodes
@@ -45,7 +45,7 @@ def replicate_window(
     page = None
     if state.pending_file_count > state.job_file_count:
         page = steps.executor.call(ListWindowRanges(steps.plan_id, metadata.inodes.pending_fids))
-        if plan.exclude_patterns:  # The rename of a directory may have excluded these files.
+        if plan.exclude_patterns:  # A rename may have excluded files that have no entry yet.
             metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
     data = copy_data(steps, snapshot, metadata, budget, page)
 
@@ -123,6 +123,9 @@ def _copy_metadata(
     moved_fids = (directories & renamed_fids) - dirty.created
     old_patterns = state.position.exclude_patterns if state.position else []
     walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, old_patterns))
+    if state.pending_file_count:
+        excluded_fids = find_excluded_pending(steps, snapshot, moved_fids)
+        metadata = steps.compare_inodes(hints, metadata, excluded_fids)
     if changes.rebuild.has_lost_inodes and changes.rebuild.directories:
         # No table names a directory that lost both its entry and its inode, so none has listed it.
         linked_fids = directories & (metadata.entries.linked_fids | dirty.renamed)

@@ -1,12 +1,13 @@
 """The inode task: reads each dirty FID once from the snapshot, and writes what differs."""
 
 import contextlib
+import stat
 
 import polars as pl
 from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
+from fidsync.changelog.columns import INODE_SCHEMA, is_in_bitmap, select_fids, to_bitmap, to_series
 from fidsync.changelog.matching import LinkedPaths
 from fidsync.receiver.messages import LookupInodes
 from fidsync.receiver.tasks import decode_frame, encode_frame
@@ -47,9 +48,21 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
         first_half = task.fids[: len(task.fids) // 2]
         halves = (restrict_task(task, fids) for fids in (first_half, task.fids - first_half))
         return InodeResult().merge_results([_copy_batch(context, half) for half in halves])
+    if abandoned_fids := unreadable_fids & task.excluded_fids:
+        placeholders = _create_placeholders(context, abandoned_fids)
+        inodes = pl.concat([inodes, placeholders]).sort("fid")
+        unreadable_fids -= to_bitmap(placeholders["fid"])
     unread_fids |= unreadable_fids
     result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), inodes)
     return replace(result, fids=task.fids, unread_fids=unread_fids, unreadable_fids=unreadable_fids)
+
+
+def _create_placeholders(context: TaskContext, fids: BitMap64) -> pl.DataFrame:
+    """Return empty, inaccessible files, as which those of `fidsync exclude` are restored anyway."""
+    links, _ = read_readable_files(fids, context.snapshot.list_links)
+    values = {name: None if dtype == pl.Binary else 0 for name, dtype in INODE_SCHEMA.items()}
+    columns = {**values, "fid": "fid", "link_count": "count", "mode": stat.S_IFREG}
+    return links["fid"].value_counts().select(**columns).cast(INODE_SCHEMA)
 
 
 def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -> InodeResult:
