@@ -10,6 +10,7 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
+from fidsync.changelog.shards import format_shard_name
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
 
@@ -54,6 +55,7 @@ class SimulatorNodeConfig(Section, frozen=True):
     data_directory: str
     listen_address: str | None = None
     clock_skew_seconds: float = 0.0
+    retired: bool = False  # The entry stays, because a server's index is its position.
 
 
 class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
@@ -67,13 +69,20 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     barrier_seconds: SecondsOrZero = 0.0  # Time to establish the barrier.
     snapshot_mount_seconds: SecondsOrZero = 0.0
 
+    def list_shard_indexes(self) -> list[int]:
+        return [index for index, node in enumerate(self.metadata_servers) if not node.retired]
+
 
 class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):
     file_system: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_-]{0,7}\Z")]
     metadata_target_count: Count
     agents: Annotated[list[NodeConfig], msgspec.Meta(min_length=1)]
-    retired_targets: list[str] = []  # Permanently deactivated OSTs, such as "OST002a".
+    retired_targets: list[str] = []  # Permanently deactivated, such as "OST002a".
     agent_timeout_seconds: Seconds = 10.0
+
+    def list_shard_indexes(self) -> list[int]:
+        indexes = range(self.metadata_target_count)
+        return [index for index in indexes if format_shard_name(index) not in self.retired_targets]
 
 
 class ReplicationConfig(Section, frozen=True):

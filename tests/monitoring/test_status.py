@@ -59,7 +59,7 @@ PAUSED_SOURCE = SourceObservation(PUBLICATION, Controls(is_paused=True))
 
 
 def create_shards(current_index, position=100, flag_ranges=()):
-    return [ShardObservation(LogState(current_index, Consumer(1, position)), list(flag_ranges))]
+    return {0: ShardObservation(LogState(current_index, Consumer(1, position)), list(flag_ranges))}
 
 
 def create_source(loss_age_seconds):
@@ -104,14 +104,14 @@ def build_status(**changes):
         ),
         ({"backup": None, "source": None}, "lagging", "replication_stopped"),
         ({"backup": create_backup(unavailable_servers=["oss1"])}, "ok", "server_unreachable"),
-        ({"backup": create_backup(start_indexes=[100])}, "ok", ""),
+        ({"backup": create_backup(start_indexes={"MDT0000": 100})}, "ok", ""),
         ({"certificate_seconds_left": {"primary": 31 * 86400}}, "ok", ""),
         ({"certificate_seconds_left": {"primary": 29 * 86400}}, "ok", "certificate_expiring"),
         ({"source": PAUSED_SOURCE}, "paused", "paused"),
         ({"source": create_source(loss_age_seconds=60)}, "ok", "records_lost"),
         ({"source": create_source(loss_age_seconds=3601)}, "ok", ""),
         (
-            {"shards": [ShardObservation(LogState(110, None), [])]},
+            {"shards": {0: ShardObservation(LogState(110, None), [])}},
             "resync_required",
             "records_lost",
         ),
@@ -130,9 +130,22 @@ def test_state_and_alerts(changes, expected_state, expected_alerts):
     assert all(alert.message in format_status(status) for alert in status.alerts)
 
 
+def test_backlog_follows_added_and_retired_shards():
+    publication = replace(
+        PUBLICATION, shard_names=["MDT0000", "MDT0001", "MDT0002"], indexes=[100, 5, 40]
+    )
+    shards = create_shards(110) | {
+        2: ShardObservation(LogState(47, Consumer(1, 30)), []),
+        3: ShardObservation(LogState(0, None), []),
+    }
+    status = build_status(source=SourceObservation(publication, Controls()), shards=shards)
+    assert {s.shard_index: s.backlog_records for s in status.shards} == {0: 10, 2: 7, 3: 0}
+    assert (status.state, status.alerts) == ("ok", [])
+
+
 def test_either_site_supplies_the_point():
     without_backup = build_status(backup=None)
-    without_primary = build_status(source=None, shards=[UnreachableError("refused")])
+    without_primary = build_status(source=None, shards={0: UnreachableError("refused")})
 
     for status in (without_backup, without_primary):
         assert (status.state, status.point_id, status.point_age_seconds) == ("lagging", 7, 60)
@@ -146,14 +159,9 @@ def test_backlog_omits_the_indexes_that_a_new_registration_skips(publication):
     flag_ranges = [IndexRange(100, 250), IndexRange(origin_index + 500, origin_index + 520)]
     status = build_status(
         source=SourceObservation(publication, Controls()),
-        shards=[ShardObservation(log, flag_ranges)],
+        shards={0: ShardObservation(log, flag_ranges)},
     )
     assert status.backlog_records == 30
-
-
-def test_all_records_of_an_added_shard_are_backlog():
-    status = build_status(shards=create_shards(110) + create_shards(5, position=0))
-    assert [shard.backlog_records for shard in status.shards] == [10, 5]
 
 
 def test_warning_before_the_cap_has_the_time_left():
@@ -186,7 +194,7 @@ def test_initial_sync_estimate_counts_the_copied_bytes(walk, pending_bytes):
 
 def test_unreachable_source_servers_are_named():
     status = build_status(
-        shards=[UnreachableError("refused")], backup=create_backup(unavailable_servers=["oss1"])
+        shards={0: UnreachableError("refused")}, backup=create_backup(unavailable_servers=["oss1"])
     )
     assert status.unreachable_servers == ["mds0", "oss1"]
     assert "Servers down:    mds0, oss1" in format_status(status)

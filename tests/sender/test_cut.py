@@ -5,10 +5,9 @@ import time
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 from fidsync.config import ReplicationConfig
-from fidsync.errors import ConfigurationError, UnreachableError
+from fidsync.errors import UnreachableError
 from fidsync.sender.coordinator.cut import SourceController
 from fidsync.source.factory import open_source
 
@@ -39,13 +38,6 @@ def test_failed_cut_is_due_again_unless_it_froze_the_source(source, failing_meth
     ):
         controller.take_cut(controller.generate_snapshot_name(), first_cut)
     assert (controller.next_cut_time <= time.monotonic()) == is_due
-
-
-def test_changed_shard_count_is_refused(source):
-    controller = create_controller(source)
-    cut = controller.take_cut(controller.generate_snapshot_name(), None).cut
-    with pytest.raises(ConfigurationError, match="has 1 metadata servers, but had 2"):
-        controller.take_cut(controller.generate_snapshot_name(), replace(cut, indexes=[0, 0]))
 
 
 def test_delayed_thaw_counts_as_frozen_time(source):

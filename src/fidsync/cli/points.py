@@ -42,6 +42,7 @@ def run_command(
                     "point_id": point.point_id,
                     "cut_time": to_datetime(point.cut_time_ns).isoformat(timespec="microseconds"),
                     "cut_time_ns": point.cut_time_ns,
+                    "shard_names": point.shard_names,
                     "indexes": point.indexes,
                     "epoch": point.epoch,
                     "entry_count": point.entry_count,

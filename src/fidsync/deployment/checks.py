@@ -165,6 +165,7 @@ def _check_source(
                 result: Result = "error" if problem.is_fatal else "warning"
                 yield Finding(result, "source", problem.description, problem.remedy)
         with closing(open_source(config)) as source:
+            source.check_servers()
             identity = source.get_identity()
         for manifest in manifests:
             check_source(manifest, identity, config.replication.consumer)

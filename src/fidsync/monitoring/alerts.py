@@ -8,7 +8,7 @@ from fidsync.config import Config
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
-from fidsync.monitoring.observer import Observation, ShardObservation
+from fidsync.monitoring.observer import Observation
 from fidsync.text import escape_text
 
 _CAP_WARNING_FRACTION = 0.5
@@ -56,18 +56,19 @@ def find_comparison_reason(observation: Observation) -> str | None:
     """Return why changes must be found without records, until they are replicated."""
     if is_initial_sync(observation):
         return None
-    shards = [shard for shard in observation.shards if isinstance(shard, ShardObservation)]
-    if observation.publication and not all(shard.log.consumer for shard in shards):
+    published_names = observation.publication.shard_names if observation.publication else []
+    if any(not log.consumer and name in published_names for name, log in observation.logs.items()):
         return "records are missing: the consumer was deregistered"
     return observation.backup.full_walk_reason if observation.backup else None
 
 
 def is_pending_above_cap(observation: Observation, cap: int) -> bool:
     """Whether a log no longer keeps the records of the oldest pending change."""
-    start_indexes = observation.backup.pending.start_indexes if observation.backup else []
+    start_indexes = observation.backup.pending.start_indexes if observation.backup else {}
     return any(
-        isinstance(shard, ShardObservation) and shard.log.current_index - start_index > cap
-        for shard, start_index in zip(observation.shards, start_indexes, strict=False)
+        log.current_index - start_indexes.get(name, 0) > cap
+        for name, log in observation.logs.items()
+        if start_indexes
     )
 
 
@@ -81,7 +82,7 @@ def _list_stop_causes(observation: Observation) -> Iterator[str]:
         yield "no receiver can read the repository"
     elif observation.backup.is_promoted:
         yield "the backup was promoted; `fidsync failback` resumes replication"
-    for index, shard in enumerate(observation.shards):
+    for index, shard in observation.shards.items():
         if isinstance(shard, FidsyncError):
             yield f"shard {index}: {shard}"
     for node in observation.nodes:
@@ -90,14 +91,15 @@ def _list_stop_causes(observation: Observation) -> Iterator[str]:
 
 
 def _check_backlog(shards: list[ShardStatus], cap: int) -> Iterator[Alert]:
-    if flagged_indexes := [str(index) for index, shard in enumerate(shards) if shard.flag_count]:
+    if flagged_indexes := [str(shard.shard_index) for shard in shards if shard.flag_count]:
         yield Alert(
             AlertName.BACKLOG_CAP_EXCEEDED,
             f"the backlog passed the cap of {cap:,} records on shard {', '.join(flagged_indexes)}; "
             "the next window resyncs the flagged subtrees",
         )
-    for index, shard in sorted(enumerate(shards), key=lambda item: -(item[1].log_records or 0)):
+    for shard in sorted(shards, key=lambda shard: -(shard.log_records or 0)):
         if not shard.flag_count and (shard.log_records or 0) >= cap * _CAP_WARNING_FRACTION:
+            index = shard.shard_index
             message = f"shard {index} holds {shard.log_records:,} of at most {cap:,} records"
             if shard.seconds_until_cap is not None:
                 message += f"; {format_duration(shard.seconds_until_cap)} left at the average rate"

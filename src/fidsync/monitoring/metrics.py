@@ -85,7 +85,7 @@ class StatusCollector(Collector):
             description = "Recent mean rate of the data of top owners."
             yield _build_family("owner_sent_bytes_per_second", description, "uid", rates)
 
-        shards = {str(index): shard for index, shard in enumerate(status.shards)}
+        shards = {str(shard.shard_index): shard for shard in status.shards}
         for field, (name, description) in _SHARD_GAUGES.items():
             values = {index: getattr(shard, field) for index, shard in shards.items()}
             yield _build_family(f"shard_{name}", description, "shard", values)

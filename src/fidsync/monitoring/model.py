@@ -50,6 +50,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ShardStatus(msgspec.Struct, frozen=True, kw_only=True):
+    shard_index: int
     current_index: int | None = None
     backlog_records: int | None = None  # Not yet published, whether in the log or folded.
     log_records: int | None = None  # Not yet cleared. The cap applies to these.

@@ -11,6 +11,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fidsync.changelog.shards import format_shard_name
 from fidsync.config import Config, NodeConfig, TlsConfig
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.monitoring.backup import (
@@ -53,7 +54,7 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     time_ns: int
     includes_primary: bool
     source: SourceObservation | None
-    shards: list[ShardObservation | FidsyncError]
+    shards: dict[int, ShardObservation | FidsyncError]  # By shard index.
     nodes: list[NodeStatus]
     backup: BackupStatus | None
     certificate_seconds_left: dict[str, float] = {}  # By site.
@@ -61,6 +62,15 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def publication(self) -> Publication | None:
         return self.source.publication if self.source else None
+
+    @property
+    def logs(self) -> dict[str, LogState]:
+        """Of the shards that answered, by name."""
+        return {
+            format_shard_name(index): shard.log
+            for index, shard in self.shards.items()
+            if isinstance(shard, ShardObservation)
+        }
 
     @property
     def walk(self) -> WalkProgress | None:
@@ -122,12 +132,13 @@ class Observer:
             self._sites[config.backup_tls] = "backup"
         self._subtree_probes: dict[str, Probe[list[Subtree] | None]] = {}
         self._state_probes: list[Probe[SourceObservation]] = []
-        self._shard_probes: list[Probe[ShardObservation]] = []
+        self._shard_probes: dict[int, Probe[ShardObservation]] = {}
         self._node_probes: dict[tuple[str, str], Probe[_NodeReply]] = {}
         if source := self.source:
             consumer = config.replication.consumer
             self._state_probes = [Probe(partial(_query_state, source, consumer))]
-            self._shard_probes = [Probe(partial(_query_shard, s, consumer)) for s in source.shards]
+            for shard in source.shards:
+                self._shard_probes[shard.index] = Probe(partial(_query_shard, shard, consumer))
             for node in config.senders:
                 query = partial(_query_sender, connect_node(node), node.name)
                 self._node_probes[node.name, "sender"] = Probe(query)
@@ -138,11 +149,11 @@ class Observer:
             self._node_probes[node.name, "receiver"] = Probe(query)
 
     def observe_sites(self) -> Observation:
-        probes: list[Probe[Any]] = [*self._state_probes, *self._shard_probes]
+        probes: list[Probe[Any]] = [*self._state_probes, *self._shard_probes.values()]
         for probe in [*probes, *self._node_probes.values()]:
             probe.start_query()
         states = [probe.wait_for_result() for probe in self._state_probes]
-        shards = [probe.wait_for_result() for probe in self._shard_probes]
+        shards = {index: probe.wait_for_result() for index, probe in self._shard_probes.items()}
         replies = [_wait_for_node(*key, probe) for key, probe in self._node_probes.items()]
         backups = [
             advance_ages(reply.backup, reply.reply_time) for reply in replies if reply.backup

@@ -37,7 +37,7 @@ class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     job_byte_count: int = 0  # The job also copies files that were deleted after its cut.
     bytes_per_second: float | None = None  # Of the last backfill job.
     batch_seconds: float = 0.0  # The duration of its last batch.
-    start_indexes: list[int] = []  # Of the cut before the oldest pending change.
+    start_indexes: dict[str, int] = {}  # Of the cut before the oldest pending change.
     unavailable_servers: list[str] = []
     unreadable_file_count: int = 0
     unreadable_paths: list[bytes] = []  # The first few. A FID stands for an unknown path.
@@ -90,7 +90,7 @@ class PendingObserver:
             job_byte_count=manifest.pending.job.byte_count,
             bytes_per_second=self._bytes_per_second if is_draining else None,
             batch_seconds=self._batch_seconds,
-            start_indexes=files.start_indexes or [],
+            start_indexes=files.start_indexes or {},
             unavailable_servers=point.unavailable_servers,
             unreadable_file_count=len(unreadable_fids),
             unreadable_paths=paths,

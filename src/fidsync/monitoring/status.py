@@ -1,5 +1,6 @@
 """Derives the status from an observation. No I/O."""
 
+from fidsync.changelog.shards import format_shard_name
 from fidsync.config import Config, LustreConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
@@ -20,10 +21,10 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         point_id = publication.recovery_point_id
         age_seconds = max(0, observation.time_ns - publication.recovery_point_time_ns) / 1e9
     shards = [
-        ShardStatus()
+        ShardStatus(shard_index=index)
         if isinstance(shard, FidsyncError)
         else _evaluate_shard(observation, index, shard, cap)
-        for index, shard in enumerate(observation.shards)
+        for index, shard in observation.shards.items()
     ]
     backlogs = [shard.backlog_records for shard in shards if shard.backlog_records is not None]
     alerts = list_alerts(observation, config, age_seconds, shards)
@@ -66,10 +67,10 @@ def _list_unreachable_servers(observation: Observation, config: Config) -> list[
     """Metadata servers are queried. The storage servers are those that the last cut omitted."""
     source = config.source
     names = [
-        f"MDT{index:04x}"
+        format_shard_name(index)
         if isinstance(source, LustreConfig)
         else source.metadata_servers[index].name
-        for index, shard in enumerate(observation.shards)
+        for index, shard in observation.shards.items()
         if isinstance(shard, UnreachableError)
     ]
     return names + (observation.backup.pending.unavailable_servers if observation.backup else [])
@@ -102,8 +103,8 @@ def _evaluate_shard(
 ) -> ShardStatus:
     log, publication = shard.log, observation.publication
     cleared_index = log.consumer.position if log.consumer else log.current_index
-    published_indexes = publication.indexes if publication else []  # Without shards added since.
-    published_index = published_indexes[index] if index < len(published_indexes) else 0
+    published_indexes = publication.indexes_by_shard if publication else {}
+    published_index = published_indexes.get(format_shard_name(index), 0)
     # Indexes that neither the log nor a flag holds are no backlog: their records are lost, or a
     # new registration skipped them.
     start_index = cleared_index
@@ -118,6 +119,7 @@ def _evaluate_shard(
         records_per_second = backlog_records * 1e9 / (observation.time_ns - publication.cut_time_ns)
         seconds_until_cap = max(0, cap - backlog_records) / records_per_second
     return ShardStatus(
+        shard_index=index,
         current_index=log.current_index,
         backlog_records=backlog_records,
         log_records=log_records,

@@ -46,7 +46,7 @@ class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
     pending_file_count: int
     job_file_count: int
     job_bytes: int
-    clearable_indexes: list[int]  # No change up to these is pending.
+    clearable_indexes: dict[str, int]  # No change up to these is pending.
 
 
 class Predecessor(msgspec.Struct, frozen=True):

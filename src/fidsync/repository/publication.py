@@ -119,7 +119,9 @@ def publish_window(
             else damage
             for damage in manifest.damage
         ],
-        pending=manifest.pending.apply_window(pending_changes, plan.start_indexes),
+        pending=manifest.pending.apply_window(
+            pending_changes, plan.cut.key_by_shard(plan.start_indexes)
+        ),
     )
     return _add_point(catalog, manifest, clock_ns, plan_id, plan, stats)
 
@@ -153,9 +155,10 @@ def _validate_position(
             f"position of point {position.point_id} at cut {position.cut.snapshot_name} "
             f"is not the result of the plan of point {plan.point_id}"
         )
-    if base and any(map(int.__lt__, position.cut.indexes, base.cut.indexes)):
+    base_indexes = base.cut.align_indexes(position.cut.shard_names) if base else []
+    if any(map(int.__lt__, position.cut.indexes, base_indexes)):
         raise CorruptDataError(
-            f"index vector {position.cut.indexes} precedes the published {base.cut.indexes}"
+            f"index vector {position.cut.indexes} precedes the published {base_indexes}"
         )
 
 
@@ -187,6 +190,7 @@ def _add_point(
         clock_ns=clock_ns,
         backup_time_ns=time.time_ns(),
         outage_ns=previous.outage_ns + interval_ns - step_ns if previous else 0,
+        shard_names=plan.cut.shard_names,
         indexes=plan.cut.indexes,
         open_fids=plan.cut.open_fids,
         excluded_fids=plan.excluded_fids,

@@ -89,11 +89,12 @@ class Sender:
         self._start_loop("watchdog", self._watch_coordinator, _POLL_INTERVAL_SECONDS / 2)
         if len(config.senders) > 1:
             self._start_loop("probe", self._probe_if_stalled, _POLL_INTERVAL_SECONDS / 2)
+        self._start_loop("server check", self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
-            limiter = BacklogLimiter(shard, index, config.replication, is_preferred)
+            limiter = BacklogLimiter(shard, config.replication, is_preferred)
             interval = _POLL_INTERVAL_SECONDS / 2 if is_preferred else _POLL_INTERVAL_SECONDS * 2
-            self._start_loop(f"backlog cap of shard {index}", limiter.enforce_cap, interval)
+            self._start_loop(f"backlog cap of shard {shard.index}", limiter.enforce_cap, interval)
         while True:
             if not self._lease.is_held:
                 self._cycle_error = None
@@ -208,6 +209,7 @@ class Sender:
 
     def _probe_sites(self) -> None:
         self._uplink.probe_backup()
+        self._source.check_servers()
         self._source.list_snapshots()
 
     def _load_controls(self) -> None:

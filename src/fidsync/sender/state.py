@@ -10,6 +10,7 @@ from typing import Generic, TypeVar
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.changelog.shards import ShardVector
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.repository.format.position import Walk
 from fidsync.source.interface import Source, StateStore
@@ -44,12 +45,11 @@ class RecordLoss(msgspec.Struct, frozen=True):
     reason: str
 
 
-class Publication(msgspec.Struct, frozen=True, kw_only=True):
+class Publication(ShardVector, frozen=True, kw_only=True):
     """The newest published window. It is recorded before its records are cleared."""
 
     repository_id: str
     point_id: int
-    indexes: list[int]
     # For status while the backup is unreachable.
     cut_time_ns: int
     recovery_point_id: int | None

@@ -1,6 +1,6 @@
 """Errors of the source interface, importable without the columnar libraries."""
 
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnreachableError
 
 
 class BarrierError(FidsyncError):
@@ -17,6 +17,10 @@ class ConsumerMissingError(FidsyncError):
 
 class SnapshotMissingError(FidsyncError):
     """The snapshot does not exist on a server."""
+
+
+class UnknownServerError(UnreachableError):
+    """The configured servers are not those of the source. Another sender may be up to date."""
 
 
 class UnreadableFileError(FidsyncError):

@@ -66,6 +66,9 @@ class StateStore(Protocol):
 class Shard(Protocol):
     """The change log and the state store of one metadata server."""
 
+    index: int  # Permanent. Retired shards leave gaps, and shard 0 cannot be retired.
+    name: str  # The `format_shard_name` of `index`.
+
     @property
     def state_store(self) -> StateStore: ...
 
@@ -94,7 +97,8 @@ class Shard(Protocol):
 class Snapshot(Protocol):
     """The file system at one cut. Methods raise `SnapshotMissingError` once it is destroyed.
 
-    The schemas are those of `fidsync.changelog.columns`.
+    So they do if they need a server that has been retired since. The inodes of a shard that was
+    retired earlier are absent. The schemas are those of `fidsync.changelog.columns`.
     """
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
@@ -127,7 +131,7 @@ class Snapshot(Protocol):
         """Return at least the inodes that are new, or have other entries or attributes.
 
         `cursor` is that of `Source.list_unlogged_changes` for an earlier snapshot. The result does
-        not depend on records, and is None if unknown.
+        not depend on records, and is None if unknown. It has all inodes of shards added since.
         """
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
@@ -149,7 +153,11 @@ class Snapshot(Protocol):
 
 class Source(Protocol):
     @property
-    def shards(self) -> list[Shard]: ...
+    def shards(self) -> list[Shard]:
+        """The configured shards that are not retired, by ascending index."""
+
+    def check_servers(self) -> None:
+        """Raise `UnknownServerError` unless the configuration has the file system's servers."""
 
     def get_identity(self) -> str:
         """Return an ID that is unique to this file system and changes when it is reformatted."""
@@ -168,7 +176,8 @@ class Source(Protocol):
 
         Every metadata server is required. A storage server that is down is omitted, here and in
         the other calls on this cut; the call that first finds it down may fail.
-        Raises `BarrierError` if another barrier is active.
+        Raises `BarrierError` if another barrier is active, and fails if `check_servers` would
+        while the barrier holds.
         """
 
     def thaw(self, barrier: Barrier) -> float | None:

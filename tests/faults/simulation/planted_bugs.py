@@ -175,7 +175,7 @@ def report_parents_of_pending_files_as_exact():
 
 def clear_records_of_pending_files():
     def clear_logs(original, controller, published, _end_indexes):
-        return original(controller, published, published.indexes)
+        return original(controller, published, published.indexes_by_shard)
 
     return patch_function(cut.SourceController, "clear_logs", clear_logs)
 

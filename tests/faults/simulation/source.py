@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType, encode_record
+from fidsync.changelog.shards import format_shard_name
 from fidsync.errors import UnreachableError
 from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from fidsync.source.interface import Barrier, Consumer, LogState, UnloggedChanges
@@ -45,7 +46,8 @@ class MemoryShard:
     def __init__(self, shard_index, record_event):
         self.boot_id = "0"
         self.records = []
-        self._index, self._record_event = shard_index, record_event
+        self.index, self.name = shard_index, format_shard_name(shard_index)
+        self._record_event = record_event
         self._consumer, self._registration_count = None, 0
         self._logged_fids = set()  # Since the last clear.
         self._objects = objects = MemoryStore()
@@ -66,7 +68,7 @@ class MemoryShard:
             self._registration_count += 1
             self._consumer = Consumer(self._registration_count, len(self.records))
             self._logged_fids.clear()
-            self._record_event(history.RecordsDiscarded(self._index, len(self.records)))
+            self._record_event(history.RecordsDiscarded(self.index, len(self.records)))
 
     def deregister_consumer(self, _consumer):
         self._consumer = None
@@ -81,13 +83,13 @@ class MemoryShard:
     def clear_records(self, consumer, end_index):
         if not self._consumer:
             raise ConsumerMissingError(f"consumer {consumer} is not registered")
-        self._record_event(history.RecordsCleared(self._index, end_index))
+        self._record_event(history.RecordsCleared(self.index, end_index))
         self._consumer = Consumer(self._registration_count, max(self._consumer.position, end_index))
         self._logged_fids.clear()
 
     def _create_state(self, key, value):
         if "/flags/" in key:
-            self._record_event(history.FlagStored(self._index, *history.parse_flag_key(key)))
+            self._record_event(history.FlagStored(self.index, *history.parse_flag_key(key)))
         return self._objects.create(key, value)
 
 

@@ -267,8 +267,8 @@ class Simulation:
             shard.boot_id += "0"
 
     def enforce_cap(self):
-        for index, shard in enumerate(self.source.shards):
-            BacklogLimiter(shard, index, self._config.replication, True).enforce_cap()
+        for shard in self.source.shards:
+            BacklogLimiter(shard, self._config.replication, True).enforce_cap()
 
     def request_resync(self):
         start_ns, source = time.monotonic_ns(), self.source

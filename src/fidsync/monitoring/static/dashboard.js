@@ -139,8 +139,8 @@ function renderStatus(status, samples) {
   renderChart("point_age_seconds", samples, formatDuration, status.max_point_age_seconds);
   renderChart("records_per_second", samples, (rate) => `${compactFormat.format(rate)}/s`);
   renderChart("bytes_per_second", samples, (rate) => `${formatBytes(rate)}/s`);
-  renderTable("shards", status.shards, (shard, index) => [
-    index,
+  renderTable("shards", status.shards, (shard) => [
+    shard.shard_index,
     createMeter(shard.log_records ?? 0, status.backlog_cap_records),
     ...[shard.log_records, shard.backlog_records, shard.flag_count].map(formatCount),
   ]);

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.shards import ShardVector
 from fidsync.config import RetentionConfig
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.damage import Damage
@@ -39,7 +40,7 @@ class WindowStats(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     sent_bytes: int = 0
 
 
-class Point(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Point(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The state after a window. Only a complete one is a recovery point."""
 
     point_id: UInt63
@@ -47,7 +48,6 @@ class Point(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     cut_time_ns: UInt63  # Of the last cut that found the source in this state.
     first_cut_time_ns: UInt63
     clock_ns: int  # Repository clock when `cut_time_ns` was published.
-    indexes: list[int]
     open_fids: BitMap64
     excluded_fids: BitMap64
     entry_count: int

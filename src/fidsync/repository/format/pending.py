@@ -34,7 +34,7 @@ class PendingChanges(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 class PendingFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     fids: BitMap64 = default_to_empty()
     byte_count: int = 0  # An estimate: a range that changed in several windows counts for each.
-    start_indexes: list[int] | None = None  # Of the cut before the oldest of the changes.
+    start_indexes: dict[str, int] | None = None  # Of the cut before the oldest of the changes.
 
     def add_files(self, other: "PendingFiles") -> "PendingFiles":
         """The changes of `other` must be the later ones."""
@@ -61,7 +61,7 @@ class PendingState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def files(self) -> PendingFiles:
         return self.job.add_files(self.later)
 
-    def apply_window(self, changes: PendingChanges, start_indexes: list[int]) -> Self:
+    def apply_window(self, changes: PendingChanges, start_indexes: dict[str, int]) -> Self:
         added = PendingFiles(
             fids=changes.added_fids, byte_count=changes.added_bytes, start_indexes=start_indexes
         )

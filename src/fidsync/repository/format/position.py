@@ -4,21 +4,34 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import default_to_empty
+from fidsync.changelog.shards import ShardVector
 
 
-class Cut(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One moment on all shards, and the snapshot that preserves it."""
 
     snapshot_name: str  # Unique, so it also identifies the cut.
     time_ns: int
-    indexes: list[int]
     recheck_indexes: list[int] = msgspec.field(name="carry_indexes")
     registration_ids: list[int]
     open_fids: BitMap64  # Open, and written since they were opened.
     unlogged_cursor: bytes
-    cut_counts: dict[int, int] = {}  # By shard index. A shard with a lower count was rolled back.
+    cut_counts: dict[int, int] = {}  # By position. A shard with a lower count was rolled back.
     boot_ids: list[str] = []  # A shard with another ID has restarted, and may have lost changes.
     unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
+
+    def align_shards(self, shard_names: list[str]) -> "Cut":
+        """Return this cut with the vectors of other shards. One that it lacks has an empty log."""
+        counts = (self.cut_counts.get(position, 0) for position in range(len(self.indexes)))
+        return msgspec.structs.replace(
+            self,
+            shard_names=shard_names,
+            indexes=self.align_indexes(shard_names),
+            recheck_indexes=self.align_values(self.recheck_indexes, shard_names, 0),
+            registration_ids=self.align_values(self.registration_ids, shard_names, 0),
+            cut_counts=dict(enumerate(self.align_values(counts, shard_names, 0))),
+            boot_ids=self.align_values(self.boot_ids, shard_names, ""),
+        )
 
 
 class Walk(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -69,7 +82,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     consumer: str
     base_snapshot_name: str | None  # The predecessor cut; None for the first window of an epoch.
     point_id: int  # Written on every row of the window.
-    start_indexes: list[int]
+    start_indexes: list[int]  # For the shards of `cut`.
     cut: Cut
     # If records are missing, the window asks the source for the changed inodes, or starts a walk.
     lists_changed_inodes: bool = False

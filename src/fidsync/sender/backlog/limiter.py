@@ -22,11 +22,8 @@ _TAKEOVER_DELAY_SECONDS = 2.0
 class BacklogLimiter:
     """Folds the oldest records of one shard into flags while its backlog exceeds the cap."""
 
-    def __init__(
-        self, shard: Shard, shard_index: int, settings: ReplicationConfig, is_preferred: bool
-    ) -> None:
+    def __init__(self, shard: Shard, settings: ReplicationConfig, is_preferred: bool) -> None:
         self._shard = shard
-        self._shard_index = shard_index
         self._settings = settings
         self._flags = SummaryStore(shard, settings.consumer)
         self._delay_seconds = 0.0 if is_preferred else _TAKEOVER_DELAY_SECONDS
@@ -45,7 +42,7 @@ class BacklogLimiter:
             logger.warning(
                 "records folded",
                 extra={
-                    "shard_index": self._shard_index,
+                    "shard_index": self._shard.index,
                     "start_index": index_range.start,
                     "end_index": index_range.end,
                 },

@@ -68,7 +68,8 @@ def find_changes(
     if base:
         unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
         compared_fids |= base.recheck_fids | _select_retried(steps, base, snapshot, unread_fids)
-        if any(map(int.__lt__, plan.cut.recheck_indexes, base.cut.indexes)):
+        base_indexes = base.cut.align_indexes(plan.cut.shard_names)
+        if any(map(int.__lt__, plan.cut.recheck_indexes, base_indexes)):
             # Pending data has prevented a log's first clear, so its older records still count.
             recheck_fids |= base.recheck_fids
         if plan.exclude_patterns != base.exclude_patterns and state.pending_file_count:

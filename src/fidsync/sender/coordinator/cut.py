@@ -13,7 +13,6 @@ from typing import NamedTuple, TypeVar
 from pyroaring import BitMap64
 
 from fidsync.config import ReplicationConfig
-from fidsync.errors import ConfigurationError
 from fidsync.repository.format.position import Cut
 from fidsync.sender.backlog.segments import require_consumer
 from fidsync.sender.backlog.summaries import SummaryStore
@@ -49,6 +48,7 @@ class SourceController:
     def __init__(self, source: Source, settings: ReplicationConfig) -> None:
         self.next_cut_time = 0.0  # On the monotonic clock.
         self.cut_interval_seconds = settings.min_interval_seconds
+        self.shard_names = [shard.name for shard in source.shards]
         self._source = source
         self._settings = settings
         self._consumer = settings.consumer
@@ -66,12 +66,7 @@ class SourceController:
     def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
         self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
 
-        if previous and len(previous.indexes) != len(self._source.shards):
-            raise ConfigurationError(
-                f"the source has {len(self._source.shards)} metadata servers, but had "
-                f"{len(previous.indexes)} at the last cut; restore the configuration, or begin a "
-                "new epoch with `fidsync promote` and `fidsync failback --no-copy`"
-            )
+        previous = previous.align_shards(self.shard_names) if previous else None
         # The order matters. A time-only change is unlogged if its file has had a record since
         # the last clear, and a write is unlogged always. After the repeated clear, each such
         # file has a record past the carry index or is in the list of open files.
@@ -117,6 +112,7 @@ class SourceController:
         cut = Cut(
             snapshot_name=snapshot_name,
             time_ns=time_ns,
+            shard_names=self.shard_names,
             indexes=indexes,
             recheck_indexes=[point.recheck_index for point in recheck_marks],
             registration_ids=registration_ids,
@@ -128,19 +124,20 @@ class SourceController:
         )
         return CutResult(cut, [point.consumer.position for point in recheck_marks], unlogged_fids)
 
-    def clear_logs(self, published: Cut, end_indexes: list[int]) -> None:
+    def clear_logs(self, published: Cut, end_indexes: dict[str, int]) -> None:
         """Clear the records up to `end_indexes`, and what else a published cut makes obsolete."""
+        published_indexes = published.indexes_by_shard
 
-        def clear_log(shard_index: int, shard: Shard) -> None:
-            if end_index := end_indexes[shard_index]:  # Index 0 would clear every record.
+        def clear_log(_position: int, shard: Shard) -> None:
+            if end_index := end_indexes.get(shard.name, 0):  # Index 0 would clear every record.
                 shard.clear_records(self._consumer, end_index)
             # Above the backlog cap, `pending` rows take the place of the summaries.
             if self._settings.clear_above_cap:
-                end_index = published.indexes[shard_index]
+                end_index = published_indexes.get(shard.name, 0)
             SummaryStore(shard, self._consumer).delete_summaries(end_index)
 
         self._map_shards(clear_log)
-        logger.info("records cleared", extra={"end_indexes": end_indexes})
+        logger.info("records cleared", extra={"end_indexes": list(end_indexes.values())})
         self._source.release_unlogged_changes(published.unlogged_cursor)
 
     def destroy_snapshots(self, retained_names: Collection[str] = ()) -> set[str]:

@@ -125,7 +125,7 @@ class Coordinator:
     def release_snapshots(self, state: ReplicationState | None = None) -> set[str]:
         """Destroy the snapshots that `state` does not use, and return the others."""
         names = self.sync_requests.list_kept_snapshots()
-        if state and state.plan:
+        if state and state.plan and state.plan.cut.shard_names == self.controller.shard_names:
             names.add(state.plan.cut.snapshot_name)
         if state and state.backfill:
             names.add(state.backfill.snapshot_name)

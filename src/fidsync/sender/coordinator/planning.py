@@ -44,7 +44,7 @@ def create_plan(
     """`earlier_error` is that of an earlier plan that had the same base."""
     base, consumer = state.position, config.replication.consumer
     last_point_id = max(state.last_point_id, controls.abandoned_point_id or 0)
-    needs_walk, has_restarted, loss = False, False, ""
+    needs_walk, lacks_records, loss = False, False, ""
     if base is None:
         needs_walk, loss = True, "initial sync"
     elif last_point_id > state.last_point_id:
@@ -53,13 +53,18 @@ def create_plan(
         needs_walk, loss = True, "the source has lost track of writes that leave no record"
     elif earlier_error:
         needs_walk, loss = isinstance(earlier_error, UnknownChangesError), str(earlier_error)
+    elif result.cut.shard_names != base.cut.shard_names:
+        # A new shard logs nothing until the consumer registers, and a retired one's log is gone.
+        lacks_records = True
     elif result.cut.registration_ids != base.cut.registration_ids:
         loss = f"records are missing: consumer {consumer!r} was deregistered"
     else:
         # A restarted shard can lack its last records, although other shards have their effects.
-        has_restarted = bool(base.cut.boot_ids) and result.cut.boot_ids != base.cut.boot_ids
-    start_indexes = base.cut.indexes if base else result.cleared_indexes
-    if loss or has_restarted:
+        lacks_records = bool(base.cut.boot_ids) and result.cut.boot_ids != base.cut.boot_ids
+    start_indexes = (
+        base.cut.align_indexes(result.cut.shard_names) if base else result.cleared_indexes
+    )
+    if loss or lacks_records:
         start_indexes = list(map(max, start_indexes, result.cleared_indexes))
     accepted_ids = base.resync_request_ids if base else []
     return Plan(
@@ -70,7 +75,7 @@ def create_plan(
         start_indexes=start_indexes,
         cut=result.cut,
         starts_full_walk=needs_walk,
-        lists_changed_inodes=bool(loss or has_restarted) and not needs_walk,
+        lists_changed_inodes=bool(loss or lacks_records) and not needs_walk,
         walk_reason=loss,
         unlogged_fids=result.unlogged_fids or BitMap64(),
         excluded_fids=controls.excluded_fids,
@@ -101,6 +106,7 @@ def advance_publication(
     return Publication(
         repository_id=state.repository_id,
         point_id=state.last_point_id,
+        shard_names=state.position.cut.shard_names,
         indexes=state.position.cut.indexes,
         cut_time_ns=state.position.cut.time_ns,
         recovery_point_id=state.complete_point_id or None,

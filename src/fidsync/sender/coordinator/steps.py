@@ -84,10 +84,11 @@ class WindowSteps:
     def scan_logs(self) -> ScanResult:
         """Return a result with exactly one dirty set."""
         cut = self.plan.cut
+        index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         tasks = [
-            ScanTask(self.window, shard_index, segment, indexes, cut.recheck_indexes[shard_index])
-            for shard_index, indexes in enumerate(
-                map(IndexRange, self.plan.start_indexes, cut.indexes)
+            ScanTask(self.window, shard_name, segment, indexes, recheck_index)
+            for shard_name, indexes, recheck_index in zip(
+                cut.shard_names, index_ranges, cut.recheck_indexes, strict=True
             )
             for segment in split_range(indexes)
         ]

@@ -13,6 +13,8 @@ from fidsync.sender.backlog.segments import read_segment
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.messages import ListResult, ListTask, ScanResult, ScanTask
+from fidsync.source.errors import UnknownServerError
+from fidsync.source.interface import Shard
 
 ROWS_PER_SAMPLE = 2048
 
@@ -20,7 +22,7 @@ _MAX_BUFFERED_ROWS = 500_000
 
 
 def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
-    shard = context.source.shards[task.shard_index]
+    shard = _find_shard(context, task)
     records, purged_index = read_segment(shard, context.consumer, task.segment)
     context.counters["record_count"] += task.segment.end - task.segment.start
     dirty_sets = [compute_dirty_set(records)]
@@ -59,6 +61,13 @@ def list_directories(context: TaskContext, task: ListTask) -> ListResult:
     return ListResult(context.runs, context.stats, sample_keys, child_fids)
 
 
+def _find_shard(context: TaskContext, task: ScanTask) -> Shard:
+    for shard in context.source.shards:
+        if shard.name == task.shard_name:
+            return shard
+    raise UnknownServerError(f"the configuration of this sender lacks {task.shard_name}")
+
+
 def _read_flags(
     context: TaskContext, task: ScanTask, purged_index: int
 ) -> dict[IndexRange, DirtySet]:
@@ -66,7 +75,7 @@ def _read_flags(
     start_index = task.segment.start
     if purged_index == start_index:
         return {}
-    store = SummaryStore(context.source.shards[task.shard_index], context.consumer)
+    store = SummaryStore(_find_shard(context, task), context.consumer)
     flags = {
         flag_range: flag.dirty
         for flag_range in store.list_ranges()
@@ -75,7 +84,7 @@ def _read_flags(
     }
     if (covered_index := find_covered_end(list(flags), start_index)) < purged_index:
         raise MissingRecordsError(
-            f"record {covered_index + 1} of shard {task.shard_index} was cleared, "
+            f"record {covered_index + 1} of {task.shard_name} was cleared, "
             "but is neither published nor covered by a resync flag"
         )
     return flags

@@ -26,7 +26,7 @@ class ScanTask(Request[ScanResult]):
     """Read one segment of a log, or the summaries that replaced it."""
 
     window: WindowId
-    shard_index: int
+    shard_name: str
     segment: IndexRange
     window_range: IndexRange
     recheck_index: int

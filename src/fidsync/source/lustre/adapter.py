@@ -8,6 +8,7 @@ from contextlib import suppress
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.shards import format_shard_name
 from fidsync.config import LustreConfig, TlsConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
@@ -54,7 +55,9 @@ class LustreStateStore:
 
 
 class LustreShard:
-    def __init__(self, router: Router, target: str, consumer: str) -> None:
+    def __init__(self, router: Router, index: int, consumer: str) -> None:
+        target = format_shard_name(index)
+        self.index, self.name = index, target
         self.state_store = LustreStateStore(router, target)
         self._consumer = consumer
         self._router = router
@@ -124,8 +127,11 @@ class LustreSource:
         self._changes = ChangeTracker(self._router, consumer)
         self._snapshot_names: dict[int, str] = {}  # By barrier generation, until the thaw.
         self.shards: list[Shard] = [
-            LustreShard(self._router, target, consumer) for target in self._router.metadata_targets
+            LustreShard(self._router, index, consumer) for index in config.list_shard_indexes()
         ]
+
+    def check_servers(self) -> None:
+        self._router.list_targets()
 
     def get_identity(self) -> str:
         return self._router.call_target(ROOT_TARGET, messages.GetIdentity())

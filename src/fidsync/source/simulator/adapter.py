@@ -8,6 +8,7 @@ from typing import cast
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
+from fidsync.changelog.shards import format_shard_name
 from fidsync.config import Config
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
@@ -49,7 +50,8 @@ class SimulatorStateStore:
 
 
 class SimulatorShard:
-    def __init__(self, server: Client) -> None:
+    def __init__(self, index: int, server: Client) -> None:
+        self.index, self.name = index, format_shard_name(index)
         self.state_store = SimulatorStateStore(server)
         self._server = server
 
@@ -76,7 +78,12 @@ class SimulatorSource:
         self._servers = Servers(config)
         self._metadata_servers = self._servers.metadata_servers
         self._snapshot_barriers: dict[str, Barrier] = {}
-        self.shards: list[Shard] = [SimulatorShard(server) for server in self._metadata_servers]
+        self.shards: list[Shard] = [
+            SimulatorShard(*item) for item in enumerate(self._metadata_servers)
+        ]
+
+    def check_servers(self) -> None:
+        pass  # A server refuses to start with other numbers of servers.
 
     def get_identity(self) -> str:
         return self._source_config.identity  # Each server checks it against its disk.
