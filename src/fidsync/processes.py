@@ -78,6 +78,7 @@ def _run_in_background(target: Callable[[ErrorReporter], None], connection: Conn
 
 
 def _initialize_worker(initialize: Callable[[], object]) -> None:
+    gc.freeze()  # The imported modules are not searched again, as at exit.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     initialize()

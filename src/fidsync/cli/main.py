@@ -1,5 +1,6 @@
 """Entry point. Command `a b` is the function `run_command` of module `fidsync.cli.a_b`."""
 
+import gc
 import importlib
 import os
 import sys
@@ -116,8 +117,13 @@ def main() -> None:
     # Tasks already run in parallel, and the libraries' own thread pools would compete with them.
     for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    # Modules are never garbage. Searching them would add a third to the time of a short command.
+    gc.disable()
+    app = create_app(sys.argv[1:])
+    gc.freeze()
+    gc.enable()
     try:
-        create_app(sys.argv[1:])(prog_name="fidsync")
+        app(prog_name="fidsync")
     except UnicodeEncodeError as error:  # A file name that must be stored as text, as in TOML.
         line = error.object.split("\n")[error.object.count("\n", 0, error.start)]
         print_error(f"'{line}' cannot be encoded as {error.encoding}")
