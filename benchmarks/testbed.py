@@ -28,12 +28,13 @@ from tests.support.waiting import wait_until
 
 SAMPLE_INTERVAL_SECONDS = 0.1
 TIMEOUT_SECONDS = 1200
+SOURCE_ROLES = ("mds", "oss", "link")
 REPLICATOR_ROLES = ("sender", "receiver")
 
 
 class Testbed(Cluster):
-    def start_source(self):
-        self.start(self.select_nodes("mds", "oss", "link"))
+    def start_source(self, roles=SOURCE_ROLES):
+        self.start(self.select_nodes(*roles))
         self.repository = Repository.open(self.config.repository, create=True)
 
     def select_nodes(self, *roles):
@@ -213,14 +214,14 @@ def print_summary():
 
 
 @contextlib.contextmanager
-def create_testbed(parent_directory, options):
+def create_testbed(parent_directory, options, source_roles=SOURCE_ROLES):
     """Yield a cluster in a temporary directory. Its senders and receivers are not started."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The nodes would outlive a kill.
     with tempfile.TemporaryDirectory(prefix="fidsync-", dir=parent_directory) as directory:
         testbed = Testbed(Path(directory))
         testbed.configure(options)
         try:
-            testbed.start_source()
+            testbed.start_source(source_roles)
             yield testbed
         finally:
             testbed.stop()

@@ -3,7 +3,10 @@ from datetime import timedelta
 import pytest
 
 from fidsync.cluster.certificates import create_certificates
+from fidsync.config import load_config
 from fidsync.deployment.checks import check_deployment
+from fidsync.deployment.template import render_config
+from fidsync.deployment.trial_cut import CutTimes, predict_point_age
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
 
@@ -22,6 +25,8 @@ def test_check_passes_and_then_reports_each_fault(cluster):
     assert results.pop("senders") == results.pop("receivers") == "warning"
     assert set(results.values()) == {"ok"}
     assert {"source", "repository", "backup_tls", "oss1", "receiver0"} < results.keys()
+    cluster.run("pause")  # A concurrent barrier would refuse that of the check.
+    assert "the barrier took" in cluster.run("check", "--time-cut").stdout
 
     Repository.open(cluster.config.repository).promote_backup()
     assert "error source: the backup was promoted" in list_problems(cluster, "primary")
@@ -35,6 +40,21 @@ def test_check_passes_and_then_reports_each_fault(cluster):
     assert "oss1" not in list_problems(cluster, "backup")
     output = cluster.run("check", "--site", "primary", expected_exit_code=3).stdout
     assert "Connection refused" in output and "Remedy: start the node" in output
+
+
+@pytest.mark.parametrize(
+    ("times", "result", "share"),
+    [
+        (CutTimes(1, 8), "ok", "0.8%"),
+        (CutTimes(5, 40), "ok", "3.6%"),
+        (CutTimes(5, 100), "warning", "3.6%"),
+    ],
+)
+def test_point_age_is_predicted_for_the_settings_of_init(tmp_path, times, result, share):
+    (path := tmp_path / "fidsync.toml").write_text(render_config("lustre", "repository"))
+    finding = predict_point_age(times, load_config(path))
+    assert finding.result == result
+    assert f"frozen for {share}" in finding.description
 
 
 @pytest.mark.parametrize(

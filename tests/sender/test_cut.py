@@ -8,7 +8,8 @@ import pytest
 
 from fidsync.config import ReplicationConfig
 from fidsync.errors import UnreachableError
-from fidsync.sender.coordinator.cut import SourceController
+from fidsync.sender.coordinator.cut import FreezeBudget, SourceController, format_trial_name
+from fidsync.source.errors import BarrierError
 from fidsync.source.factory import open_source
 
 
@@ -51,3 +52,42 @@ def test_delayed_thaw_counts_as_frozen_time(source):
         with mock.patch.object(source, "thaw", delay_thaw):
             controller.take_cut(controller.generate_snapshot_name(), None)
     assert controller.next_cut_time - start_time >= 0.05 / 0.01
+
+
+def test_repeated_failures_stay_within_the_frozen_fraction():
+    budget, start_time, start_times = FreezeBudget(0.01), 0.0, []
+    while start_time < 86_400:
+        budget.charge_barrier(start_time, 2)
+        start_times.append(start_time)
+        start_time = max(start_time + 6, budget.due_time)
+    assert start_times[:4] == [0, 6, 12, 18]  # A brief fault delays no point.
+    assert 2 * len(start_times) / 86_400 == pytest.approx(0.01, rel=0.02)
+
+
+def test_failed_barrier_counts_as_frozen_time(source):
+    def fail_thaw(barrier, thaw=source.thaw):
+        time.sleep(0.05)
+        thaw(barrier)
+
+    controller = create_controller(source, max_frozen_fraction=1e-5)
+    with mock.patch.object(source, "thaw", fail_thaw), pytest.raises(BarrierError):
+        controller.take_cut(controller.generate_snapshot_name(), None)
+    assert controller.next_cut_time - time.monotonic() > 4000
+
+
+def test_names_reuse_few_slots_but_not_that_of_a_retained_snapshot(source):
+    controller = create_controller(source)
+    name = controller.take_cut(controller.generate_snapshot_name(), None).cut.snapshot_name
+    controller.destroy_snapshots([name])
+    slots = {controller.generate_snapshot_name().split("_")[1] for _ in range(100)}
+    assert len(slots) == 15
+    assert name.split("_")[1] not in slots
+
+
+def test_snapshot_of_a_killed_check_is_destroyed_after_an_hour(source):
+    names = [format_trial_name("fidsync", time.time_ns() - age * 10**9) for age in (60, 3700)]
+    for name in names:
+        source.create_snapshot(name, barrier := source.freeze(60))
+        source.thaw(barrier)
+    create_controller(source).destroy_snapshots()
+    assert source.list_snapshots() == names[:1]

@@ -14,7 +14,7 @@ from fidsync.cluster.process import Node, stop_nodes
 from fidsync.cluster.topology import find_free_addresses
 from fidsync.config import load_config
 from fidsync.sender.client import hold_snapshot
-from fidsync.source.lustre.agent.service import RUNTIME_DIRECTORY
+from fidsync.source.lustre.agent.node import RUNTIME_DIRECTORY
 from tests.support.cli import build_command, run_fidsync, start_fidsync
 from tests.support.trees import assert_trees_equal, read_tree
 from tests.support.waiting import wait_until

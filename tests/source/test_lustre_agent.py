@@ -17,9 +17,11 @@ from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
 from fidsync.rpc.protocol import MessageTooLargeError
 from fidsync.rpc.server import Server
+from fidsync.source.errors import UnknownServerError
 from fidsync.source.lustre import messages, snapshot
 from fidsync.source.lustre.adapter import LustreSource
 from fidsync.source.lustre.agent import llapi, node, setup
+from fidsync.source.lustre.agent.pools import PoolGuard
 from fidsync.source.lustre.agent.service import create_handlers
 from fidsync.source.lustre.checks import list_setup_problems
 from fidsync.source.lustre.records import UNKNOWN_PARENT_FID
@@ -63,6 +65,8 @@ def captured_node(tmp_path, monkeypatch):
         "version": "2.18.0",
         "mgs/MGS/live/lab": read_capture("mgs-live.txt"),
         "fld/srv-lab-MDT0000/fldb": read_capture("fldb.txt"),
+        "zfs/version": "2.2.12-1",
+        "zfs/parameters/zfs_send_unmodified_spill_blocks": "1",
         "nodemap/active": "1",
         "nodemap/default/audit_mode": "1",
         "osd-zfs/lab-OST0000": "",
@@ -84,9 +88,17 @@ def captured_node(tmp_path, monkeypatch):
     mounts = node.parse_mounts(read_capture("mounts.txt"))
     monkeypatch.setattr(node, "_PARAMETER_ROOTS", [tmp_path])
     monkeypatch.setattr(node, "list_mounts", lambda: mounts)
-    monkeypatch.setattr(setup, "run_tool", lambda *_: "sa\tlocal\n")
+    monkeypatch.setattr(setup, "run_tool", lambda *_: "sa\n")
+    monkeypatch.setattr(setup, "_ZFS_MODULE_DIRECTORY", tmp_path / "zfs")
+    monkeypatch.setattr(setup, "_open_by_fid", lambda _node: None)
+    monkeypatch.setattr(setup, "_read_changelog", lambda _node: None)
     monkeypatch.setattr(setup.llapi, "load_library", lambda: None)
-    return SimpleNamespace(handlers=create_handlers("lab", tmp_path), mounts=mounts)
+    return SimpleNamespace(handlers=create_agent(tmp_path), mounts=mounts)
+
+
+def create_agent(runtime_directory):
+    local_node = node.Node("lab", runtime_directory)
+    return create_handlers(local_node, PoolGuard(local_node))
 
 
 def open_router(config):
@@ -105,6 +117,7 @@ def test_check_accepts_a_correct_setup(start_agents, captured_node):
     ("parameter", "value", "expected_remedy"),
     [
         ("osd-zfs/lab-OST0001", None, "--backfstype=zfs"),
+        ("zfs/parameters/zfs_send_unmodified_spill_blocks", "0", "echo 1"),
         ("version", "2.15.6", "upgrade"),
         ("mdd/lab-MDT0002/enable_shard_pfid", "1", "mdd.lab-MDT*.enable_shard_pfid=0"),
         ("lod/lab-MDT0001-mdtlov/dom_stripesize", "1048576", "dom_stripesize=0"),
@@ -124,6 +137,15 @@ def test_check_refuses_a_setting(
     assert expected_remedy in problem.remedy
 
 
+@pytest.mark.parametrize(("version", "is_refused"), [("2.2.12-1", True), ("2.3.4-1", False)])
+def test_xattr_on_means_sa_only_since_openzfs_2_3(
+    start_agents, captured_node, tmp_path, monkeypatch, version, is_refused
+):
+    (tmp_path / "zfs/version").write_text(version)
+    monkeypatch.setattr(setup, "run_tool", lambda *_: "on\n")
+    assert bool(list_setup_problems(start_agents(captured_node.handlers))) == is_refused
+
+
 def test_check_refuses_a_mask_that_hides_changes(start_agents, captured_node):
     problems = list_setup_problems(start_agents(captured_node.handlers, consumer="narrow"))
     assert "cl5-narrow on MDT0000 lacks CLOSE" in problems[0].description
@@ -139,7 +161,7 @@ def test_check_refuses_a_target_without_an_agent_unless_retired(start_agents, ca
 
 @pytest.mark.parametrize("settings", [{"metadata_target_count": 3}, {"file_system": "other"}])
 def test_configuration_must_match_the_file_system(start_agents, captured_node, settings):
-    with pytest.raises(ConfigurationError, match="lab"):
+    with pytest.raises((ConfigurationError, UnknownServerError), match="lab"):
         list_setup_problems(start_agents(captured_node.handlers, **settings))
 
 
@@ -214,6 +236,7 @@ def test_unusable_record_is_replaced_with_a_placeholder(start_agents, reads, pos
     handlers = {
         messages.GetRoles: lambda _request: messages.NodeRoles(["MDT0000"], True),
         messages.GetChangelogState: lambda _request: state,
+        messages.PeekChangelogState: lambda _request: state,
         messages.ReadRecords: lambda _request: next(replies),
     }
     with open_source(start_agents(handlers)) as source:
@@ -303,12 +326,9 @@ def test_boot_id_follows_the_mount_count_and_not_the_agent(
     start_agents, captured_node, tmp_path, monkeypatch
 ):
     monkeypatch.setattr("fidsync.source.lustre.agent.state.StateService.list_keys", lambda *_: [])
-    (tmp_path / "osd-zfs/lab-MDT0000").unlink()
-    (tmp_path / "osd-zfs/lab-MDT0000").mkdir()
-    (tmp_path / "osd-zfs/lab-MDT0000/force_sync").touch()
 
     def read_boot_id():
-        with open_source(start_agents(create_handlers("lab", tmp_path))) as source:
+        with open_source(start_agents(create_agent(tmp_path))) as source:
             return source.shards[0].get_log_state(CONSUMER).boot_id
 
     assert (boot_id := read_boot_id()) == read_boot_id()

@@ -1,7 +1,6 @@
 """`fidsync agent`."""
 
 import os
-import signal
 from pathlib import Path
 
 import msgspec
@@ -12,7 +11,9 @@ from fidsync.deployment.ownership import require_root_ownership
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.logs import configure_logging
 from fidsync.rpc.server import Server
-from fidsync.source.lustre.agent.service import RUNTIME_DIRECTORY, create_handlers
+from fidsync.source.lustre.agent.node import Node
+from fidsync.source.lustre.agent.pools import PoolGuard
+from fidsync.source.lustre.agent.service import create_handlers
 
 
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
@@ -26,6 +27,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     for path in (config_path, *msgspec.structs.astuple(config.primary_tls)):
         require_root_ownership(Path(path))
     configure_logging(name)
-    handlers = create_handlers(config.source.file_system, RUNTIME_DIRECTORY)
+    local_node = Node(config.source.file_system)
+    pools = PoolGuard(local_node)
+    handlers = create_handlers(local_node, pools)
     Server(node.listen_address or node.address, config.primary_tls, handlers)
-    signal.pause()
+    pools.watch_targets()

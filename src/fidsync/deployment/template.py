@@ -18,19 +18,22 @@ _LUSTRE_TIMEOUTS = {
     "max_barrier_timeout_seconds": 60.0,
     "lease_timeout_seconds": 15.0,
 }
+# With 400 OSTs, 1% would space cuts by 9 minutes. A barrier of up to 1.2 s freezes at most 1%.
+_LUSTRE_INTERVAL = {"min_interval_seconds": 120.0, "max_frozen_fraction": 0.04}
 
 
 def render_config(source_type: SourceType, repository: str, is_encrypted: bool = False) -> str:
-    defaults = ReplicationConfig()
-    timeouts = [
-        f"{key} = {value}" if source_type == "lustre" else f"# {key} = {getattr(defaults, key)}"
-        for key, value in _LUSTRE_TIMEOUTS.items()
-    ]
+    def render_keys(lustre_values: dict[str, float]) -> str:
+        if source_type == "lustre":
+            return "\n".join(f"{key} = {value}" for key, value in lustre_values.items())
+        return "\n".join(f"# {key} = {getattr(ReplicationConfig(), key)}" for key in lustre_values)
+
     return _load_template("fidsync").substitute(
         repository=json.dumps(repository, ensure_ascii=False),  # Also a TOML string.
         key_file=f'{"" if is_encrypted else "# "}key_file = "{KEY_FILE_NAME}"',
         source=_load_template(source_type).substitute(identity=uuid.uuid4()),
-        timeouts="\n".join(timeouts),
+        interval=render_keys(_LUSTRE_INTERVAL),
+        timeouts=render_keys(_LUSTRE_TIMEOUTS),
     )
 
 

@@ -28,7 +28,7 @@ class Consumer(msgspec.Struct, frozen=True):
 
 
 class LogState(msgspec.Struct, frozen=True):
-    current_index: int  # Records up to this index are committed.
+    current_index: int  # A crash can discard records that no barrier or read has committed.
     consumer: Consumer | None  # None if not registered.
     boot_id: str = ""  # Differs after every restart of the metadata server.
 
@@ -171,6 +171,9 @@ class Source(Protocol):
     def get_free_fraction(self) -> float:
         """Return the lowest share of free space on any server that is not down."""
 
+    def prepare_barrier(self) -> None:
+        """Do what shortens the next barrier, and fail if it could not hold. Blocks no client."""
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
 
@@ -186,7 +189,11 @@ class Source(Protocol):
         Return None unless it held on every server, with unchanged indexes.
         """
 
-    def create_snapshot(self, name: str, barrier: Barrier) -> None: ...
+    def create_snapshot(self, name: str, barrier: Barrier) -> None:
+        """A name may end with 16 hexadecimal digits, an underscore and the number of a slot.
+
+        Of the snapshots whose names differ only in those 16 digits, one is readable at a time.
+        """
 
     def list_snapshots(self) -> list[str]:
         """Return all names, including those of snapshots that only some servers have."""

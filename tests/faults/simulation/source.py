@@ -148,6 +148,9 @@ class MemorySource:
         self.model.apply_operation(operation, created_fid)
         return created_fid
 
+    def prepare_barrier(self):
+        pass
+
     def freeze(self, _timeout_seconds):
         self._run_clients(is_before_barrier=True)
         indexes = [len(shard.records) for shard in self.shards]

@@ -1,6 +1,7 @@
 """Takes consistent cuts, and limits the share of time for which they freeze the source."""
 
 import logging
+import math
 import statistics
 import time
 import uuid
@@ -28,6 +29,37 @@ _INTERVAL_MARGIN = 1.1  # The mean of past barriers underestimates the next one 
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
 _FAILED_BARRIER_BACKOFF_FACTOR = 3
 _MAX_CLOCK_SKEW_NS = 10 * 10**9
+_BUDGET_PERIOD_SECONDS = 900.0  # Frozen time that was not used for this long is not saved.
+_SLOT_COUNT = 16
+_MAX_TRIAL_AGE_NS = 3600 * 10**9
+
+
+def compute_cut_interval(
+    barrier_durations: Collection[float], settings: ReplicationConfig
+) -> float:
+    intervals = [duration / settings.max_frozen_fraction for duration in barrier_durations]
+    # Unclipped, one slow barrier would mean minutes without a recovery point.
+    limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
+    interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
+    return max(interval, settings.min_interval_seconds)
+
+
+def format_trial_name(consumer: str, time_ns: int) -> str:
+    """Return the name of a snapshot of `fidsync check`, which coordinators keep for an hour."""
+    return f"{consumer}_check-{time_ns:016x}_0"
+
+
+class FreezeBudget:
+    """A token bucket of frozen seconds. It also limits failed barriers and clipped slow ones."""
+
+    def __init__(self, max_frozen_fraction: float) -> None:
+        self.due_time = -math.inf  # From when the barriers so far are within the budget.
+        self._fraction = max_frozen_fraction
+
+    def charge_barrier(self, start_time: float, frozen_seconds: float) -> None:
+        # A barrier before the due time was requested by the operator, and replaces the debt.
+        due_time = min(max(self.due_time, start_time - _BUDGET_PERIOD_SECONDS), start_time)
+        self.due_time = due_time + frozen_seconds / self._fraction
 
 
 class _RecheckMark(NamedTuple):
@@ -55,18 +87,24 @@ class SourceController:
         self._snapshot_prefix = f"{settings.consumer}-"
         self._barrier_durations = deque([0.0], maxlen=9)
         self._max_barrier_seconds = 0.0  # Includes failed barriers.
+        self._budget = FreezeBudget(settings.max_frozen_fraction)
+        self._slots = list(range(_SLOT_COUNT))  # The least recently used is first.
+        self._used_slots: set[str] = set()
         self._executor = ThreadPoolExecutor(len(source.shards))
 
     def register_consumer(self) -> None:
         self._map_shards(lambda _, shard: shard.register_consumer(self._consumer))
 
     def generate_snapshot_name(self) -> str:
-        return self._snapshot_prefix + uuid.uuid4().hex[-16:]
+        slot = next((s for s in self._slots if str(s) not in self._used_slots), len(self._slots))
+        self._slots = [*(other for other in self._slots if other != slot), slot]
+        return f"{self._snapshot_prefix}{uuid.uuid4().hex[-16:]}_{slot}"
 
     def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
         self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
 
         previous = previous.align_shards(self.shard_names) if previous else None
+        self._source.prepare_barrier()
         # The order matters. A time-only change is unlogged if its file has had a record since
         # the last clear, and a write is unlogged always. After the repeated clear, each such
         # file has a record past the carry index or is in the list of open files.
@@ -142,7 +180,12 @@ class SourceController:
 
     def destroy_snapshots(self, retained_names: Collection[str] = ()) -> set[str]:
         """Destroy this consumer's other snapshots, and return the retained ones that exist."""
-        names = {n for n in self._source.list_snapshots() if n.startswith(self._snapshot_prefix)}
+        all_names = self._source.list_snapshots()
+        names = {name for name in all_names if name.startswith(self._snapshot_prefix)}
+        self._used_slots = {name.rpartition("_")[2] for name in retained_names}
+        first_name = format_trial_name(self._consumer, 0)
+        last_name = format_trial_name(self._consumer, time.time_ns() - _MAX_TRIAL_AGE_NS)
+        names.update(name for name in all_names if first_name <= name <= last_name)
         for name in names.difference(retained_names):
             self._source.destroy_snapshot(name)
         return names.intersection(retained_names)
@@ -163,28 +206,29 @@ class SourceController:
             min(3 * self._max_barrier_seconds, settings.max_barrier_timeout_seconds),
         )
         start_time = time.monotonic()
-        barrier = None
+        barrier = frozen_seconds = None
         try:
             barrier = self._source.freeze(timeout_seconds)
             self._source.create_snapshot(name, barrier)
         finally:
             duration = time.monotonic() - start_time
             self._max_barrier_seconds = max(self._max_barrier_seconds, duration)
-            self.next_cut_time = start_time + _FAILED_BARRIER_BACKOFF_FACTOR * duration
-            frozen_seconds = self._source.thaw(barrier) if barrier else None
+            charged_seconds = timeout_seconds  # If the thaw fails, clients wait for the expiry.
+            try:
+                frozen_seconds = self._source.thaw(barrier) if barrier else None
+                charged_seconds = frozen_seconds or min(
+                    time.monotonic() - start_time, timeout_seconds
+                )
+            finally:
+                self._budget.charge_barrier(start_time, charged_seconds)
+                retry_time = start_time + _FAILED_BARRIER_BACKOFF_FACTOR * duration
+                self.next_cut_time = max(retry_time, self._budget.due_time)
         if frozen_seconds is None:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
         self._barrier_durations.append(frozen_seconds)
-        self.cut_interval_seconds = self._compute_cut_interval()
-        self.next_cut_time = start_time + self.cut_interval_seconds
+        self.cut_interval_seconds = compute_cut_interval(self._barrier_durations, settings)
+        self.next_cut_time = max(start_time + self.cut_interval_seconds, self._budget.due_time)
         return barrier
-
-    def _compute_cut_interval(self) -> float:
-        intervals = [d / self._settings.max_frozen_fraction for d in self._barrier_durations]
-        # Unclipped, one slow barrier would mean minutes without a recovery point.
-        limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
-        interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
-        return max(interval, self._settings.min_interval_seconds)
 
     def _map_shards(self, function: Callable[[int, Shard], T]) -> list[T]:
         shards = self._source.shards

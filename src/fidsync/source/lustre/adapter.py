@@ -1,9 +1,7 @@
 """The source interface on Lustre, implemented by calls to agents."""
 
 import logging
-import time
 from collections.abc import Sequence
-from contextlib import suppress
 
 from pyroaring import BitMap64
 
@@ -15,8 +13,10 @@ from fidsync.errors import FidsyncError
 from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.barriers import BarrierController, LustreBarrier
 from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, ChangelogState, ChangelogUser
+from fidsync.source.lustre.mounts import SnapshotMounter
 from fidsync.source.lustre.routing import Router
 
 logger = logging.getLogger(__name__)
@@ -29,10 +29,6 @@ _READ_ATTEMPT_COUNT = 2  # Lustre's reader takes some I/O errors for the end of 
 
 def _get_origin_index(state: ChangelogState) -> int:
     return max(state.registration_count - 1, 0) * _INDEXES_PER_REGISTRATION
-
-
-class _Barrier(Barrier, frozen=True):
-    start_time: float  # On the monotonic clock.
 
 
 class LustreStateStore:
@@ -83,7 +79,8 @@ class LustreShard:
         state = self._get_changelog_state(self._consumer)
         origin_index = _get_origin_index(state)
         start_index, end_index = (max(i - origin_index, 0) for i in (start_index, end_index))
-        end_index = min(end_index, state.current_index)
+        commit = messages.GetChangelogState(self._target, self._consumer, end_index)
+        end_index = min(end_index, self._router.call_target(self._target, commit).current_index)
         request = messages.ReadRecords(self._target, start_index, end_index)
         for _ in range(_READ_ATTEMPT_COUNT):
             block = RecordBlock(self._router.call_client(request), end_index)
@@ -110,7 +107,7 @@ class LustreShard:
             raise FidsyncError(f"{self._target} refused to clear records up to index {end_index}")
 
     def _get_changelog_state(self, consumer: str) -> ChangelogState:
-        request = messages.GetChangelogState(self._target, consumer)
+        request = messages.PeekChangelogState(self._target, consumer)
         return self._router.call_target(self._target, request)
 
     def _require_user(self, consumer: str) -> tuple[ChangelogUser, int]:
@@ -125,7 +122,8 @@ class LustreSource:
         self._router = Router(config, tls)
         self._consumer = consumer
         self._changes = ChangeTracker(self._router, consumer)
-        self._snapshot_names: dict[int, str] = {}  # By barrier generation, until the thaw.
+        self._mounter = SnapshotMounter(self._router)
+        self._barriers = BarrierController(self._router, self._mounter, self._read_indexes)
         self.shards: list[Shard] = [
             LustreShard(self._router, index, consumer) for index in config.list_shard_indexes()
         ]
@@ -150,38 +148,19 @@ class LustreSource:
         usages += router.call_reachable_targets(self._list_other_targets(), messages.GetSpaceUsage)
         return min(u.available_bytes / (u.available_bytes + u.used_bytes) for u in usages)
 
+    def prepare_barrier(self) -> None:
+        self._barriers.prepare_barrier()
+
     def freeze(self, timeout_seconds: float) -> Barrier:
-        # Clients should not be frozen during TLS handshakes, or while a dead server times out.
-        targets = self._router.list_targets()
-        self._router.call_targets(targets, messages.PingTarget)
-        start_time = time.monotonic()
-        generation = self._router.call_target(MGS, messages.Freeze(timeout_seconds))
-        try:
-            return _Barrier(generation, self._read_indexes(), start_time)
-        except FidsyncError:
-            with suppress(FidsyncError):
-                self._router.call_target(MGS, messages.Thaw(generation))
-            raise
+        return self._barriers.freeze(timeout_seconds)
 
     def thaw(self, barrier: Barrier) -> float | None:
-        assert isinstance(barrier, _Barrier)
-        snapshot_name = self._snapshot_names.pop(barrier.generation, None)
-        try:
-            indexes = self._read_indexes()
-        finally:
-            has_held = self._router.call_target(MGS, messages.Thaw(barrier.generation))
-        frozen_seconds = time.monotonic() - barrier.start_time
-        if not has_held or indexes != barrier.indexes:
-            return None
-        if snapshot_name:
-            # The backup site may mount a snapshot, but not copy the configuration that it needs.
-            self._router.call_target(MGS, messages.ForkConfiguration(snapshot_name))
-        return frozen_seconds
+        assert isinstance(barrier, LustreBarrier)
+        return self._barriers.thaw(barrier)
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
-        targets = self._router.list_targets()
-        self._router.call_targets(targets, lambda target: messages.CreateSnapshot(target, name))
-        self._snapshot_names[barrier.generation] = name
+        assert isinstance(barrier, LustreBarrier)
+        self._barriers.create_snapshot(name, barrier)
 
     def list_snapshots(self) -> list[str]:
         """Skip nodes that are down, so that the others release their part of a snapshot.
@@ -200,21 +179,27 @@ class LustreSource:
         router.call_reachable_targets(
             self._list_other_targets(), lambda target: messages.DestroySnapshot(target, name)
         )
-        # The name stays listed, and so the caller retries, until the configuration is erased.
-        router.call_target(MGS, messages.EraseConfiguration(name))
-        router.call_target(ROOT_TARGET, messages.DestroySnapshot(ROOT_TARGET, name))
+        self._barriers.snapshot_barriers.pop(name, None)
+        # The slot of a snapshot that only a returned server had may be in use again.
+        if name in router.call_target(ROOT_TARGET, messages.ListSnapshots(ROOT_TARGET)):
+            # The name stays listed, and so the caller retries, until the configuration is erased.
+            router.call_target(MGS, messages.EraseConfiguration(name))
+            router.call_target(ROOT_TARGET, messages.DestroySnapshot(ROOT_TARGET, name))
 
     def open_snapshot(self, name: str, unavailable_servers: Sequence[str] = ()) -> Snapshot:
         from fidsync.source.lustre.snapshot import LustreSnapshot
 
-        return LustreSnapshot(self._router, self._changes, name)
+        return LustreSnapshot(self._router, self._changes, self._mounter, name, unavailable_servers)
 
     def list_open_files(self) -> BitMap64:
         router = self._router
         return union_bitmaps(router.call_targets(router.metadata_targets, messages.ListOpenFiles))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
-        next_cursor = self._changes.create_cursor(snapshot_name)
+        barrier = self._barriers.snapshot_barriers[snapshot_name]
+        next_cursor = self._changes.create_cursor(
+            snapshot_name, cursor, barrier.targets, barrier.unavailable_servers
+        )
         fids = self._changes.list_storage_changes(cursor, next_cursor) if cursor else BitMap64()
         return UnloggedChanges(fids, next_cursor)
 

@@ -1,6 +1,7 @@
 """Finds the inodes that changed on the targets since an earlier snapshot, without any record."""
 
 import logging
+from collections.abc import Collection
 
 import msgspec
 from pyroaring import BitMap64
@@ -15,6 +16,14 @@ logger = logging.getLogger(__name__)
 class _Cursor(msgspec.Struct, frozen=True):
     snapshot_name: str
     storage_targets: list[str]  # The OSTs that have a bookmark of the snapshot.
+    omitted_targets: dict[str, str] = {}  # The last snapshot of each OST that was down.
+    metadata_targets: list[str] = []  # Empty in a cursor of release 0.1.
+
+    def get_base_name(self, target: str) -> str | None:
+        """Return the snapshot up to which the changes of an OST are listed, if there is any."""
+        if target in self.storage_targets:
+            return self.snapshot_name
+        return self.omitted_targets.get(target)
 
 
 class ChangeTracker:
@@ -24,34 +33,45 @@ class ChangeTracker:
         self._router = router
         self._consumer = consumer
 
-    def create_cursor(self, snapshot_name: str) -> bytes:
-        targets = self._router.list_targets()
+    def create_cursor(
+        self,
+        snapshot_name: str,
+        previous_cursor: bytes | None,
+        targets: Collection[str],
+        omitted_targets: Collection[str],
+    ) -> bytes:
         self._router.call_targets(
             targets, lambda target: messages.CreateBookmark(target, self._consumer, snapshot_name)
         )
         storage_targets = [target for target in targets if target.startswith("OST")]
-        return encode_msgpack(_Cursor(snapshot_name, storage_targets))
+        previous = _decode_cursor(previous_cursor) if previous_cursor else _Cursor("", [])
+        base_names = {
+            target: name for target in omitted_targets if (name := previous.get_base_name(target))
+        }
+        return encode_msgpack(
+            _Cursor(snapshot_name, storage_targets, base_names, self._router.metadata_targets)
+        )
 
     def release_cursors(self, retained_cursor: bytes | None) -> None:
         """Release the cursors that precede `retained_cursor`, or all if it is None."""
         name = _decode_cursor(retained_cursor).snapshot_name if retained_cursor else None
-        self._router.call_targets(
+        # A target that is down releases its bookmarks with a later cursor.
+        call_targets = self._router.call_reachable_targets if name else self._router.call_targets
+        call_targets(
             self._router.list_targets(),
             lambda target: messages.DestroyBookmarks(target, self._consumer, name),
         )
 
     def list_storage_changes(self, start_cursor: bytes, end_cursor: bytes) -> BitMap64 | None:
         start, end = _decode_cursor(start_cursor), _decode_cursor(end_cursor)
-        base_names = {
-            target: start.snapshot_name if target in start.storage_targets else None
-            for target in end.storage_targets
-        }
+        base_names = {target: start.get_base_name(target) for target in end.storage_targets}
         return self._list_changes(base_names, end.snapshot_name)
 
     def list_metadata_changes(self, start_cursor: bytes, snapshot_name: str) -> BitMap64 | None:
-        base_name = _decode_cursor(start_cursor).snapshot_name
-        targets = self._router.metadata_targets
-        return self._list_changes(dict.fromkeys(targets, base_name), snapshot_name)
+        start, targets = _decode_cursor(start_cursor), self._router.metadata_targets
+        known_targets = start.metadata_targets or targets
+        base_names = {t: start.snapshot_name if t in known_targets else None for t in targets}
+        return self._list_changes(base_names, snapshot_name)
 
     def _list_changes(self, base_names: dict[str, str | None], name: str) -> BitMap64 | None:
         replies = self._router.call_targets(

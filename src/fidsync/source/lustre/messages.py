@@ -19,6 +19,7 @@ ConsumerName = Annotated[str, msgspec.Meta(pattern=r"^[a-z][a-z0-9]{0,14}\Z")]
 SnapshotName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
 StateKey = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_/-]{0,199}\Z")]
 Unsigned = Annotated[int, msgspec.Meta(ge=0)]
+BarrierTimeout = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 ByteRange = tuple[Unsigned, Unsigned, Unsigned]  # FID, offset, length.
 Entry = tuple[int, bytes, int]  # Parent FID, name, FID.
 # The columns of INODE_SCHEMA.
@@ -62,7 +63,7 @@ class ListRegisteredTargets(CrossSiteRequest[list[str]]):
 class Freeze(Request[int]):
     """Returns the generation of the barrier."""
 
-    timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=3600)]
+    timeout_seconds: BarrierTimeout
 
 
 class Thaw(Request[bool]):
@@ -112,10 +113,11 @@ class ChangelogState(msgspec.Struct, frozen=True):
 
 
 class GetChangelogState(CrossSiteRequest[ChangelogState]):
-    """Returns a state that is committed to disk."""
+    """Commits the records up to `end_index` to disk, unless they are committed."""
 
     target: Target
     consumer: ConsumerName
+    end_index: Unsigned
 
 
 class PeekChangelogState(CrossSiteRequest[ChangelogState]):
@@ -126,6 +128,25 @@ class PeekChangelogState(CrossSiteRequest[ChangelogState]):
 
 
 class ListOpenFiles(Request[BitMap64]):
+    target: Target
+
+
+class DrainQueues(Request[None]):
+    """Waits until the OSTs have executed the operations that the MDT has queued so far."""
+
+    target: Target
+    omitted_targets: list[Target]
+
+
+class StartFlushing(Request[None]):
+    """Keeps the MDT's queues empty, and suspends those of omitted OSTs that are disconnected."""
+
+    target: Target
+    omitted_targets: list[Target]
+    timeout_seconds: BarrierTimeout
+
+
+class StopFlushing(Request[None]):
     target: Target
 
 
@@ -240,6 +261,7 @@ class CountInodes(CrossSiteRequest[int]):
 
 class MountClient(CrossSiteRequest[None]):
     snapshot_name: SnapshotName
+    omitted_targets: list[Target] = []
 
 
 class UnmountClient(Request[None]):
@@ -278,6 +300,14 @@ class ListLinks(CrossSiteRequest[list[Entry]]):
 class ResolveMigrations(Request[dict[int, int]]):
     snapshot_name: SnapshotName
     fids: BitMap64
+
+
+class SelectFilesOnTargets(CrossSiteRequest[BitMap64]):
+    """Returns those of `fids` that have an object on one of `targets`. It calls no OST."""
+
+    snapshot_name: SnapshotName
+    fids: BitMap64
+    targets: list[Target]
 
 
 class ListExtents(CrossSiteRequest[list[ByteRange]]):

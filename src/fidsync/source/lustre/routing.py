@@ -9,10 +9,12 @@ from concurrent.futures import Future, ThreadPoolExecutor, as_completed, wait
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from fidsync.changelog.shards import format_shard_name
 from fidsync.config import LustreConfig, TlsConfig
-from fidsync.errors import ConfigurationError, UnreachableError
+from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.source.errors import UnknownServerError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.messages import MGS, NodeRoles
 
@@ -20,6 +22,7 @@ T = TypeVar("T")
 
 _MAX_THREAD_COUNT = 2048  # All targets take their snapshots at once, to keep the barrier short.
 _PROBE_INTERVAL_SECONDS = 30.0
+_REPEATED_SEARCH_SECONDS = 1.0  # A dead server must not delay every call by the agent timeout.
 
 
 class Router:
@@ -29,13 +32,15 @@ class Router:
         self.agents = [
             Client(node.address, tls, config.agent_timeout_seconds) for node in config.agents
         ]
-        self.metadata_targets = [f"MDT{index:04x}" for index in range(config.metadata_target_count)]
+        self.metadata_targets = list(map(format_shard_name, config.list_shard_indexes()))
+        self.retired_targets = config.retired_targets
         self.executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         self._config = config
         self._roles: dict[Client, NodeRoles] = {}
         self._probes: dict[Client, Future[None]] = {}
         self._probe_lock = threading.Lock()
         self._next_probe_time = 0.0
+        self._missing_roles: set[str] = set()
 
     def close(self) -> None:
         self.executor.shutdown(wait=False)
@@ -49,12 +54,13 @@ class Router:
     def list_targets(self) -> list[str]:
         """Return the MDTs and OSTs that the MGS knows, so that none is omitted silently."""
         registered = self.call_target(MGS, messages.ListRegisteredTargets())
-        targets = sorted(set(registered) - set(self._config.retired_targets))
+        targets = sorted(set(registered) - set(self.retired_targets))
         metadata_targets = [target for target in targets if target.startswith("MDT")]
         if metadata_targets != self.metadata_targets:
-            raise ConfigurationError(
-                f"source.metadata_target_count is {len(self.metadata_targets)}, but "
-                f"{self._config.file_system} has {', '.join(metadata_targets)}"
+            raise UnknownServerError(
+                f"{self._config.file_system} has {', '.join(metadata_targets)}, but the "
+                f"configuration has {', '.join(self.metadata_targets)}; correct "
+                "source.metadata_target_count or source.retired_targets, and restart the senders"
             )
         return targets
 
@@ -75,6 +81,14 @@ class Router:
         self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
     ) -> list[ReplyT]:
         return _list_reachable_replies(self._execute_calls(targets, create_request))
+
+    def list_unreachable_targets(self, targets: list[str]) -> list[str]:
+        """Connect to `targets`. The second attempt finds a target that has failed over."""
+        for _ in range(2):
+            calls = self._execute_calls(targets, messages.PingTarget)
+            _list_reachable_replies(calls)  # Raises any other error.
+            targets = [t for t, call in zip(targets, calls, strict=True) if call.exception()]
+        return targets
 
     def run_on_client(self, function: Callable[[Client], T]) -> T:
         """Call the idempotent `function` with a random client agent, and fail over to others."""
@@ -130,13 +144,17 @@ class Router:
                 self._start_probes()  # A client that has recovered should take load again.
             return agents
         errors = []
-        for probe in as_completed(self._start_probes()):
-            try:
-                probe.result()
-            except UnreachableError as error:
-                errors.append(f"; {error}")
-            if agents := list_agents():
-                return agents
+        timeout = _REPEATED_SEARCH_SECONDS if role_name in self._missing_roles else None
+        with suppress(TimeoutError):
+            for probe in as_completed(self._start_probes(), timeout):
+                try:
+                    probe.result()
+                except UnreachableError as error:
+                    errors.append(f"; {error}")
+                if agents := list_agents():
+                    self._missing_roles.discard(role_name)
+                    return agents
+        self._missing_roles.add(role_name)
         raise UnreachableError(
             f"no reachable agent has mounted {role_name} of {self._config.file_system}"
             + "".join(errors[:3])

@@ -1,20 +1,22 @@
-"""The snapshot interface on Lustre. A snapshot is mounted when it is first read."""
+"""The snapshot interface on Lustre. A read mounts whatever is not mounted."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, wait
+from functools import partial
 from itertools import chain, islice
 
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
-from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
-from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SnapshotNotMountedError
+from fidsync.source.lustre.messages import SnapshotNotMountedError
+from fidsync.source.lustre.mounts import SnapshotMounter
 from fidsync.source.lustre.routing import Router
 
 _REMOUNT_INTERVAL_SECONDS = 30.0
@@ -22,10 +24,19 @@ _MAX_REQUEST_FID_COUNT = 25_000  # The coordinator passes the FIDs of a whole wi
 
 
 class LustreSnapshot:
-    def __init__(self, router: Router, changes: ChangeTracker, name: str) -> None:
+    def __init__(
+        self,
+        router: Router,
+        changes: ChangeTracker,
+        mounter: SnapshotMounter,
+        name: str,
+        omitted_targets: Sequence[str],
+    ) -> None:
         self._router = router
         self._changes = changes
+        self._mounter = mounter
         self._name = name
+        self._omitted_targets = list(omitted_targets)
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         rows = list(chain.from_iterable(self._read_batches(messages.ReadInodes, fids)))
@@ -47,7 +58,11 @@ class LustreSnapshot:
         return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
 
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
-        return BitMap64()  # A cut requires every target.
+        # If a target stops later, reads raise `SnapshotMissingError`.
+        if not self._omitted_targets:
+            return BitMap64()
+        create_request = partial(messages.SelectFilesOnTargets, targets=self._omitted_targets)
+        return union_bitmaps(self._read_batches(create_request, fids))
 
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         replies = self._read_batches(messages.ResolveMigrations, fids)
@@ -87,8 +102,7 @@ class LustreSnapshot:
             try:
                 return agent, agent.call(request)
             except SnapshotNotMountedError:
-                self._mount_targets()
-                agent.call(messages.MountClient(self._name))
+                agent.call(self._mount_targets())
                 return agent, agent.call(request)
 
         router = self._router
@@ -100,14 +114,5 @@ class LustreSnapshot:
             self._mount_targets()
         return call.result()
 
-    def _mount_targets(self) -> None:
-        """Start the snapshot as a read-only file system. Every step is idempotent."""
-        router, name = self._router, self._name
-        if name not in router.call_target(ROOT_TARGET, messages.ListSnapshots(ROOT_TARGET)):
-            raise SnapshotMissingError(f"snapshot {name} does not exist on {ROOT_TARGET}")
-        if not router.call_target(MGS, messages.HasConfiguration(name)):  # Lost in a crash.
-            router.call_target(MGS, messages.ForkConfiguration(name))
-        router.call_target(ROOT_TARGET, messages.MountSnapshot(ROOT_TARGET, name))
-        router.call_targets(
-            router.list_targets(), lambda target: messages.MountSnapshot(target, name)
-        )
+    def _mount_targets(self) -> messages.MountClient:
+        return self._mounter.mount_targets(self._name, self._omitted_targets)

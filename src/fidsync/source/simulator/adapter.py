@@ -100,6 +100,9 @@ class SimulatorSource:
         replies = self._servers.call_available_servers(messages.GetStats())
         return min(stats.free_fraction for stats in replies)
 
+    def prepare_barrier(self) -> None:
+        self._servers.wait_for_restarts()
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         self._servers.wait_for_restarts()
         down_names = self._servers.list_down_names()

@@ -71,12 +71,18 @@ class ClientService:
 
     def mount_snapshot(self, request: messages.MountClient) -> None:
         name = request.snapshot_name
-        management_nids = self._node.get_client_mount().device.rpartition(":/")[0]
-        device = f"{management_nids}:/{self._node.get_snapshot_file_system(name)}"
+        live_mount = self._node.get_client_mount()
+        file_system = self._node.get_snapshot_file_system(name)
+        device = f"{live_mount.device.rpartition(':/')[0]}:/{file_system}"
+        options = "ro,nodev,user_xattr"
+        if network := live_mount.options.get("network"):
+            options += f",network={network}"
+        if request.omitted_targets:  # Calls to these fail, and do not wait.
+            options += ",exclude=" + ":".join(f"{file_system}-{t}" for t in request.omitted_targets)
         with self._node.lock_for_mount(_CLIENT, name):
             if name not in self._readers:
                 self._unmount_client(name)  # A previous process may have deactivated the mount.
-                mount_device(device, self._mount_directory / name, "lustre", "ro,nodev,user_xattr")
+                mount_device(device, self._mount_directory / name, "lustre", options)
                 self._readers[name] = SnapshotReader(
                     self._mount_directory / name, lambda: self._cancel_locks(name)
                 )
@@ -111,13 +117,12 @@ class ClientService:
 
     def _unmount_client(self, name: str) -> None:
         reader = self._readers.pop(name, None)
-        # Fail the calls that wait for a server. `umount --force` does too, but then sleeps 10 s.
-        file_system = self._node.get_snapshot_file_system(name)
-        for device_type in ("mdc", "osc"):
-            for path in find_parameters(
-                f"{device_type}/{file_system}-*-{device_type}-[!M]*/active"
-            ):
-                path.write_text("0")
+        if is_mounted(self._mount_directory / name):  # Otherwise its slot may be in use again.
+            # Fail the calls that wait for a server. `umount --force` does too, but sleeps 10 s.
+            file_system = self._node.get_snapshot_file_system(name)
+            for kind in ("mdc", "osc"):
+                for path in find_parameters(f"{kind}/{file_system}-*-{kind}-[!M]*/active"):
+                    path.write_text("0")
         if reader:
             reader.close()
         unmount_path(self._mount_directory / name)

@@ -24,8 +24,10 @@ _LINK_ENTRY = struct.Struct(">HQI4x")  # Entry length, parent FID. The name foll
 
 _COMPOSITE_LAYOUT_MAGIC = 0x0BD60BD0
 _COMPOSITE_HEADER = struct.Struct("<I10xH16x")  # Magic, component count.
-_COMPONENT_ENTRY = struct.Struct("<24xI20x")  # Offset of the component's layout.
+_COMPONENT_ENTRY = struct.Struct("<24xII16x")  # Offset and size of the component's layout.
 _LAYOUT_PATTERN = struct.Struct("<4xI")
+_OBJECT_LIST_OFFSETS = {0x0BD10BD0: 32, 0x0BD30BD0: 48}  # By magic. Version 3 has a pool name.
+_OBJECT_ENTRY = struct.Struct("<16s4xI")  # Object ID, OST index.
 _PATTERN_MDT = 0x100
 _HASH_FLAG_MIGRATION = 0x80000000
 _STRIPE_LAYOUT_MAGIC = 0x0CD40CD0
@@ -68,14 +70,32 @@ def is_stripe(directory_layout: bytes) -> bool:
 
 def has_data_on_mdt(layout: bytes) -> bool:
     """Return whether the attribute `lustre.lov` has a Data-on-MDT component."""
-    if len(layout) < _COMPOSITE_HEADER.size:
-        return False
-    magic, component_count = _COMPOSITE_HEADER.unpack_from(layout)
-    entries = layout[_COMPOSITE_HEADER.size :][: component_count * _COMPONENT_ENTRY.size]
-    return magic == _COMPOSITE_LAYOUT_MAGIC and any(
-        _LAYOUT_PATTERN.unpack_from(layout, offset)[0] & _PATTERN_MDT
-        for (offset,) in _COMPONENT_ENTRY.iter_unpack(entries)
+    return any(
+        _LAYOUT_PATTERN.unpack_from(component)[0] & _PATTERN_MDT
+        for component in _list_components(layout)
     )
+
+
+def list_storage_indexes(layout: bytes) -> set[int]:
+    """Return the index of each OST that has an object of the layout. A default layout has none."""
+    indexes = set()
+    for component in _list_components(layout):
+        if offset := _OBJECT_LIST_OFFSETS.get(int.from_bytes(component[:4], "little")):
+            for start in range(offset, len(component) - _OBJECT_ENTRY.size + 1, _OBJECT_ENTRY.size):
+                object_id, index = _OBJECT_ENTRY.unpack_from(component, start)
+                if any(object_id):
+                    indexes.add(index)
+    return indexes
+
+
+def _list_components(layout: bytes) -> list[bytes]:
+    if len(layout) < _COMPOSITE_HEADER.size:
+        return []
+    magic, component_count = _COMPOSITE_HEADER.unpack_from(layout)
+    if magic != _COMPOSITE_LAYOUT_MAGIC:
+        return [layout]
+    entries = layout[_COMPOSITE_HEADER.size :][: component_count * _COMPONENT_ENTRY.size]
+    return [layout[start : start + size] for start, size in _COMPONENT_ENTRY.iter_unpack(entries)]
 
 
 def read_directory(path: str) -> Generator[tuple[bytes, int]]:

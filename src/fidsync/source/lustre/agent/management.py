@@ -6,10 +6,18 @@ import re
 import secrets
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from fidsync.source.errors import BarrierError
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.agent.node import CommandError, Node, read_parameter, run_tool
+from fidsync.source.lustre.agent.node import (
+    CommandError,
+    Node,
+    find_parameters,
+    read_parameter,
+    run_tool,
+)
 from fidsync.source.lustre.messages import MGS
 
 logger = logging.getLogger(__name__)
@@ -69,7 +77,7 @@ class ManagementService:
 
     def erase_configuration(self, request: messages.EraseConfiguration) -> None:
         name = self._node.get_snapshot_file_system(request.snapshot_name)
-        with self._node.lock_for_destruction(MGS, request.snapshot_name):
+        with self._node.lock_for_destruction(MGS, request.snapshot_name), _preserve_registration():
             try:
                 run_tool("lctl", "erase_lcfg", name)
             except CommandError:
@@ -89,6 +97,17 @@ class ManagementService:
                     self._read_barrier_state()
                 except CommandError as error:
                     logger.warning("cannot query the barrier", extra={"error": str(error)})
+
+
+@contextmanager
+def _preserve_registration() -> Iterator[None]:
+    """Since Lustre 2.18, erasing a configuration lets any target register for an hour."""
+    values = {path: path.read_text() for path in find_parameters("allow_register")}
+    try:
+        yield
+    finally:
+        for path, value in values.items():
+            path.write_text(value)
 
 
 def _has_configuration(file_system: str) -> bool:

@@ -96,7 +96,13 @@ class MetadataService:
             state = self._read_state(*key)
         # The current index includes uncommitted records. A crash would discard them and give
         # their indexes to other operations.
-        if state != self._committed_states.get(key):
+        committed = self._committed_states.get(key)
+        if (
+            committed is None
+            or committed.boot_id != state.boot_id
+            or committed.registration_count != state.registration_count
+            or committed.current_index < min(request.end_index, state.current_index)
+        ):
             self._commit_transactions(request.target)
             self._committed_states[key] = state
         return state

@@ -18,6 +18,8 @@ from fidsync.source.lustre.messages import MGS, NotMountedError
 
 logger = logging.getLogger(__name__)
 
+RUNTIME_DIRECTORY = Path("/run/fidsync")
+
 # A parameter's directory depends on the Lustre version.
 _PARAMETER_ROOTS = ("/sys/fs/lustre", "/proc/fs/lustre", "/sys/kernel/debug/lustre")
 
@@ -98,9 +100,10 @@ def unmount_path(path: Path, *options: str) -> None:
 class Node:
     """The parts of one file system that are mounted here. A failover can change them any time."""
 
-    def __init__(self, file_system: str, runtime_directory: Path) -> None:
+    def __init__(self, file_system: str, runtime_directory: Path = RUNTIME_DIRECTORY) -> None:
         self.file_system = file_system
-        self.runtime_directory = runtime_directory
+        self.runtime_directory = runtime_directory.resolve() / file_system
+        self.runtime_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._locks: defaultdict[str, threading.Lock] = defaultdict(threading.Lock)
         self._destroyed_snapshots: deque[str] = deque(maxlen=10_000)
 
@@ -137,7 +140,9 @@ class Node:
 
     def get_snapshot_file_system(self, snapshot_name: str) -> str:
         """Return the Lustre name, limited to 8 characters, under which a snapshot is mounted."""
-        return hashlib.sha256(f"{self.file_system}@{snapshot_name}".encode()).hexdigest()[:8]
+        # The MGS keeps one file forever for each name that it has seen, so names follow the slots.
+        key = re.sub(r"[0-9a-f]{16}(?=_\d+\Z)", "", snapshot_name)
+        return hashlib.sha256(f"{self.file_system}@{key}".encode()).hexdigest()[:8]
 
     @contextmanager
     def lock_for_mount(self, component: str, snapshot_name: str) -> Iterator[None]:

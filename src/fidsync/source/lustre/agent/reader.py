@@ -87,6 +87,19 @@ class SnapshotReader:
         pairs = zip(request.fids, new_fids, strict=True)
         return {fid: new_fid for fid, new_fid in pairs if new_fid is not None}
 
+    def select_files_on_targets(self, request: messages.SelectFilesOnTargets) -> BitMap64:
+        indexes = {int(target[3:], 16) for target in request.targets}
+
+        def has_object(fid: int) -> bool:
+            with _report_unreadable(fid):
+                is_visible = self._find_visible_fid(fid) == fid
+                layout = self._read_xattr(fid, "trusted.lov") if is_visible else b""
+                return not indexes.isdisjoint(llapi.list_storage_indexes(layout))
+
+        return BitMap64(
+            itertools.compress(request.fids, self._executor.map(has_object, request.fids))
+        )
+
     def list_extents(self, request: messages.ListExtents) -> list[ByteRange]:
         return list(itertools.chain(*self._executor.map(self._list_file_extents, request.fids)))
 

@@ -3,7 +3,6 @@
 import functools
 import os
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from fidsync.errors import ConfigurationError
@@ -13,22 +12,20 @@ from fidsync.source.lustre.agent.client import ClientService
 from fidsync.source.lustre.agent.management import ManagementService
 from fidsync.source.lustre.agent.metadata import MetadataService
 from fidsync.source.lustre.agent.node import Node, run_tool
+from fidsync.source.lustre.agent.pools import PoolGuard
+from fidsync.source.lustre.agent.queues import QueueService
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.agent.setup import list_node_problems
 from fidsync.source.lustre.agent.snapshots import SnapshotService
 from fidsync.source.lustre.agent.state import StateService
 
-RUNTIME_DIRECTORY = Path("/run/fidsync")
 
-
-def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
-    """Return the handlers of an agent that mounts snapshots below `runtime_directory`."""
-    node = Node(file_system, runtime_directory.resolve() / file_system)
-    node.runtime_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
     management = ManagementService(node)
-    state = StateService(node)
+    state = StateService(node, pools)
     metadata = MetadataService(node, state)
-    snapshots = SnapshotService(node)
+    snapshots = SnapshotService(node, pools)
+    queues = QueueService(node)
     client = ClientService(node)
     snapshot_reads: dict[type, Callable[[SnapshotReader, Any], object]] = {
         messages.ReadInodes: SnapshotReader.read_inodes,
@@ -36,6 +33,7 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.ContinueListing: SnapshotReader.continue_listing,
         messages.ListLinks: SnapshotReader.list_links,
         messages.ResolveMigrations: SnapshotReader.resolve_migrations,
+        messages.SelectFilesOnTargets: SnapshotReader.select_files_on_targets,
         messages.ListExtents: SnapshotReader.list_extents,
         messages.ReadData: SnapshotReader.read_data,
     }
@@ -59,6 +57,9 @@ def create_handlers(file_system: str, runtime_directory: Path) -> Handlers:
         messages.GetChangelogState: metadata.get_changelog_state,
         messages.PeekChangelogState: metadata.peek_changelog_state,
         messages.ListOpenFiles: metadata.list_open_files,
+        messages.DrainQueues: queues.drain_queues,
+        messages.StartFlushing: queues.start_flushing,
+        messages.StopFlushing: queues.stop_flushing,
         messages.GetSpaceUsage: functools.partial(_get_space_usage, node),
         messages.CreateSnapshot: snapshots.create_snapshot,
         messages.ListSnapshots: snapshots.list_snapshots,

@@ -1,14 +1,18 @@
 """Finds the settings of this node that would hide changes or prevent snapshots."""
 
+import os
 import re
 from collections.abc import Iterator
+from pathlib import Path
 
+from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.metadata import REQUIRED_MASK, read_changelog_users
 from fidsync.source.lustre.agent.node import Node, find_parameters, read_parameter, run_tool
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SetupProblem
 
+_ZFS_MODULE_DIRECTORY = Path("/sys/module/zfs")
 _MIN_VERSION = (2, 16)  # Older records name a stripe, not its directory, as the parent.
 
 # Parameter, effect of a value other than 0, and whether that effect is fatal.
@@ -16,7 +20,7 @@ _ZERO_PARAMETERS = (
     ("mdd/{}/enable_shard_pfid", "records name directory stripes as parents", True),
     ("mdt/{}/enable_dir_auto_split", "automatic directory splits are not supported", True),
     ("lod/{}-mdtlov/dom_stripesize", "writes to Data-on-MDT files would be missed", True),
-    ("mdd/{}/changelog_gc", "Lustre can deregister fidsync, forcing a full comparison", False),
+    ("mdd/{}/changelog_gc", "Lustre can deregister fidsync and discard its records", False),
 )
 
 
@@ -24,7 +28,7 @@ def list_node_problems(node: Node, request: messages.ListSetupProblems) -> list[
     problems = list(_check_client(node))
     for target in node.list_targets():
         if target == MGS:
-            problems += _check_nodemaps()
+            problems += [*_check_nodemaps(), *_check_management_server(node)]
         elif not find_parameters(f"osd-zfs/{node.get_device_name(target)}"):
             description = f"{target} is not on ZFS, so it has no snapshots"
             problems.append(SetupProblem(description, "format it with --backfstype=zfs"))
@@ -38,7 +42,7 @@ def list_node_problems(node: Node, request: messages.ListSetupProblems) -> list[
 def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[SetupProblem]:
     device_name = node.get_device_name(target)
     version = read_parameter("version")
-    if tuple(map(int, version.split(".")[:2])) < _MIN_VERSION:
+    if _parse_version(version) < _MIN_VERSION:
         yield SetupProblem(f"{target} runs Lustre {version}", "upgrade to 2.16 or later")
     for template, effect, is_fatal in _ZERO_PARAMETERS:
         parameter = template.format(device_name)
@@ -67,10 +71,34 @@ def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[S
 def _check_dataset(node: Node, target: str) -> Iterator[SetupProblem]:
     dataset = node.get_dataset(target)
     effect = f"the changed objects of {target} cannot be mapped to files"
-    setting = run_tool("zfs", "get", "-H", "-o", "value,source", "xattr", dataset).split()
-    if setting[0] != "sa" and setting != ["on", "local"]:  # OpenZFS 2.3 prints "sa" as "on".
-        remedy = f"run `zfs set xattr=sa {dataset}`"
-        yield SetupProblem(f"{dataset} does not have xattr=sa: {effect}", remedy)
+    value = run_tool("zfs", "get", "-H", "-o", "value", "xattr", dataset).strip()
+    version = _parse_version((_ZFS_MODULE_DIRECTORY / "version").read_text())
+    if value != "sa" and (value != "on" or version < (2, 3)):  # Before 2.3, "on" means "dir".
+        yield SetupProblem(
+            f"{dataset} does not have xattr=sa: {effect}",
+            f"run `zfs set xattr=sa {dataset}`, and rewrite its existing files with `lfs migrate`",
+        )
+    path = _ZFS_MODULE_DIRECTORY / "parameters/zfs_send_unmodified_spill_blocks"
+    if path.read_text().strip() != "1":
+        yield SetupProblem(f"{path.name} is 0: {effect}", f"run `echo 1 > {path}` on its server")
+
+
+def _check_management_server(node: Node) -> Iterator[SetupProblem]:
+    pools = {name: mount.device.partition("/")[0] for name, mount in node.list_targets().items()}
+    for target in sorted(pools.keys() - {MGS}):
+        if pools[target] == pools[MGS]:
+            yield SetupProblem(
+                f"the MGS shares the pool of {target}: mounting a snapshot waits for one commit of "
+                "that pool per target",
+                "move the MGS to its own pool if `fidsync check --time-cut` reports a slow mount",
+                is_fatal=False,
+            )
+    rules = read_parameter(f"mgs/MGS/live/{node.file_system}")
+    if match := re.search(r"\S+\.srpc\.flavor\.\S+=sk\w+", rules):
+        yield SetupProblem(
+            f"{match[0]}: a shared key does not cover the names under which snapshots are mounted",
+            "use Kerberos; shared-key security is not supported",
+        )
 
 
 def _check_nodemaps() -> Iterator[SetupProblem]:
@@ -85,8 +113,30 @@ def _check_nodemaps() -> Iterator[SetupProblem]:
 
 
 def _check_client(node: Node) -> Iterator[SetupProblem]:
-    if node.find_client_mount():
+    if not (mount := node.find_client_mount()):
+        return
+    try:
+        llapi.load_library()
+    except OSError as error:
+        yield SetupProblem(f"cannot load {error}", "install the Lustre client utilities")
+    for role, probe in {"byfid_ops": _open_by_fid, "chlg_ops": _read_changelog}.items():
         try:
-            llapi.load_library()
-        except OSError as error:
-            yield SetupProblem(f"cannot load {error}", "install the Lustre client utilities")
+            probe(node)
+        except PermissionError:
+            yield SetupProblem(
+                f"root on {os.uname().nodename} lacks the role {role} for {mount.path}",
+                f"give the client's nodemap admin=1 and trusted=1, and add {role} to its rbac",
+            )
+
+
+def _open_by_fid(node: Node) -> None:
+    os.listdir(node.get_client_mount().path / f".lustre/fid/[{format_fid(ROOT_FID)}]")
+
+
+def _read_changelog(node: Node) -> None:
+    with open(f"/dev/changelog-{node.get_device_name(ROOT_TARGET)}", "rb") as device:
+        device.peek()
+
+
+def _parse_version(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(".")[:2]))

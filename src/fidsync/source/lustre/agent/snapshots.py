@@ -5,7 +5,10 @@ remote root shell, and leaves one command per target inside the barrier.
 """
 
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import IO
 
 from pyroaring import BitMap64
 
@@ -21,6 +24,7 @@ from fidsync.source.lustre.agent.node import (
     run_tool,
     unmount_path,
 )
+from fidsync.source.lustre.agent.pools import PoolGuard
 from fidsync.source.lustre.agent.send_stream import list_stream_files, list_stream_inodes
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET
 
@@ -29,7 +33,8 @@ _NAME_PREFIX = "fidsync."
 
 
 class SnapshotService:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, pools: PoolGuard) -> None:
+        self._pools = pools
         self._node = node
 
     def create_snapshot(self, request: messages.CreateSnapshot) -> None:
@@ -42,7 +47,7 @@ class SnapshotService:
     def mount_snapshot(self, request: messages.MountSnapshot) -> None:
         target, name = request.target, request.snapshot_name
         mount_path = self._get_mount_path(target, name)
-        with self._node.lock_for_mount(target, name):
+        with self._node.lock_for_mount(target, name), self._pools.use_pool(target):
             if not is_mounted(mount_path):
                 snapshot = self._require_snapshot(target, name)
                 run_tool("zfs", "set", *self._list_properties(request), snapshot)
@@ -51,7 +56,10 @@ class SnapshotService:
 
     def destroy_snapshot(self, request: messages.DestroySnapshot) -> None:
         prefix = self._get_snapshot_prefix(request.target)
-        with self._node.lock_for_destruction(request.target, request.snapshot_name):
+        with (
+            self._node.lock_for_destruction(request.target, request.snapshot_name),
+            self._pools.use_pool(request.target),
+        ):
             unmount_path(self._get_mount_path(request.target, request.snapshot_name), "--force")
             if request.snapshot_name in _list_names(prefix):
                 run_tool("zfs", "destroy", prefix + request.snapshot_name)
@@ -65,19 +73,8 @@ class SnapshotService:
                 return None
             arguments += ["-i", prefix + request.base_snapshot_name]
         arguments.append(self._require_snapshot(request.target, request.snapshot_name))
-        with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-            assert process.stdout is not None and process.stderr is not None
-            try:
-                with interrupt_on_cancellation(process.kill):
-                    fids = parse_stream(process.stdout)
-            except CorruptDataError as error:
-                process.stdout.close()
-                raise CommandError(
-                    f"`{' '.join(arguments)}`: {process.stderr.read().decode().strip()} ({error})"
-                ) from error
-            if process.wait():
-                raise CommandError(f"`{' '.join(arguments)}`: {process.stderr.read().decode()}")
-        return fids
+        with self._open_stream(request.target, arguments) as stream:
+            return parse_stream(stream)
 
     def create_bookmark(self, request: messages.CreateBookmark) -> None:
         """A bookmark can start an incremental stream. Unlike a snapshot, it retains no data."""
@@ -96,6 +93,27 @@ class SnapshotService:
             names = names[: names.index(retained_name)] if retained_name in names else []
         for name in names:
             run_tool("zfs", "destroy", prefix + name)
+
+    @contextmanager
+    def _open_stream(self, target: str, arguments: list[str]) -> Iterator[IO[bytes]]:
+        """Yield the output of `zfs send`, which a cancellation or the target's failover ends."""
+        with (
+            self._pools.use_pool(target),
+            subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process,
+            interrupt_on_cancellation(process.kill),
+            self._pools.interrupt_on_release(target, process.kill),
+        ):
+            assert process.stdout is not None and process.stderr is not None
+            try:
+                yield process.stdout
+            except CorruptDataError as error:
+                process.stdout.close()
+                self._node.get_dataset(target)
+                raise CommandError(
+                    f"`{' '.join(arguments)}`: {process.stderr.read().decode().strip()} ({error})"
+                ) from error
+            if process.wait():
+                raise CommandError(f"`{' '.join(arguments)}`: {process.stderr.read().decode()}")
 
     def _list_properties(self, request: messages.MountSnapshot) -> list[str]:
         """Return the target's Lustre properties, with the snapshot's file system name."""

@@ -1,29 +1,34 @@
 """The state store of each MDT: a ZFS dataset in the MDT's pool, which fails over with it."""
 
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from fidsync.files import TEMPORARY_SUFFIX, sync_directory, write_file_atomically
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import Node, is_mounted, mount_device, run_tool
+from fidsync.source.lustre.agent.pools import PoolGuard
 
 
 class StateService:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, pools: PoolGuard) -> None:
         self._node = node
+        self._pools = pools
         self._mount_lock = threading.Lock()
 
     def get_value(self, request: messages.GetState) -> bytes | None:
-        path = self._get_path(request.target, request.key)
-        try:
-            return path.read_bytes()
-        except FileNotFoundError:
-            if not path.parent.exists():  # The pool was exported meanwhile.
-                raise
-            return None
+        with self._open_store(request.target) as directory:
+            try:
+                return (directory / _get_file_name(request.key)).read_bytes()
+            except FileNotFoundError:
+                if not directory.exists():  # The pool was exported meanwhile.
+                    raise
+                return None
 
     def list_keys(self, request: messages.ListStateKeys) -> list[str]:
-        keys = (path.name.replace(":", "/") for path in self._mount_store(request.target).iterdir())
+        with self._open_store(request.target) as directory:
+            keys = [path.name.replace(":", "/") for path in directory.iterdir()]
         return sorted(
             key
             for key in keys
@@ -31,20 +36,23 @@ class StateService:
         )
 
     def create_value(self, request: messages.CreateState) -> bool:
-        path = self._get_path(request.target, request.key)
-        try:
-            write_file_atomically(path, request.value, overwrite=False)
-        except FileExistsError:
-            return False
+        with self._open_store(request.target) as directory:
+            path = directory / _get_file_name(request.key)
+            try:
+                write_file_atomically(path, request.value, overwrite=False)
+            except FileExistsError:
+                return False
         return True
 
     def delete_value(self, request: messages.DeleteState) -> None:
-        path = self._get_path(request.target, request.key)
-        path.unlink(missing_ok=True)
-        sync_directory(path.parent)
+        with self._open_store(request.target) as directory:
+            (directory / _get_file_name(request.key)).unlink(missing_ok=True)
+            sync_directory(directory)
 
-    def _get_path(self, target: str, key: str) -> Path:
-        return self._mount_store(target) / key.replace("/", ":")
+    @contextmanager
+    def _open_store(self, target: str) -> Iterator[Path]:
+        with self._pools.use_pool(target):
+            yield self._mount_store(target)
 
     def _mount_store(self, target: str) -> Path:
         """Return a directory that exists only while the dataset is mounted."""
@@ -60,3 +68,7 @@ class StateService:
                 directory.mkdir(exist_ok=True)
                 sync_directory(mount_path)
         return directory
+
+
+def _get_file_name(key: str) -> str:
+    return key.replace("/", ":")
