@@ -16,7 +16,7 @@ from fidsync.sim.load.generator import populate_files
 from fidsync.sim.load.workload import WorkloadSettings
 from tests.support.waiting import wait_until
 
-CHANGE_RATE = 40_000
+BACKLOG_CHANGE_RATE = 160_000
 BACKLOG_RECORDS_PER_FILE = 2
 
 
@@ -41,12 +41,13 @@ def report_memory(testbed, label):
 
 def run_benchmark(
     files: Annotated[int, typer.Option(help="The backlog has twice as many records.")] = 1_000_000,
+    rate: Annotated[int, typer.Option(help="Changes per second.")] = 40_000,
     duration: Annotated[float, typer.Option(help="Seconds of load after the catch-up.")] = 20,
-    nodes: Annotated[int, typer.Option(help="Senders, and receivers.")] = 8,
+    nodes: Annotated[int, typer.Option(help="Of each role.")] = 8,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
 ):
     sys.stdout.reconfigure(line_buffering=True)
-    options = ClusterOptions(shards=8, storage_nodes=8, senders=nodes, receivers=nodes)
+    options = ClusterOptions(shards=nodes, storage_nodes=nodes, senders=nodes, receivers=nodes)
     with create_testbed(directory, options) as testbed:
         populate_files(testbed.config, WorkloadSettings(mean_file_bytes=64), files)
         testbed.start_replicator()
@@ -54,14 +55,14 @@ def run_benchmark(
             testbed.wait_for_point(time.time())
         testbed.set_link(is_up=False)
         with (
-            testbed.generate_load(WorkloadSettings(), 4 * CHANGE_RATE),
+            testbed.generate_load(WorkloadSettings(), BACKLOG_CHANGE_RATE),
             report_memory(testbed, "link outage"),
         ):
             wait_until(
                 lambda: testbed.count_backlog_records() >= BACKLOG_RECORDS_PER_FILE * files,
                 TIMEOUT_SECONDS,
             )
-        with testbed.generate_load(WorkloadSettings(), CHANGE_RATE):
+        with testbed.generate_load(WorkloadSettings(), rate):
             with report_memory(testbed, f"catch-up of {testbed.count_backlog_records():,} records"):
                 testbed.set_link(is_up=True)
                 testbed.wait_for_point(time.time())

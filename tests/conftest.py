@@ -1,4 +1,5 @@
 import contextlib
+import gc
 import signal
 
 import hypothesis
@@ -10,6 +11,22 @@ from tests.support.cluster import SMALL_CLUSTER, Cluster
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
 hypothesis.settings.load_profile("seeded")
+
+# These start first, in this order, so that no worker runs one of them alone at the end.
+SLOW_TEST_PREFIXES = (
+    "tests/faults/test_faults.py",
+    "tests/faults/",
+    "tests/regressions/",
+    "tests/test_runbook.py",
+    "tests/cli/",
+    "tests/monitoring/",
+    "tests/sender/",
+)
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: [not item.nodeid.startswith(p) for p in SLOW_TEST_PREFIXES])
+    gc.freeze()  # Later collections skip the imported modules.
 
 
 def _interrupt_once(*_arguments):
