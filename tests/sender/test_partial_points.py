@@ -97,11 +97,11 @@ def test_stopped_storage_server_leaves_only_its_files_pending(cluster, client):
 @pytest.mark.parametrize(
     ("remaining_bytes", "window_bytes", "expected"),
     [
-        (5000, 100, LinkShare(200)),  # The rest of a quarter.
+        (5000, 100, LinkShare(400)),  # The rest of a quarter, and 2 s.
         (5000, 500, LinkShare(5, is_exhausted=True)),
         (11_120, 100, LinkShare(100)),  # What the job can spare.
         (13_000, 100, LinkShare(5, is_exhausted=True)),
-        (20_000, 100, LinkShare(200)),
+        (20_000, 100, LinkShare(400)),
         (30_000, 100, LinkShare()),  # The job misses the objective even with the whole link.
     ],
 )

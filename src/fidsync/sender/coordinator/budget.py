@@ -9,6 +9,7 @@ from fidsync.config import ReplicationConfig
 # at least a quarter of the link.
 _INTERVAL_SHARE = 0.5
 _MAX_WINDOW_BYTES_PER_JOB_BYTE = 1 / 3  # Beside a job that can end within the objective.
+_INITIAL_LINK_SECONDS = 2.0  # Pays for the window that runs before the rate is known.
 _JOB_BYTES_MARGIN = 1.25
 _MIN_LINK_SECONDS = 0.05  # Per window, so that no job delays the smallest changes.
 
@@ -59,6 +60,7 @@ def compute_link_share(
     if remaining_bytes > bytes_per_second * (objective_seconds - elapsed_seconds):
         return LinkShare()  # A deferred file would wait too long for the next job.
     max_bytes = job_bytes * _MAX_WINDOW_BYTES_PER_JOB_BYTE - window_bytes
+    max_bytes += bytes_per_second * _INITIAL_LINK_SECONDS
     # While jobs follow each other, the newest complete point reaches twice their duration in age.
     capacity_bytes = bytes_per_second * (objective_seconds / 2 - elapsed_seconds)
     if remaining_bytes <= capacity_bytes:
