@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from fidsync.errors import ConfigurationError
-from fidsync.patterns import compile_patterns
+from fidsync.patterns import compile_patterns, unite_patterns
 
 DIRECTORIES = [p for depth in range(3) for p in itertools.product([b"a", b"b.tmp"], repeat=depth)]
 NAMES = [b"core.1", b"x.tmp", b".hidden", b"\xff\n.tmp", b"sp ace", b"#", "자료".encode()]
@@ -86,3 +86,14 @@ def test_inclusion_of_matches_is_never_claimed_wrongly():
 def test_pattern_that_can_match_nothing_is_refused(pattern):
     with pytest.raises(ConfigurationError, match="pattern"):
         compile_patterns([pattern])
+
+
+def test_united_patterns_match_what_either_list_matches():
+    generator, united_count = random.Random(1), 0
+    for _ in range(100):
+        old = choose_patterns(generator)
+        new = generator.choice([old[1:], old[::-1], choose_patterns(generator)])
+        if (patterns := unite_patterns(old, new)) is not None:
+            united_count += 1
+            assert list_matches(patterns) == list_matches(old) | list_matches(new)
+    assert united_count > 30

@@ -78,6 +78,17 @@ def compile_patterns(patterns: Iterable[str]) -> Matcher:
     return _create_matcher(rules)
 
 
+def unite_patterns(old: list[str], new: list[str]) -> list[str] | None:
+    """Return patterns that match exactly what `old` or `new` matches, or None if none are known."""
+    negations = [[p for p in patterns if p.startswith("!")] for patterns in (old, new)]
+    if not any(negations):
+        patterns = list(dict.fromkeys(old + new))
+        return patterns if len(patterns) <= MAX_PATTERN_COUNT else None
+    remaining = iter(old)
+    is_subsequence = all(pattern in remaining for pattern in new)
+    return old if is_subsequence and negations[0] == negations[1] else None
+
+
 def _parse_pattern(pattern: str) -> _Rule:
     text = pattern.encode(errors="surrogateescape")
     if len(text) > MAX_PATTERN_BYTES:

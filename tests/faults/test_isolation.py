@@ -6,6 +6,9 @@ from unittest import mock
 import pytest
 from pyroaring import BitMap64
 
+from fidsync.receiver.handlers import HANDLERS
+from fidsync.receiver.messages import FidPage, IncludedInodes, OrphanInodes, SelectInodes
+from fidsync.receiver.selection import select_inodes
 from fidsync.sender.coordinator.budget import LinkShare
 from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sender.state import SourceState
@@ -102,3 +105,91 @@ def test_excluded_file_with_unreadable_attributes_leaves_points_complete():
         # The checker does not model `fidsync exclude`, so it rejects exactly that point.
         for messages in simulation.find_violations().values():
             assert all(message.startswith(f"point {point.point_id} ") for message in messages)
+
+
+def slow_down_inclusion(simulation):
+    """Make the search for included files take a whole window for each."""
+
+    def select_first_inode(repository, request):
+        page = select_inodes(repository, request)
+        if not isinstance(request.selection, IncludedInodes) or len(page.fids) < 2:
+            return page
+        simulation.clock.advance_time(10)
+        return FidPage(page.fids[:1], page.fids[1])
+
+    return mock.patch.dict(HANDLERS, {SelectInodes: select_first_inode})
+
+
+def test_log_that_was_never_cleared_causes_no_repeated_reads():
+    with create_simulation(1, **OPTIONS) as simulation:
+        simulation.client.create_directory(get_path("directory"))
+        simulation.finish_replication()
+        simulation.client.execute_operation("chmod", get_path("directory"), value=1)
+        open_job(simulation, "file")
+        simulation.run_cycle()
+        simulation.source.idle_fids.add(get_fid(simulation, "directory"))
+        assert not any(
+            s.get_log_state("fidsync").consumer.position for s in simulation.source.shards
+        )
+        simulation.run_cycle()
+        assert not simulation.find_violations()
+
+
+@pytest.mark.parametrize("is_restart", [True, False])
+def test_lost_records_during_a_walk_cause_no_scan_of_either_site(is_restart):
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 4}) as simulation:
+        client = simulation.client
+        simulation.change_path_rules({"exclude": SHARED_DIRECTORIES[1:]})
+        simulation.finish_replication()
+        for depth in range(10):
+            client.create_directory(get_path("a" + "/a" * depth, 1))
+        complete_point_id = simulation.run_cycle().newest_point.point_id
+        client.execute_operation("rename", get_path("a", 1), get_path("a"))
+        assert simulation.run_cycle().position.walk.missing_fids
+        if is_restart:
+            simulation.source.shards[0].boot_id += "0"
+        else:
+            simulation.source.shards[0].deregister_consumer("fidsync")
+        with mock.patch.dict(HANDLERS, {SelectInodes: (handler := mock.Mock(wraps=select_inodes))}):
+            simulation.finish_replication()
+        expected = set() if is_restart else {OrphanInodes(complete_point_id)}
+        assert {call.args[1].selection for call in handler.mock_calls} == expected
+        assert not simulation.find_violations()
+
+
+@pytest.mark.parametrize("is_restart", [True, False])
+def test_unrecorded_deletion_in_an_unlisted_directory_leaves_no_orphan(is_restart):
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 4}) as simulation:
+        client = simulation.client
+        for depth in range(6):
+            client.create_directory(deepest_path := get_path("a" + "/a" * depth))
+        simulation.run_cycle()
+        client.execute_operation("create", f"{deepest_path}/file")
+        assert simulation.run_cycle().position.walk
+        client.execute_operation("unlink", f"{deepest_path}/file")  # Open, so not the last link.
+        if is_restart:
+            simulation.source.shards[0].boot_id += "0"
+        else:
+            for shard in simulation.source.shards:
+                shard.deregister_consumer("fidsync")
+        simulation.finish_replication()
+        assert not simulation.find_violations()
+
+
+def test_points_stay_complete_while_the_backup_is_searched_for_included_files():
+    with create_simulation(1, **OPTIONS) as simulation:
+        names, repository = ["a.tmp", "b.tmp"], simulation.open_repository()
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        for name in names:
+            write_blocks(simulation, name, data_seed=1, block_count=1)
+        simulation.finish_replication()
+        simulation.change_path_rules({"exclude": ["*.log"]})
+        with slow_down_inclusion(simulation):
+            point = simulation.run_cycle().last_point
+            assert (point.is_complete, point.exclude_patterns) == (True, ["*.tmp", "*.log"])
+            simulation.finish_replication()
+        with repository.open_point() as view:
+            assert view.point.exclude_patterns == ["*.log"]
+        # The checker expects the configured rules at once, as in a backup that one window searches.
+        [(promise, [message])] = simulation.find_violations().items()
+        assert message.startswith(f"point {point.point_id} has the rules"), promise

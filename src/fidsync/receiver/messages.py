@@ -223,7 +223,9 @@ class RecentInodes(msgspec.Struct, frozen=True, tag=True):
 
 
 class OrphanInodes(msgspec.Struct, frozen=True, tag=True):
-    """Those without a link."""
+    """Those without a link, among the ones that were written after this point."""
+
+    base_point_id: int
 
 
 class PendingInodes(msgspec.Struct, frozen=True, tag=True):

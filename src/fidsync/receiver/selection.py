@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import polars as pl
 from pyroaring import BitMap64
@@ -27,7 +27,6 @@ from fidsync.repository.format.tables import (
     PENDING,
     TABLES,
     PendingReason,
-    Table,
 )
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
@@ -47,8 +46,9 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
             return FidPage(_select_recent(repository, view, seconds), None)
         case messages.PendingInodes(directories):
             return FidPage(_select_pending(view, directories), None)
-        case messages.OrphanInodes():
-            page = _scan_fids(view, INODES, start_fid)
+        case messages.OrphanInodes(base_point_id):
+            pages = view.scan_changes(INODES, base_point_id, (start_fid,))
+            page = _collect_fids(pages, lambda rows: rows.remove("deleted"))
             linked_fids = to_bitmap(read_links(view, page.fids)["fid"]) | BitMap64([ROOT_FID])
             return FidPage(page.fids - linked_fids, page.next_fid)
         case messages.IncludedInodes(patterns):
@@ -113,8 +113,9 @@ def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage
     )
     if is_sufficient and all(damage.repaired_point_id for damage in view.manifest.damage):
         return FidPage(BitMap64(filter(None, (_resolve_path(view, p) for p in paths))), None)
-    page = _scan_fids(
-        view, INODES, start_fid, lambda rows: rows.filter(rows["data_version"].is_null())
+    page = _collect_fids(
+        view.scan_table(INODES, (start_fid,)),
+        lambda rows: rows.filter(rows["data_version"].is_null()),
     )
     linked_paths = LinkedPaths(functools.partial(read_links, view), page.fids)
     return FidPage(page.fids - linked_paths.select_excluded(patterns), page.next_fid)
@@ -137,7 +138,7 @@ def _select_damaged(view: View, damage: Damage, start_fid: int) -> FidPage:
         fids = BitMap64([ROOT_FID])
         if damage.table == PENDING.name and (position := view.manifest.position):
             tables, fids = {PENDING}, view.manifest.pending.files.fids | position.unread_fids
-        for page in (_scan_fids(view, table, start_fid) for table in tables):
+        for page in (_collect_fids(view.scan_table(table, (start_fid,))) for table in tables):
             fids |= page.fids
             last_fid = last_fid if page.next_fid is None else min(last_fid, page.next_fid - 1)
         if PARENTS in tables and not view.manifest.has_parent_index:
@@ -153,15 +154,13 @@ def _select_damaged(view: View, damage: Damage, start_fid: int) -> FidPage:
     return FidPage(fids, last_fid + 1 if last_fid < damage.last_fid else None)
 
 
-def _scan_fids(
-    view: View,
-    table: Table,
-    start_fid: int,
+def _collect_fids(
+    pages: Iterable[pl.DataFrame],
     filter_rows: Callable[[pl.DataFrame], pl.DataFrame] = lambda rows: rows,
 ) -> FidPage:
     """Return the first key column of a bounded number of rows."""
     fids, row_count = BitMap64(), 0
-    for rows in view.scan_table(table, (start_fid,)):
+    for rows in pages:
         fids |= to_bitmap(filter_rows(rows).to_series())
         if (row_count := row_count + len(rows)) >= _PAGE_FID_COUNT:
             return FidPage(fids, rows.item(-1, 0) + 1)

@@ -34,13 +34,14 @@ def open_job(manifest: Manifest, point_id: int, snapshot_name: str) -> Manifest:
         raise StalePlanError(
             f"no backfill job can open on point {point_id} in manifest {manifest.sequence}"
         )
+    assert manifest.position is not None
     job = Backfill(
         job_id=job_id,
         batch_id=job_id,
         point_id=point_id,
         snapshot_name=snapshot_name,
         unavailable_servers=last_point.unavailable_servers,
-        exclude_patterns=last_point.exclude_patterns,
+        exclude_patterns=manifest.position.applied_patterns,
         start_clock_ns=manifest.clock_ns,
     )
     return replace(manifest, backfill=job, pending=pending.open_job())

@@ -56,6 +56,13 @@ class Walk(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     visited_bytes: int = 0  # Of the data that the walk has sent or made pending.
 
 
+class Inclusion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A search of the backup for the files that a changed `paths.exclude` has included."""
+
+    exclude_patterns: list[str]  # The new ones, which windows already apply.
+    next_fid: int
+
+
 class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Everything that replication needs to resume after a published window."""
 
@@ -69,10 +76,19 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     unreadable_fids: BitMap64 = default_to_empty()
     unwalked_fids: BitMap64 = default_to_empty()  # Unreadable when a walk could have found them.
     unverified_fids: BitMap64 = default_to_empty()  # Unread, and affected by damage.
-    exclude_patterns: list[str] = []
+    # Records that were never cleared name these, so a change of their times is not logged.
+    uncleared_fids: BitMap64 = default_to_empty()
+    exclude_patterns: list[str] = []  # Those of the point. Only files that they match lack data.
+    inclusion: Inclusion | None = None
     resync_request_ids: list[str] = []  # Accepted, but possibly still among the controls.
     # By the key of a damaged object: the next FID to rebuild, or None once all are rebuilt.
     rebuild_cursors: dict[str, int | None] = {}
+    orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.
+
+    @property
+    def applied_patterns(self) -> list[str]:
+        """The `paths.exclude` of the last window."""
+        return (self.inclusion or self).exclude_patterns
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

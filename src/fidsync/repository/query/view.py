@@ -127,7 +127,9 @@ class View:
         )
         return _drop_tombstones(table.slice_range(page, start, None) for page in pages)
 
-    def scan_changes(self, table: Table, base_point_id: int) -> Iterator[pl.DataFrame]:
+    def scan_changes(
+        self, table: Table, base_point_id: int, start: Key | None = None
+    ) -> Iterator[pl.DataFrame]:
         """Yield the newest row, tombstones included, of each key written after `base_point_id`.
 
         The base must be a point of the same epoch that `manifest` retains. A tombstone need not
@@ -136,8 +138,12 @@ class View:
         """
         return self._scan_newest(
             table,
-            lambda bounds: bounds.max_point_id > base_point_id,
-            lambda rows: rows.filter(pl.col("point_id") > base_point_id),
+            lambda bounds: (
+                bounds.max_point_id > base_point_id and bounds.overlaps_range(start, None)
+            ),
+            lambda rows: table.slice_range(rows, start, None).filter(
+                pl.col("point_id") > base_point_id
+            ),
         )
 
     def _find_versions(self, table: Table, run: Run, key: Key) -> Iterator[pl.DataFrame]:

@@ -7,10 +7,10 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
-from fidsync.patterns import compile_patterns
-from fidsync.receiver.messages import IncludedInodes, PendingInodes, RecentInodes, ReplicationState
+from fidsync.receiver.messages import PendingInodes, RecentInodes, ReplicationState
 from fidsync.repository.format.position import ResumePosition, Walk
 from fidsync.sender.coordinator.budget import Budget
+from fidsync.sender.coordinator.inclusion import IncludedFiles, find_included_files
 from fidsync.sender.coordinator.migration import MigrationEffects, find_migration_effects
 from fidsync.sender.coordinator.rebuild import Rebuild, select_rebuild
 from fidsync.sender.coordinator.steps import InodeHints, WindowSteps
@@ -32,10 +32,12 @@ class Changes(NamedTuple):
     migration: MigrationEffects
     rebuild: Rebuild
     walk: Walk
+    included: IncludedFiles
     hints: InodeHints
     listed_directories: BitMap64  # Compared by listing. It can include other inodes.
     unread_fids: BitMap64  # Earlier windows could not read these inodes.
-    recheck_fids: BitMap64  # For the next window.
+    recheck_fids: BitMap64  # For the next window,
+    uncleared_fids: BitMap64  # as are these.
 
 
 def find_changes(
@@ -45,7 +47,7 @@ def find_changes(
     scan = steps.scan_logs()
     recheck_fids = scan.recheck_fids | plan.cut.open_fids | plan.excluded_fids
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
-    written_fids = scan.dirty_sets[0].written
+    written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
@@ -57,6 +59,8 @@ def find_changes(
             )
         unrecorded_fids = changed_fids | removed_fids  # The source lists no deleted inode.
         unrecorded_fids |= written_fids  # Nor the writes on a storage server that is down.
+        if base.walk:  # Not every deletion is in `removed`, and a walk's inode can lack an entry.
+            unrecorded_fids |= recorded_fids
     [dirty] = scan.dirty_sets
     migration = find_migration_effects(snapshot, dirty, base)
     rebuild, walk = select_rebuild(steps, state), get_walk(plan, base.walk if base else None)
@@ -64,21 +68,19 @@ def find_changes(
 
     compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
     compared_fids |= plan.cut.open_fids | plan.excluded_fids
-    unread_fids = BitMap64()
+    unread_fids, uncleared_fids = BitMap64(), BitMap64()
     if base:
         unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
         compared_fids |= base.recheck_fids | _select_retried(steps, base, snapshot, unread_fids)
         base_indexes = base.cut.align_indexes(plan.cut.shard_names)
         if any(map(int.__lt__, plan.cut.recheck_indexes, base_indexes)):
             # Pending data has prevented a log's first clear, so its older records still count.
-            recheck_fids |= base.recheck_fids
-        if plan.exclude_patterns != base.exclude_patterns and state.pending_file_count:
+            uncleared_fids = base.uncleared_fids | base.recheck_fids
+        compared_fids |= _select_changed(snapshot, base, base.uncleared_fids)
+        if plan.exclude_patterns != base.applied_patterns and state.pending_file_count:
             compared_fids |= steps.select_inodes(PendingInodes(BitMap64([ROOT_FID])))
-        if not compile_patterns(plan.exclude_patterns).includes_matches(
-            compile_patterns(base.exclude_patterns)
-        ):
-            included_fids = steps.select_inodes(IncludedInodes(plan.exclude_patterns))
-            walk = add_subtrees(walk, BitMap64(), included_fids)
+    included = find_included_files(steps, base, budget)
+    walk = add_subtrees(walk, BitMap64(), included.fids)
     fids = (dirty.fids | compared_fids) - (dirty.created & dirty.removed)
     # In these cases the backup can lack the data of a file that a record merely names.
     if not base or is_active(walk) or base.exclude_patterns or unread_fids or state.damage:
@@ -107,11 +109,19 @@ def find_changes(
         migration=migration,
         rebuild=rebuild,
         walk=walk,
+        included=included,
         hints=InodeHints(template, rebuild.has_lost_inodes),
         listed_directories=scan.flagged_directories | unrecorded_fids | rebuild.directories,
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
+        uncleared_fids=uncleared_fids - dirty.removed,
     )
+
+
+def _select_changed(snapshot: Snapshot, base: ResumePosition, fids: BitMap64) -> BitMap64:
+    """Return at least those of `fids` whose attributes differ from those at the base's cut."""
+    changed_fids = snapshot.list_changed_inodes(base.cut.unlogged_cursor) if fids else None
+    return fids if changed_fids is None else fids & changed_fids
 
 
 def _select_retried(

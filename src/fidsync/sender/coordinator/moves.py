@@ -18,11 +18,12 @@ def find_moved_subtrees(
     directories: BitMap64,
     walk: Walk,
     old_patterns: list[str],
+    new_patterns: list[str],
 ) -> tuple[BitMap64, BitMap64]:
     """Return those of the renamed `directories` to compare, and those that lack data.
 
     They have left a subtree that `walk` has not reached, or a path that excluded some of their
-    files.
+    files. The patterns are those of the base and of the new point.
     """
     if not directories or not (old_patterns or walk.subtree_fids):
         return BitMap64(), BitMap64()
@@ -39,14 +40,18 @@ def find_moved_subtrees(
 
     missing_fids = select_descendants(walk.subtree_fids & walk.missing_fids)
     if old_patterns:
-        old = match_directories(old_links, old_patterns)
         new_links = read_ancestor_links(snapshot.list_links, directories)
-        new = match_directories(new_links, steps.plan.exclude_patterns)
-        missing_fids |= BitMap64(
-            fid
-            for fid in directories - missing_fids
-            if fid in new and not new[fid].includes_matches(old[fid])
-        )
+        pattern_pairs = [(old_patterns, new_patterns)]
+        if (applied_patterns := steps.plan.exclude_patterns) != new_patterns:
+            # The search for included files skips what these excluded at the old path.
+            pattern_pairs.append((applied_patterns, applied_patterns))
+        for pair in pattern_pairs:
+            old, new = map(match_directories, (old_links, new_links), pair)
+            missing_fids |= BitMap64(
+                fid
+                for fid in directories - missing_fids
+                if fid in new and not new[fid].includes_matches(old[fid])
+            )
     return select_descendants(walk.subtree_fids), missing_fids
 
 

@@ -7,6 +7,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.receiver.messages import DamagedInodes, OrphanInodes, ReplicationState, SelectInodes
 from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PENDING
 from fidsync.sender.coordinator.steps import WindowSteps
 
@@ -20,6 +21,7 @@ class Rebuild(NamedTuple):
     unverified_range: tuple[int, int]  # at this offset and length.
     has_lost_inodes: bool
     cursors: dict[str, int | None]
+    orphan_base_point_id: int
 
 
 def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
@@ -37,10 +39,14 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
     # A walk copies a changed inode before it lists its directory. If records that were lost then
     # deleted that inode, no listing leads to it.
     start_fid = old_cursors.get(_ORPHAN_CURSOR_KEY)
-    if base and base.walk and (plan.starts_full_walk or plan.lists_changed_inodes):
-        start_fid = 0 if base.walk.missing_fids else start_fid
+    orphan_base_point_id = state.complete_point_id
+    if base and start_fid is not None:
+        orphan_base_point_id = base.orphan_base_point_id
+    if base and base.walk and base.walk.missing_fids and _may_lack_deletions(base, plan):
+        start_fid = 0
     if start_fid is not None:
-        page = steps.executor.call(SelectInodes(steps.plan_id, OrphanInodes(), start_fid))
+        orphans = OrphanInodes(orphan_base_point_id)
+        page = steps.executor.call(SelectInodes(steps.plan_id, orphans, start_fid))
         fids[INODES.name] |= page.fids
         cursors[_ORPHAN_CURSOR_KEY] = page.next_fid
 
@@ -52,7 +58,14 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
         unverified_range=_get_damaged_range([] if retried_fids else state.damage),
         has_lost_inodes=any(damage.table == INODES.name for damage in state.damage),
         cursors=cursors,
+        orphan_base_point_id=orphan_base_point_id,
     )
+
+
+def _may_lack_deletions(base: ResumePosition, plan: Plan) -> bool:
+    """A restarted shard loses a record only with its effect, so the name is there to be listed."""
+    has_gap = plan.start_indexes != base.cut.indexes or plan.cut.shard_names != base.cut.shard_names
+    return has_gap or bool(plan.walk_reason)
 
 
 def _get_damaged_range(all_damage: list[Damage]) -> tuple[int, int]:

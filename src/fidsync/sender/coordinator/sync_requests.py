@@ -73,7 +73,7 @@ class SyncRequests:
         """Call after each commit of a window or the end of a job, while their snapshots exist."""
         cut_name, is_resyncing = (
             position.cut.snapshot_name,
-            position.walk and position.walk.is_requested,
+            position.inclusion or (position.walk and position.walk.is_requested),
         )
         with self._condition:
             for entry in self._list_unanswered():

@@ -78,9 +78,12 @@ def replicate_window(
         unreadable_fids=inodes.unreadable_fids,
         unwalked_fids=unwalked_fids,
         unverified_fids=inodes.unread_fids & changes.rebuild.fids,
-        exclude_patterns=plan.exclude_patterns,
+        uncleared_fids=changes.uncleared_fids - inodes.absent_fids,
+        exclude_patterns=changes.included.point_patterns,
+        inclusion=changes.included.inclusion,
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
+        orphan_base_point_id=changes.rebuild.orphan_base_point_id,
     )
     return WindowResult(
         Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
@@ -122,7 +125,8 @@ def _copy_metadata(
             renamed_fids = directories - metadata.inodes.found_directories
     moved_fids = (directories & renamed_fids) - dirty.created
     old_patterns = state.position.exclude_patterns if state.position else []
-    walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, old_patterns))
+    patterns = old_patterns, changes.included.point_patterns
+    walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, *patterns))
     if state.pending_file_count:
         excluded_fids = find_excluded_pending(steps, snapshot, moved_fids)
         metadata = steps.compare_inodes(hints, metadata, excluded_fids)
