@@ -38,8 +38,8 @@ _JOB_ERRORS = (CorruptDataError, ObjectMissingError, SnapshotMissingError)
 class _RunningJob:
     job_id: int
     job: BackfillJob
+    start_time: float
     token: CancellationToken = dataclasses.field(default_factory=CancellationToken)
-    start_time: float = dataclasses.field(default_factory=time.monotonic)
     window_bytes: int = 0
     predecessor_bytes: int = 0  # Sent by the jobs that this one has replaced since `start_time`.
     may_advance: bool = True
@@ -74,7 +74,7 @@ class JobSupervisor:
         logger.info("backfill opened", extra={"job_id": job_id, "point_id": point_id})
         executor = self._create_executor(job_id, False)
         job = BackfillJob(executor, self._source, state, len(self._config.senders))
-        self._running = _RunningJob(job_id, job)
+        self._running = _RunningJob(job_id, job, time.monotonic())
         threading.Thread(target=self._run_job, args=[self._running], daemon=True).start()
         return state
 
