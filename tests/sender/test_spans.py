@@ -43,7 +43,7 @@ def compute_spans(files, is_tracked=True):
     )
     rows = [(fid, size, base_size, 1) for fid, (size, base_size, _, _) in enumerate(files)]
     frame = pl.DataFrame(rows, FILE_SCHEMA, orient="row")
-    return list_spans(snapshot, TASK, frame, RANGE_SCHEMA.to_frame(), BitMap64())
+    return list_spans(snapshot, TASK, frame, BitMap64())
 
 
 def partition_spans(spans, task_bytes, priority_fids=()):

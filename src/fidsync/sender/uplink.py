@@ -1,8 +1,10 @@
 """A sender's connection to the backup site."""
 
+import contextvars
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
@@ -13,6 +15,7 @@ from fidsync.rpc.cancellation import check_cancellation
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import Ping, ReplyT, Request
+from fidsync.sender.tasks.context import T, call_inline
 
 _OUTAGE_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.05
@@ -20,6 +23,7 @@ _ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
 _MAX_PACK_BYTES = 12 << 20  # malloc maps larger buffers afresh, which costs a fifth of the rate.
 _TARGET_UPLOAD_SECONDS = 0.5
 _MAX_UNPAID_SECONDS = 0.2
+_MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for others.
 
 
 class Uplink:
@@ -48,6 +52,7 @@ class Uplink:
         self._pacing_lock = threading.Lock()
         self._counter_lock = threading.Lock()
         self._unpaid_bytes = 0
+        self._threads = ThreadPoolExecutor(_MAX_THREAD_COUNT)
 
     @property
     def is_fast(self) -> bool:
@@ -55,6 +60,12 @@ class Uplink:
 
     def read_clock(self) -> float:
         return time.monotonic()
+
+    def submit(self, function: Callable[[], T]) -> Future[T]:
+        # On a slow link, more uploads at once would only delay the metadata behind them.
+        if self.pack_bytes == BLOCK_BYTES or self.max_bytes_per_second:
+            return call_inline(function)
+        return self._threads.submit(contextvars.copy_context().run, function)
 
     def probe_backup(self) -> None:
         self.receivers.call(Ping())

@@ -134,8 +134,8 @@ def order_job_rows_before_window_rows():  # 8
 
 
 def omit_pending_holes():  # 9
-    def list_spans(original, snapshot, task, files, unchanged, pending_fids):
-        spans = original(snapshot, task, files, unchanged, pending_fids)
+    def list_spans(original, snapshot, task, files, pending_fids):
+        spans = original(snapshot, task, files, pending_fids)
         return spans.filter(pl.col("has_data") | ~pl.col("fid").is_in(list(pending_fids)))
 
     return patch_function(inodes, "list_spans", list_spans)

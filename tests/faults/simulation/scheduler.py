@@ -6,7 +6,7 @@ import threading
 from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
 from fidsync.receiver.messages import PutObject
 from fidsync.repository.store.base import compute_checksum
-from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.handlers import HANDLERS as SENDER_HANDLERS
 
 RUNNING_TASK_COUNT = 3
@@ -110,6 +110,9 @@ class LocalExecutor:
 
     def read_clock(self):
         return self._clock.read_seconds()
+
+    def submit(self, function):
+        return call_inline(function)
 
     def run_tasks(self, tasks):
         tasks, running = iter(tasks), []

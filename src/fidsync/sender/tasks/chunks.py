@@ -52,24 +52,29 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     unavailable_fids = context.snapshot.select_unavailable(to_bitmap(spans["fid"]))
     all_chunks = split_ranges(spans.filter("has_data"), BLOCK_BYTES)
     chunks = all_chunks.filter(~is_in_bitmap(unavailable_fids))
-    predecessors = task.predecessors | _find_originals(context, chunks)
-    stored_ranges = _hash_stored_ranges(context, chunks, predecessors)
-
+    lookup = context.start_call(
+        lambda: _hash_stored_ranges(
+            context, chunks, task.predecessors | _find_originals(context, chunks)
+        )
+    )
     unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
     gaps = [spans.filter(~pl.col("has_data"))[RANGE_SCHEMA.names()]]
-    for batch in context.split_batches(chunks, deadline):
+
+    def copy_batch(batch: pl.DataFrame) -> None:
         read_chunks = functools.partial(_read_chunks, context, batch)
         (batch, data), failed_fids = read_readable_files(
             to_bitmap(batch["fid"]) - unreadable_fids, read_chunks
         )
-        unreadable_fids |= failed_fids
+        unreadable_fids.update(failed_fids)
+        stored_ranges = lookup.result()
         ranges = batch[RANGE_SCHEMA.names()]
         with contextlib.suppress(UploadTimeoutError):
             rows, shared_holes = _send_chunks(context, ranges, data, stored_ranges, deadline)
-            added += rows
-            gaps += shared_holes
+            added.extend(rows)
+            gaps.extend(shared_holes)
             copied.append(batch)
 
+    context.map_batches(copy_batch, chunks, deadline)
     remaining, holes = spans.clear(), pl.concat(gaps)
     if sum(map(len, copied)) < len(all_chunks):
         blocks = align_ranges(subtract_ranges(all_chunks, pl.concat(copied)), BLOCK_BYTES)

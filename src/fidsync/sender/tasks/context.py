@@ -1,14 +1,17 @@
 """One execution of a task on a sender: its view of both sites, and its outputs."""
 
+import functools
 import threading
 from collections.abc import Callable, Iterator
-from typing import Protocol, TypeVar
+from concurrent.futures import Future
+from typing import ParamSpec, Protocol, TypeVar
 
 import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.receiver.tasks import TaskOutput, WindowId
@@ -25,10 +28,13 @@ from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Source
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 # A pack is sized for half a second, but the link can slow down while it is sent.
 _UPLOAD_GRACE_SECONDS = 4.0
+_CONCURRENT_BATCH_COUNT = 2  # One is read while the other is uploaded.
+_MIN_PIPELINED_BATCH_BYTES = 4 << 20
 
 
 class UploadTimeoutError(FidsyncError):
@@ -48,13 +54,25 @@ class Backup(Protocol):
     def read_clock(self) -> float: ...
 
 
+class ConcurrentBackup(Backup, Protocol):
+    def submit(self, function: Callable[[], T]) -> Future[T]:
+        """Call `function` in another thread, or at once if the link is the bottleneck."""
+
+
 class TaskContext(TaskOutput):
-    def __init__(self, window: WindowId, source: Source, consumer: str, backup: Backup) -> None:
+    def __init__(
+        self, window: WindowId, source: Source, consumer: str, backup: ConcurrentBackup
+    ) -> None:
         super().__init__(window, self._upload_object)
         self.source = source
         self.consumer = consumer
         self.snapshot = source.open_snapshot(window.snapshot_name, window.unavailable_servers)
         self.backup = backup
+        self._counter_lock = threading.Lock()
+
+    def start_call(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        """A task mostly waits for servers, so it overlaps the calls that are independent."""
+        return self.backup.submit(functools.partial(function, *args, **kwargs))
 
     def read_data(self, ranges: pl.DataFrame) -> memoryview:
         data = self.snapshot.read_data(ranges[RANGE_SCHEMA.names()])
@@ -62,7 +80,23 @@ class TaskContext(TaskOutput):
             raise CorruptDataError(f"source returned {len(data)} bytes, expected {expected_length}")
         return memoryview(data)
 
-    def split_batches(self, chunks: pl.DataFrame, deadline: float) -> Iterator[pl.DataFrame]:
+    def map_batches(
+        self, function: Callable[[pl.DataFrame], T], chunks: pl.DataFrame, deadline: float
+    ) -> list[T]:
+        """Apply `function` to each batch of `split_batches`, and to several at a time."""
+        max_bytes = int(chunks["length"].sum()) // (3 * _CONCURRENT_BATCH_COUNT)
+        calls: list[Future[T]] = []
+        for batch in self.split_batches(
+            chunks, deadline, max(max_bytes, _MIN_PIPELINED_BATCH_BYTES)
+        ):
+            calls.append(self.start_call(function, batch))
+            if len(calls) >= _CONCURRENT_BATCH_COUNT:
+                calls[-_CONCURRENT_BATCH_COUNT].result()
+        return [call.result() for call in calls]
+
+    def split_batches(
+        self, chunks: pl.DataFrame, deadline: float, max_bytes: int = MAX_FILE_BYTES
+    ) -> Iterator[pl.DataFrame]:
         """Yield about one pack of `chunks` at a time, and no second one after `deadline`.
 
         The chunks of one block are in one batch, so a block is copied or deferred as a whole.
@@ -74,7 +108,8 @@ class TaskContext(TaskOutput):
         starts = np.maximum.accumulate(starts)
         index = 0
         while index < len(chunks) and (index == 0 or self.backup.read_clock() < deadline):
-            end_index = int(starts.searchsorted(starts[index] + self.backup.pack_bytes))
+            batch_bytes = min(self.backup.pack_bytes, max_bytes)
+            end_index = int(starts.searchsorted(starts[index] + batch_bytes))
             yield chunks[index:end_index]
             index = end_index
 
@@ -95,12 +130,20 @@ class TaskContext(TaskOutput):
             raise UploadTimeoutError(f"pack {key} was not stored within {seconds:.1f} s") from None
         finally:
             timer.cancel()
-        self.counters["data_bytes"] += len(data)
+        with self._counter_lock:
+            self.counters["data_bytes"] += len(data)
         return chunks.hstack(locations)
 
     def _upload_object(self, key: str, data: bytes) -> None:
         self.backup.put_object(key, data)
-        self.counters["sent_bytes"] += len(data)
+        with self._counter_lock:
+            self.counters["sent_bytes"] += len(data)
+
+
+def call_inline(function: Callable[[], T]) -> Future[T]:
+    future = Future[T]()
+    future.set_result(function())
+    return future
 
 
 def read_readable_files(fids: BitMap64, read_files: Callable[[BitMap64], T]) -> tuple[T, BitMap64]:

@@ -47,7 +47,8 @@ def hash_tails(context: TaskContext, files: pl.DataFrame) -> tuple[pl.DataFrame,
     tails = pl.concat([old_tails, new_tails]).filter(pl.col("length") > 0)
     old_hashes = dict(grown["fid", "tail_hash_base"].rows())
     new_hashes, unchanged = {}, []
-    for batch in context.split_batches(tails, math.inf):
+
+    def hash_batch(batch: pl.DataFrame) -> None:
         with contextlib.suppress(UnreadableFileError):
             data = context.read_data(batch)
             for fid, offset, length, prefix_length, is_new in batch.iter_rows():
@@ -57,6 +58,8 @@ def hash_tails(context: TaskContext, files: pl.DataFrame) -> tuple[pl.DataFrame,
                 if is_new:
                     new_hashes[fid] = hasher.update(data[prefix_length:length]).digest(HASH_BYTES)
                 data = data[length:]
+
+    context.map_batches(hash_batch, tails, math.inf)
     column = pl.Series("tail_hash", [new_hashes.get(fid) for fid in files["fid"]], pl.Binary)
     return files.with_columns(column), pl.DataFrame(unchanged, RANGE_SCHEMA, orient="row")
 

@@ -24,7 +24,7 @@ from fidsync.sender.tasks.actions import (
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
 from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
-from fidsync.sender.tasks.spans import list_spans
+from fidsync.sender.tasks.spans import list_spans, subtract_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
 
@@ -87,32 +87,31 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     emptied_fids = deleted_fids | select_fids(changed, has_action(Action.DROP_DATA))
     emptied_fids -= new_fids - task.damaged_fids
     small_files = changed.filter(has_action(Action.REPLACE_DATA))
-    replaced_count = _replace_files(context, small_files, emptied_fids, task.max_data_seconds)
-
-    files = pl.concat(
-        [changed.filter(has_action(Action.COPY_RANGES)), small_files[replaced_count:]]
+    replacement = context.start_call(
+        _replace_files, context, small_files, emptied_fids, task.max_data_seconds
     )
-    keeps_data = has_action(Action.KEEP_DATA)
-    changed = changed.with_columns(
+
+    copies_ranges, keeps_data = has_action(Action.COPY_RANGES), has_action(Action.KEEP_DATA)
+    files, spans = changed.filter(copies_ranges), []
+    if len(files):
+        files, file_spans = _inspect_files(context, task, files, reply.pending_fids)
+        spans.append(file_spans)
+    others = changed.filter(~copies_ranges).with_columns(
         tail_hash=pl.when(keeps_data).then("tail_hash_base"), fingerprint="fingerprint_base"
     )
-    encoded_spans = []
-    if len(files):
-        files, unchanged_tails = hash_tails(context, files)
-        # A small file that was deferred has not been looked up, so its old size is unknown.
-        unsized_fids = to_bitmap(small_files[replaced_count:]["fid"]) - new_fids
+    indexing = context.start_call(_index_contents, context, files)
+    context.write_rows(INODES, others, files, _create_tombstones(deleted_fids))
+    context.counters["inode_count"] += len(changed) + len(deleted_fids)
+    indexing.result()
+    if len(deferred_files := small_files[replacement.result() :]):
+        # They have not been looked up, so their old sizes are unknown.
+        unsized_fids = to_bitmap(deferred_files["fid"]) - new_fids
         task = replace(task, damaged_fids=task.damaged_fids | unsized_fids)
-        spans = list_spans(context.snapshot, task, files, unchanged_tails, reply.pending_fids)
-        files = update_fingerprints(context, files, spans)
-        _index_contents(context, files)
-        changed = changed.join(files, on="fid", how="anti")
-        encoded_spans.append(encode_frame(spans))
-    context.write_rows(INODES, changed, files, _create_tombstones(deleted_fids))
-    context.counters["inode_count"] += len(changed) + len(files) + len(deleted_fids)
+        spans.append(list_spans(context.snapshot, task, deferred_files, reply.pending_fids))
     # A file that is verified from its start has new spans for all its bytes.
     rewritten_fids = BitMap64() if task.unverified_range[0] else task.unverified_fids
     return InodeResult(
-        spans=encoded_spans,
+        spans=list(map(encode_frame, spans)),
         directories=directories,
         found_directories=found_directories,
         absent_fids=absent_fids,
@@ -122,6 +121,17 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         obsolete_fids=(emptied_fids & reply.pending_fids) | rewritten_fids,
         priority_fids=priority_fids,
     )
+
+
+def _inspect_files(
+    context: TaskContext, task: InodeTask, files: pl.DataFrame, pending_fids: BitMap64
+) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Return `files` with their `tail_hash` and `fingerprint`, and their spans."""
+    listing = context.start_call(list_spans, context.snapshot, task, files, pending_fids)
+    files, unchanged_tails = hash_tails(context, files)
+    is_trusted = ~is_in_bitmap(task.damaged_fids | task.unverified_fids)
+    spans = subtract_spans(listing.result(), unchanged_tails.filter(is_trusted))
+    return update_fingerprints(context, files, spans), spans
 
 
 def _apply_path_rules(
@@ -160,6 +170,8 @@ def _replace_files(
 
 
 def _index_contents(context: TaskContext, files: pl.DataFrame) -> None:
+    if files.is_empty():
+        return
     files = files.filter(pl.col("fingerprint").ne_missing(pl.col("fingerprint_base")))
     outdated = files.select("fid", fingerprint="fingerprint_base", deleted=True)
     context.write_rows(CONTENTS, files["fid", "fingerprint"].drop_nulls(), outdated.drop_nulls())

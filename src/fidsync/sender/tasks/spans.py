@@ -4,7 +4,13 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_bitmap
-from fidsync.changelog.ranges import END, MAX_FILE_BYTES, overlay_ranges
+from fidsync.changelog.ranges import (
+    END,
+    MAX_FILE_BYTES,
+    clip_ranges,
+    overlay_ranges,
+    subtract_ranges,
+)
 from fidsync.repository.format.tables import PENDING
 from fidsync.sender.tasks.context import read_readable_files
 from fidsync.sender.tasks.messages import InodeTask
@@ -28,13 +34,11 @@ def list_spans(
     snapshot: Snapshot,
     task: InodeTask,
     files: pl.DataFrame,
-    unchanged: pl.DataFrame,
     pending_fids: BitMap64,
 ) -> pl.DataFrame:
     """Return the possibly changed ranges of `files`, split where data and holes meet.
 
-    `files` has the columns `fid`, `size`, `size_base` and `data_version_base`. The `unchanged`
-    ranges are known to be as they were at the base.
+    `files` has the columns `fid`, `size`, `size_base` and `data_version_base`.
     """
     size, base_size = pl.col("size"), pl.col("size_base").fill_null(0)
     is_tracked = pl.col("data_version_base").is_not_null()
@@ -57,7 +61,6 @@ def list_spans(
     extents = pl.concat([extents, unreadable_files.select("fid", offset=size * 0, length=size)])
     overlay = overlay_ranges(
         is_changed=pl.concat(changes),
-        is_unchanged=unchanged.filter(~is_in_bitmap(task.damaged_fids)),
         is_damaged=unverified_files.select("fid").with_columns(offset=offset, length=length),
         has_data=clip_to_sizes(extents, files, "size"),
     )
@@ -65,7 +68,7 @@ def list_spans(
     hole_end = pl.min_horizontal(END, "old_end")
     return (
         overlay.lazy()
-        .filter((pl.col("is_changed") & ~pl.col("is_unchanged")) | pl.col("is_damaged"))
+        .filter(pl.col("is_changed") | pl.col("is_damaged"))
         .join(
             files.lazy().select("fid", file_size=size, old_end=old_end, stored_size=stored_size),
             on="fid",
@@ -79,6 +82,12 @@ def list_spans(
         .select(SPAN_SCHEMA.names())
         .collect()
     )
+
+
+def subtract_spans(spans: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
+    if ranges.is_empty():
+        return spans
+    return clip_ranges(spans, subtract_ranges(spans, ranges))[SPAN_SCHEMA.names()]
 
 
 def clip_to_sizes(ranges: pl.DataFrame, files: pl.DataFrame, size_column: str) -> pl.DataFrame:
