@@ -9,6 +9,7 @@ from pyroaring import BitMap64
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.messages import FidPage, IncludedInodes, OrphanInodes, SelectInodes
 from fidsync.receiver.selection import select_inodes
+from fidsync.repository.format.tables import PARENTS
 from fidsync.sender.coordinator.budget import LinkShare
 from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sender.state import SourceState
@@ -193,3 +194,19 @@ def test_points_stay_complete_while_the_backup_is_searched_for_included_files():
         # The checker expects the configured rules at once, as in a backup that one window searches.
         [(promise, [message])] = simulation.find_violations().items()
         assert message.startswith(f"point {point.point_id} has the rules"), promise
+
+
+def test_lost_entry_of_a_deleted_file_leaves_no_parents_row(simulation):
+    simulation.finish_replication()
+    for name in ("kept", "deleted"):
+        simulation.client.create_directory(get_path(name))
+    fids = [get_fid(simulation, name) for name in ("kept", "deleted")]
+    manifest, repository = simulation.run_cycle(), simulation.open_repository()
+    for run in repository.catalog.list_runs(manifest):
+        if run.table == "entries" and run.min_point_id == manifest.last_point_id:
+            simulation.damager.destroy_object(run.object_key, has_idle_files=False)
+    simulation.client.execute_operation("rmdir", get_path("deleted"))
+    simulation.finish_replication()
+    simulation.scrub_repository()
+    with repository.open_point() as view:
+        assert view.read_rows(PARENTS, BitMap64(fids))["fid"].to_list() == fids[:1]

@@ -5,11 +5,15 @@ row is lost. Each step then converts all stored versions of a range of `entries`
 runs together with a cursor. Windows add their own rows meanwhile; a duplicate is harmless.
 """
 
+import functools
 import logging
+import threading
 
 import polars as pl
 from msgspec.structs import replace
 
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
 from fidsync.repository.format.runs import ROW_GROUP_ROWS, Run, RunWriter
 from fidsync.repository.format.tables import ENTRIES, PARENTS, Key
@@ -21,11 +25,13 @@ from fidsync.repository.maintenance.compaction import (
     renew_claim,
 )
 from fidsync.repository.query.scanner import sort_versions
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import put_redundant
 
 _CLAIM_KEYS = frozenset([PARENTS.name])  # No run has this key.
+_TOMBSTONES_PER_COMMIT = 1000  # Their lookups must fit between two other commits.
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +69,42 @@ def extend_parent_index(repository: Repository, node_index: int | None) -> bool:
     if repository.chain.commit(commit_step).has_parent_index:
         logger.info("parent index rebuilt")
     return True
+
+
+def delete_stale_links(repository: Repository, damage: Damage, stop: threading.Event) -> None:
+    """Delete the `parents` rows whose entries were lost with `damage`, and not rebuilt.
+
+    No window has seen those entries, so none has written their tombstones.
+    """
+
+    def select_stale(view: View, links: pl.DataFrame) -> pl.DataFrame:
+        return links.join(view.lookup_entries(links), on=PARENTS.key_columns, how="anti")
+
+    def add_tombstones(links: pl.DataFrame, manifest: Manifest) -> Manifest:
+        point_id = manifest.last_point_id
+        is_damaged = any(item.affects_point(manifest.epoch, point_id) for item in manifest.damage)
+        if is_damaged or manifest.epoch != damage.epoch or not manifest.has_parent_index:
+            return manifest
+        # A window can have restored a link since the scan.
+        if (links := select_stale(repository.open_view(manifest, point_id), links)).is_empty():
+            return manifest
+        rows = PARENTS.conform_rows(links.with_columns(point_id=point_id, deleted=True))
+        run = _store_run(repository, manifest, manifest.sequence + 1, manifest.epoch, rows)
+        return repository.catalog.add_runs(manifest, [run], manifest.sequence + 1)
+
+    def finish_damage(manifest: Manifest) -> Manifest:
+        records = [replace(d, is_final=True) if d == damage else d for d in manifest.damage]
+        return replace(manifest, damage=records)
+
+    with repository.open_point() as view:
+        for page in view.scan_table(PARENTS):
+            if stop.is_set():
+                return
+            directories = damage.select_fids(to_bitmap(page["parent_fid"]))
+            stale = select_stale(view, page.filter(is_in_bitmap(directories, "parent_fid")))
+            for batch in stale.iter_slices(_TOMBSTONES_PER_COMMIT):
+                repository.chain.commit(functools.partial(add_tombstones, batch))
+    repository.chain.commit(finish_damage)
 
 
 def _claim_step(repository: Repository, node_index: int | None) -> Manifest | None:
@@ -127,12 +169,18 @@ def _convert_range(repository: Repository, base: Manifest) -> tuple[list[Run], K
         rows = rows.vstack(_convert_versions(versions))
     if rows.is_empty():
         return [], cursor
+    return [_store_run(repository, base, base.sequence, epoch, rows)], cursor
+
+
+def _store_run(
+    repository: Repository, base: Manifest, writer_id: int, epoch: int, rows: pl.DataFrame
+) -> Run:
     writer = RunWriter(PARENTS)
     for batch in sort_versions(PARENTS, rows).iter_slices(8 * ROW_GROUP_ROWS):
         writer.write_rows(batch)
-    run, data = writer.finish_run(generate_key(base.sequence, f"{PARENTS.name}.parquet"))
+    run, data = writer.finish_run(generate_key(writer_id, f"{PARENTS.name}.parquet"))
     put_redundant(repository.store, run.object_key, data)
-    return [replace(run, epoch=epoch, clock_ns=base.clock_ns)], cursor
+    return replace(run, epoch=epoch, clock_ns=base.clock_ns)
 
 
 def _convert_versions(versions: pl.DataFrame) -> pl.DataFrame:

@@ -18,8 +18,9 @@ import polars as pl
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import Manifest, find_data_keys
-from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.format.tables import CHUNKS, ENTRIES
 from fidsync.repository.maintenance.copies import record_losses, repair_manifests, repair_objects
+from fidsync.repository.maintenance.parent_index import delete_stale_links
 from fidsync.repository.maintenance.repair import record_damaged_packs, repair_older_points
 from fidsync.repository.maintenance.reports import report_damage, take_reports
 from fidsync.repository.query.damaged_chunks import (
@@ -184,6 +185,8 @@ class Scrub:
             if damage.pack_hashes and is_repaired and not damage.is_final:
                 # The last point can need a chunk that was damaged after the record was made.
                 self._add_suspect_packs(repair_older_points(self._repository, damage, self._stop))
+            elif damage.table == ENTRIES.name and is_repaired and not damage.is_final:
+                delete_stale_links(self._repository, damage, self._stop)
 
     def _continue_pass(self) -> None:
 
