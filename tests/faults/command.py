@@ -16,6 +16,8 @@ import msgspec
 
 import fidsync
 from fidsync.cli.main import main as run_fidsync
+from fidsync.recovery.failback.index import CopyIndex
+from fidsync.recovery.failback.writer import WriterClient
 from fidsync.repository.store.s3 import S3Store
 from fidsync.rpc.client import Client, PendingCall
 from tests.faults.wrapping import wrap_function
@@ -30,6 +32,8 @@ WRAPPED_FUNCTIONS = {
     os: ["fsync", "fdatasync", "pwrite"],
     Client: ["send_request"],
     PendingCall: ["receive_reply"],
+    WriterClient: ["execute_operations"],  # It sends its requests from other threads.
+    CopyIndex: ["commit_copies", "commit_differences", "mark_differences_written"],
     S3Store: ["put", "create", "delete"],
 }
 

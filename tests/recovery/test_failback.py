@@ -1,25 +1,42 @@
 import contextlib
+import io
+import json
 import os
 import random
-from types import SimpleNamespace
+import re
+from unittest import mock
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from typer.testing import CliRunner
 
+from fidsync.cli.main import create_app
+from fidsync.cluster.topology import ClusterOptions
 from fidsync.errors import FidsyncError
-from fidsync.recovery.export import read_directory
-from fidsync.recovery.failback import FailbackError, check_entry_count, fill_source
-from fidsync.recovery.progress import ignore_progress
+from fidsync.recovery.failback import content
+from fidsync.recovery.failback import tree as backup_tree
+from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
-from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client.pool import ClientPool
-from fidsync.source.factory import open_source
-from fidsync.source.simulator import writer as simulator_writer
-from fidsync.source.simulator.writer import SimulatorWriter
-from tests.support.trees import assert_restored_tree_equal, assert_trees_equal, read_source_tree
+from fidsync.source.operations import Write
+from fidsync.source.simulator.writer import SimulatorExecutor
+from tests.support.failback import check_failback
+from tests.support.trees import (
+    assert_restored_tree_equal,
+    assert_trees_equal,
+    read_source_tree,
+    read_tree,
+)
 from tests.support.waiting import wait_until
+
+
+@pytest.fixture(autouse=True)
+def isolate_index(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.setattr(backup_tree, "TIMESTAMP_MARGIN_NS", 10**8)
 
 
 @pytest.fixture
@@ -48,100 +65,168 @@ def tree(tmp_path):
     return root
 
 
-def fill_cluster(cluster, entries):
-    config, manifest = cluster.config, Manifest(repository_id="test")
-    with (
-        contextlib.closing(open_source(config)) as source,
-        SimulatorClient(config) as client,
-        ClientPool(config, 2) as pool,
-    ):
-        fill_source(manifest, source, SimulatorWriter(client, pool), entries, ignore_progress)
+def run_failback(cluster, *options):
+    """Run the command in this process, and return its JSON."""
+    arguments = ["failback", "-c", *map(str, [cluster.config_path, *options]), "--json"]
+    return json.loads(
+        CliRunner().invoke(create_app(arguments), arguments, catch_exceptions=False).stdout
+    )
 
 
-def test_a_tree_far_smaller_than_the_last_point_is_refused(tree):
-    check_entry_count(read_directory(tree), SimpleNamespace(point_id=7, entry_count=20))
-    with pytest.raises(FailbackError, match="16 entries, but point 7 has 3,000"):
-        check_entry_count(read_directory(tree), SimpleNamespace(point_id=7, entry_count=3000))
-
-
-def test_allow_smaller_accepts_the_refused_tree(create_cluster, model, tmp_path):
+@pytest.fixture
+def empty_cluster(create_cluster, model):
     model.publish()
     model.repository.promote_backup()
-    cluster = create_cluster(
-        shards=1, storage_nodes=1, senders=0, receivers=0, repository=model.repository.store.url
-    )
-    (tmp_path / "empty").mkdir()
-    arguments = "failback", "--from", tmp_path / "empty"
-    assert "--allow-smaller" in cluster.run(*arguments, expected_exit_code=1).stderr
-    assert cluster.run_json(*arguments, "--allow-smaller")["epoch"] == 2
-    assert_trees_equal(read_source_tree(cluster.config), tmp_path / "empty")
+    url = model.repository.store.url
+    return create_cluster(shards=1, storage_nodes=1, senders=0, receivers=0, repository=url)
 
 
-def test_only_an_interrupted_copy_is_replaced(create_cluster, tree):
-    def read_while_deleting():
-        for entry in read_directory(tree):
-            yield entry
-            if entry.path == b"run/large":
-                (tree / "empty").unlink()
+@pytest.fixture
+def intercept_batches(monkeypatch):
+    """Return a context manager that calls a function after each batch of operations."""
 
-    cluster = create_cluster(senders=0, receivers=0)
-    with pytest.raises(FidsyncError, match="changed while it was read"):
-        fill_cluster(cluster, read_while_deleting())
-    assert read_source_tree(cluster.config)[b"."]["mode"] & 0o777 == 0o700
+    @contextlib.contextmanager
+    def intercept_batches(function, original=SimulatorExecutor.execute_operations):
+        def execute_operations(executor, batch):
+            results = original(executor, batch)
+            function(batch)
+            return results
 
-    fill_cluster(cluster, read_directory(tree))
-    with pytest.raises(FailbackError, match="not empty"):
-        fill_cluster(cluster, read_directory(tree / "run"))
-    assert_trees_equal(read_source_tree(cluster.config), tree)
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatorExecutor, "execute_operations", execute_operations)
+            yield
 
-
-def test_worker_processes_copy_files_and_report_failures(create_cluster, tree, monkeypatch):
-    monkeypatch.setattr(simulator_writer, "MAX_BATCH_FILE_COUNT", 1)
-    cluster = create_cluster(senders=0, receivers=0)
-    invalid_entries = (
-        entry._replace(xattrs={b"unknown.name": b""}) if entry.path == b"empty" else entry
-        for entry in read_directory(tree)
-    )
-    with pytest.raises(FidsyncError, match="cannot copy /empty"):
-        fill_cluster(cluster, invalid_entries)
-    fill_cluster(cluster, read_directory(tree))
-    assert_trees_equal(read_source_tree(cluster.config), tree)
+    return intercept_batches
 
 
-def test_failback_from_a_point_fences_the_old_primary(create_cluster, tree, tmp_path):
-    old = create_cluster()
+def test_an_interrupted_copy_continues(empty_cluster, tree, intercept_batches):
+    def interrupt_after_write(batch):
+        if isinstance(batch[0], Write):
+            raise FidsyncError("interrupted")
+
+    with pytest.raises(FidsyncError, match="--allow-smaller"):
+        run_failback(empty_cluster, "--from", tree / "run/empty")
+    with SimulatorClient(empty_cluster.config) as client:
+        client.write_file("/foreign", b"")
+        with pytest.raises(FidsyncError, match="not empty"):
+            run_failback(empty_cluster, "--from", tree)
+        client.unlink("/foreign")
+    run_failback(empty_cluster, "--from", tree / "run/empty", "--allow-smaller", "--pre-copy")
+    assert_trees_equal(read_source_tree(empty_cluster.config), tree / "run/empty")
+
+    with intercept_batches(interrupt_after_write), pytest.raises(FidsyncError, match="interrupted"):
+        run_failback(empty_cluster, "--from", tree)
+    with pytest.raises(FidsyncError, match="unfinished copy"):
+        run_failback(empty_cluster, "--no-copy")
+    report = run_failback(empty_cluster, "--from", tree, "--pre-copy")
+    assert report["sent_bytes"] < 5000 and not report["is_complete"]
+    with (
+        intercept_batches(lambda _: (tree / "empty").unlink(missing_ok=True)),
+        pytest.raises(FidsyncError, match="changed while it was read"),
+    ):
+        run_failback(empty_cluster, "--from", tree)
+    assert run_failback(empty_cluster, "--from", tree)["epoch"] == 2
+    assert_trees_equal(read_source_tree(empty_cluster.config), tree)
+
+
+def test_a_file_that_a_client_modifies_during_a_pass_is_kept(
+    empty_cluster, tmp_path, intercept_batches
+):
+    (live := tmp_path / "live").mkdir()
+    (live / "log").write_bytes(b"first line")
+    run_failback(empty_cluster, "--from", live, "--pre-copy")
+    (live / "log").write_bytes(b"backup site")
+    with (
+        SimulatorClient(empty_cluster.config) as client,
+        intercept_batches(lambda _: client.write_file("/log", b"primary site")),
+        pytest.raises(FidsyncError, match="another client has modified it"),
+    ):
+        run_failback(empty_cluster, "--from", live)
+    fields = read_source_tree(empty_cluster.config)[b"log"]
+    run_failback(empty_cluster, "--from", live)
+    check_failback(empty_cluster.config, read_tree(live), [(b"log", fields)])
+
+
+@given(*[st.lists(st.sampled_from([b"\0" * 5, b"\0", b"ab", b"c"])).map(b"".join)] * 2)
+def test_writes_turn_any_content_into_any_other(old, new):
+    with mock.patch.object(content, "HASHED_BLOCK_BYTES", 4):
+        blocks = [(offset, old[offset : offset + 4]) for offset in range(0, len(old), 4)]
+        hashes = [(offset, len(data), hash_block(data)) for offset, data in blocks if any(data)]
+        extents = ((match.start(), match[0]) for match in re.finditer(b"[^\0]{1,6}", new))
+        file = io.BytesIO(old)
+        for write in content.list_writes(1, len(new), extents, hashes):
+            for offset, data in write.blocks:
+                file.seek(offset)
+                file.write(data)
+    assert file.getvalue().ljust(len(new), b"\0")[: len(new)] == new
+
+
+def test_failback_to_the_former_primary_and_to_a_new_source(
+    empty_cluster, create_cluster, tree, tmp_path
+):
+    old = empty_cluster
     repository = Repository.open(old.config.repository)
-    fill_cluster(old, read_directory(tree))
-    point_id = request_sync(old.config, 120)
-    new = create_cluster(shards=3, storage_nodes=1, repository=old.config.repository)
-    assert "`fidsync promote` first" in new.run("failback", expected_exit_code=1).stderr
+    run_failback(old, "--from", tree)
+    old.configure(ClusterOptions(senders=1, receivers=1))
+    old.update_settings({"paths": {"exclude": ["/scratch"]}})
+    old.start()
+    new = create_cluster(shards=2, storage_nodes=1, repository=old.config.repository)
+    with pytest.raises(FidsyncError, match="`fidsync promote` first"):
+        run_failback(new)
 
     with SimulatorClient(old.config) as client:
+        client.mkdir("/scratch")
+        client.write_file("/scratch/old", b"excluded")
+        point_id, point_tree = request_sync(old.config, 120), read_source_tree(old.config)
         client.unlink("/zeros")
+        client.write_file("/empty", b"published after the selected point")
         last_point_id = request_sync(old.config, 120)
         old.run("promote", input="n\n", expected_exit_code=1)
         assert not repository.read_manifest().promoted
         assert old.run_json("promote", input="y\n")["point_id"] == last_point_id
-        client.write_file("/after-promotion", b"never published")
+        client.mkdir("/new")
+        client.rename("/run", "/new/run")
+        client.write_file("/new/run/output", b"never published")
+        client.chmod("/large-link0", 0o400)
+        client.write_file("/scratch/new", b"excluded")
     wait_until(lambda: "promoted" in old.read_log("sender0"))
 
-    assert "top-level" in new.run("failback", "--no-copy", expected_exit_code=1).stderr
-    result = new.run("failback", "--from", tree / "run/empty", expected_exit_code=1)
-    assert "still mounted" in result.stderr
-    report = new.run_json("failback", "--point", point_id)
-    assert (report["epoch"], report["copied_entry_count"]) == (2, 16)
-    assert "already complete" in new.run("failback").stderr
-    assert_trees_equal(read_source_tree(new.config), tree)
+    old_tree = read_source_tree(old.config)
+    report = run_failback(old, "--point", point_id)
+    scratch = {path: fields for path, fields in old_tree.items() if path.startswith(b"scratch")}
+    check_failback(
+        old.config, point_tree | scratch, [(p, old_tree[p]) for p in (b"empty", b"new/run/output")]
+    )
+    assert report["sent_bytes"] < 5000
+    assert {(change["change"], change["path"]) for change in report["unreplicated_changes"]} >= {
+        ("modified", "/empty"),
+        ("created", "/new/run/output"),
+        ("renamed", "/new/run"),
+        ("removed", "/zeros"),
+        ("attributes", "/large-link0"),
+    }
+    resumed_point_id = request_sync(old.config, 120)
+    restore_point(repository, tmp_path / "resumed", worker_count=1)
+    resumed_tree = {p: f for p, f in read_source_tree(old.config).items() if p not in scratch}
+    assert_restored_tree_equal(tmp_path / "resumed", resumed_tree)
 
-    assert request_sync(new.config, 120) > last_point_id
+    repository.promote_backup()  # As a `promote` that was killed before it added its hold.
+    with pytest.raises(FidsyncError, match="top-level"):
+        run_failback(new, "--no-copy")
+    assert run_failback(new, "--point", point_id)["copied_entry_count"] == 16
+    assert run_failback(new)["copied_entry_count"] == 0
+    point_tree = {path: fields for path, fields in point_tree.items() if path not in scratch}
+    assert_trees_equal(read_source_tree(new.config), point_tree)
+    assert request_sync(new.config, 120) > resumed_point_id
     wait_until(lambda: "belongs to another source" in old.read_log("sender0"))
     for name, restored_id in {"old-epoch": point_id, "new-epoch": None}.items():
         restore_point(repository, tmp_path / name, restored_id, worker_count=1)
-        assert_trees_equal(tmp_path / name, tree)
-    assert repository.read_manifest().holds == {"end-of-epoch-1": last_point_id}
+        assert_trees_equal(tmp_path / name, point_tree)
+    holds = repository.read_manifest().holds
+    assert (holds["end-of-epoch-2"], holds["end-of-epoch-3"]) == (last_point_id, resumed_point_id)
 
-    # The first primary still has its consumer and its state from epoch 1.
-    new.run("promote", "--yes")
-    assert old.run_json("failback", "--no-copy")["epoch"] == 3
+    # The first primary still has its consumer and its state from an earlier epoch.
+    repository.promote_backup()
+    assert run_failback(old, "--no-copy")["is_complete"]
     restore_point(repository, tmp_path / "returned", request_sync(old.config, 120), worker_count=1)
-    assert_restored_tree_equal(tmp_path / "returned", read_source_tree(old.config))
+    assert_restored_tree_equal(tmp_path / "returned", resumed_tree)

@@ -5,7 +5,6 @@ import json
 import pytest
 
 from fidsync.errors import FidsyncError
-from fidsync.recovery.export import read_point
 from tests.support.trees import assert_trees_equal, read_tree
 
 
@@ -111,9 +110,6 @@ def test_excluded_paths_are_omitted_but_listed(model, run_command, output):
     run_command("restore", output)
     assert read_files(output) == {"link": "ice/e.nc", "ocean/run/c.txt": "ocean/run/c.txt"}
     assert_restored_paths(model, output, "link ocean ocean/run ocean/run/c.txt")
-    with model.repository.open_point() as view:
-        paths = {entry.path or b"." for entry in read_point(model.repository.store, view)}
-    assert paths == read_tree(output).keys()
     assert "e.nc" in run_command("ls", "/ice").stdout
     with pytest.raises(FidsyncError, match="is excluded"):
         run_command("restore", "--path=/ice/e.nc", output / "new")

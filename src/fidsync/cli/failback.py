@@ -1,25 +1,45 @@
-from contextlib import closing
+"""`fidsync failback`."""
+
+import os
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec.structs import replace
+from msgspec.structs import asdict
 
+from fidsync.cli.failback_writer import create_writer
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_line, print_warning
-from fidsync.cli.recovery_options import PointOption, TimeOption, select_point, show_progress
-from fidsync.config import Config, SimulatorConfig, load_config
+from fidsync.cli.promote import MirrorIndexOption
+from fidsync.cli.recovery_options import (
+    PointOption,
+    TimeOption,
+    abbreviate_paths,
+    select_point,
+    show_progress,
+)
+from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.processes import reduce_garbage_collection
-from fidsync.recovery.export import check_point, count_included_entries, read_directory, read_point
-from fidsync.recovery.failback import check_entry_count, check_filled, fill_source, needs_failback
-from fidsync.repository.query.view import View
+from fidsync.recovery.failback.changes import OverlayChanges
+from fidsync.recovery.failback.index import FailbackError, open_copy_index
+from fidsync.recovery.failback.procedure import Failback, PassReport
+from fidsync.recovery.failback.promotion import (
+    get_promotion_number,
+    hold_last_points,
+    needs_failback,
+)
+from fidsync.recovery.failback.selection import check_entry_count, open_local_tree, open_point_tree
+from fidsync.recovery.failback.tree import BackupTree
+from fidsync.recovery.failback.writer import WriterClient, WriterConnection
+from fidsync.recovery.mirror import get_default_index_path
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
-from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool
+from fidsync.repository.store.base import compute_checksum
+from fidsync.rpc.client import Client
+from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.source.factory import open_source
-from fidsync.source.interface import Source
-from fidsync.source.simulator.writer import SimulatorWriter
 
 DirectoryOption = Annotated[
     Path | None,
@@ -28,11 +48,28 @@ DirectoryOption = Annotated[
         metavar="DIR",
         exists=True,
         file_okay=False,
-        help="Copy this tree, such as a writable mount, in place of a point.",
+        help="Copy this mirror, writable mount or other tree in place of a point.",
     ),
 ]
-NoCopyOption = Annotated[
-    bool, typer.Option("--no-copy", help="The new source already holds the data.")
+NoCopyOption = Annotated[bool, typer.Option("--no-copy", help="The source already holds the data.")]
+PreCopyOption = Annotated[
+    bool, typer.Option("--pre-copy", help="Only copy, while jobs continue at the backup site.")
+]
+WriterOption = Annotated[
+    str | None,
+    typer.Option("--writer", metavar="HOST:PORT", help="The address of `fidsync failback-writer`."),
+]
+IndexOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--index-directory",
+        metavar="DIR",
+        help="Keeps what earlier passes have written.",
+        show_default="$XDG_STATE_HOME/fidsync",
+    ),
+]
+AllowSmallerOption = Annotated[
+    bool, typer.Option("--allow-smaller", help="Accept a tree far smaller than the last point.")
 ]
 
 
@@ -42,61 +79,107 @@ def run_command(
     point_id: PointOption = None,
     time_text: TimeOption = None,
     is_filled: NoCopyOption = False,
-    allow_smaller: Annotated[
-        bool, typer.Option("--allow-smaller", help="Accept a tree far smaller than the last point.")
-    ] = False,
+    is_pre_copy: PreCopyOption = False,
+    writer_address: WriterOption = None,
+    index_directory: IndexOption = None,
+    mirror_index_path: MirrorIndexOption = None,
+    allow_smaller: AllowSmallerOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """After `promote`, fill the configured source and replicate it as a new epoch.
+    """After `promote`, make the configured source equal to a tree, and resume replication.
 
-    Run it at the backup site. The source must be empty, unless --no-copy is given. The points of
-    earlier epochs are kept. If the copy is interrupted, repeat the command.
+    Run it at the backup site. The source is empty, or is the former primary, whose unreplicated
+    changes are moved aside. If the command is interrupted, repeat it; it continues.
     """
     if sum([directory is not None, point_id is not None, time_text is not None, is_filled]) > 1:
         raise ConfigurationError("only one of --from, --point, --at and --no-copy can be given")
+    if is_filled and (is_pre_copy or writer_address):
+        raise ConfigurationError("--no-copy cannot be combined with --pre-copy or --writer")
     config = load_config(config_path)
-    repository = Repository.open(config.repository)
-    entry_count = 0
-    with closing(open_source(config)) as source:
-        identity = source.get_identity()
-        if needs_failback(repository.read_manifest(), identity):
-            with repository.open_point(select_point(repository, point_id, time_text)) as view:
-                if directory and not allow_smaller:
-                    point = replace(view.point, entry_count=count_included_entries(view))
-                    check_entry_count(read_directory(directory), point)
-                if is_filled:
-                    check_filled(source, view)
-                else:
-                    entry_count = _copy_tree(config, source, repository, view, directory)
-        else:
+    repository, report = Repository.open(config.repository), PassReport()
+    with ExitStack() as stack:
+        source = stack.enter_context(closing(open_source(config)))
+        identity, manifest = source.get_identity(), stack.enter_context(repository.pin_manifest())
+        if not needs_failback(manifest, identity):
             print_warning("the failback to this source is already complete; nothing was copied")
-    epoch = repository.begin_epoch(identity, config.replication.consumer).epoch
-    if as_json:
-        print_json({"epoch": epoch, "source_identity": identity, "copied_entry_count": entry_count})
-    else:
-        print_line(
-            f"Source {identity} is the primary of epoch {epoch} (entries copied: {entry_count:,})."
-        )
+            _print_result(manifest, identity, report, as_json)
+            return
+        hold_last_points(repository, manifest)  # `promote` may have been interrupted.
+        failback = Failback(repository, manifest, source, config.replication)
+        index_path = _get_index_path(index_directory, manifest, identity)
+        point_id = select_point(repository, point_id, time_text)
+        if is_filled:
+            failback.check_filled(repository.open_view(manifest, None))
+        else:
+            if directory:
+                mirror_index_path = mirror_index_path or get_default_index_path(directory)
+                tree = stack.enter_context(
+                    open_local_tree(repository, manifest, directory, mirror_index_path)
+                )
+            else:
+                tree = open_point_tree(repository, manifest, point_id)
+            connection: WriterConnection = (
+                Client(writer_address, config.primary_tls)
+                if writer_address
+                else create_writer(stack, config, source, None)
+            )
+            writer = WriterClient(connection, identity, print_warning)
+            report = _run_pass(failback, tree, writer, index_path, is_pre_copy, allow_smaller)
+            point_id = tree.base.point.point_id
+        if not is_pre_copy:
+            manifest = failback.resume_replication(point_id)
+            index_path.unlink(missing_ok=True)
+    _print_result(manifest, identity, report, as_json)
 
 
-def _copy_tree(
-    config: Config, source: Source, repository: Repository, view: View, directory: Path | None
-) -> int:
-    if not isinstance(config.source, SimulatorConfig):
-        raise ConfigurationError(
-            "fill a Lustre file system through a client mount, with `fidsync restore` or rsync, "
-            "and then pass --no-copy"
-        )
-    if directory is None:
-        check_point(view)
-    if directory is None and (excluded_count := len(view.point.excluded_fids)):
-        print_warning(f"excluded files are empty and have mode 000 (count: {excluded_count:,})")
-    entries = read_directory(directory) if directory else read_point(repository.store, view)
+def _run_pass(
+    failback: Failback,
+    tree: BackupTree,
+    writer: WriterClient,
+    index_path: Path,
+    is_pre_copy: bool,
+    allow_smaller: bool,
+) -> PassReport:
     reduce_garbage_collection()
-    with (
-        SimulatorClient(config) as client,
-        ClientPool(config, DEFAULT_PROCESS_LIMIT) as pool,
-        show_progress() as report_progress,
-    ):
-        writer = SimulatorWriter(client, pool)
-        return fill_source(view.manifest, source, writer, entries, report_progress)
+    reduce_thread_switch_interval()
+    with open_copy_index(index_path) as index, show_progress() as report_progress:
+        report_progress("Listing the changes of the tree", 0, None)
+        scan = tree.changes.find_changes() if tree.changes else None
+        if scan and not allow_smaller and not isinstance(tree.changes, OverlayChanges):
+            check_entry_count(scan.entry_count, tree.base)
+        report = failback.copy_tree(tree, index, writer, report_progress)
+        report_progress("Checking for further changes", 0, None)
+        if is_pre_copy:
+            failback.prepare_next_pass(index)
+        elif tree.changes and tree.changes.scan_tree() != scan:
+            raise FailbackError(
+                "the tree changed while it was read; stop the programs that write to it, and "
+                "repeat the command"
+            )
+    return report
+
+
+def _get_index_path(directory: Path | None, manifest: Manifest, identity: str) -> Path:
+    state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
+    key = f"{manifest.repository_id} {get_promotion_number(manifest)} {identity}"
+    name = f"failback-{compute_checksum(key.encode())[:16]}.sqlite"
+    return (directory or state_directory / "fidsync") / name
+
+
+def _print_result(manifest: Manifest, identity: str, report: PassReport, as_json: bool) -> None:
+    if as_json:
+        fields = {"epoch": manifest.epoch, "source_identity": identity}
+        print_json(fields | {"is_complete": not manifest.promoted} | asdict(report))
+        return
+    if report.unreplicated_directory:
+        print_line(b"Unreplicated changes are kept in %s:" % report.unreplicated_directory)
+        lines = [os.fsencode("{change}: {path}".format_map(c)) for c in report.unreplicated_changes]
+        for line in abbreviate_paths(lines):
+            print_line(f"  {line}")
+    outcome = (
+        "is still fenced" if manifest.promoted else f"is the primary of epoch {manifest.epoch}"
+    )
+    print_line(
+        f"Source {identity} {outcome} (entries copied: {report.copied_entry_count:,}, "
+        f"bytes sent: {report.sent_bytes:,})."
+    )

@@ -44,7 +44,8 @@ COMMANDS = {
         "mount": "Mount a recovery point.",
         "mirror": "Keep a directory equal to the newest recovery point.",
         "promote": "Fence the primary site, so that it can no longer publish.",
-        "failback": "Fill a new source and resume replication from it.",
+        "failback": "Copy the backup site's tree to a source, and resume replication from it.",
+        "failback-writer": "Write the files of a failback at the primary site.",
     },
     "Repository": {
         "verify": "Check the checksums and the tree structure of the backup.",

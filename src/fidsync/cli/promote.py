@@ -1,5 +1,6 @@
 """`fidsync promote`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -7,11 +8,15 @@ import typer
 from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
-from fidsync.recovery.failback import promote_backup
+from fidsync.recovery.failback.promotion import promote_backup
 from fidsync.recovery.times import format_time
-from fidsync.repository.format.manifest import Point
 
 _FIELD_NAMES = ("point_id", "cut_time", "hold_label")
+
+MirrorIndexOption = Annotated[
+    Path | None,
+    typer.Option("--mirror-index", metavar="FILE", help="The mirror's --index, if it had one."),
+]
 
 
 def run_command(
@@ -36,25 +41,16 @@ def run_command(
             abort=True,
             err=True,
         )
-    manifest = repository.promote_backup()
     lines = ["The primary is fenced."]
     result: dict[str, object] = dict.fromkeys(
         prefix + name for prefix in ("", "partial_") for name in _FIELD_NAMES
     )
-
-    def report_hold(point: Point, label: str) -> None:
+    for point, label in promote_backup(repository):
         cut_time = format_time(point.cut_time_ns)
         prefix, kind = ("", "point") if point.is_complete else ("partial_", "partial point")
         for name, value in zip(_FIELD_NAMES, (point.point_id, cut_time, label), strict=True):
             result[prefix + name] = value
         lines.append(f"Its last {kind}, {point.point_id} from {cut_time}, is held as {label}.")
-
-    if manifest.newest_point:
-        report_hold(*promote_backup(repository))
-    if (last_point := manifest.last_point) and not last_point.is_complete:
-        label = f"end-of-epoch-{last_point.epoch}-partial"
-        repository.add_hold(label, last_point.point_id, move=True)
-        report_hold(last_point, label)
     if as_json:
         print_json(result)
     else:

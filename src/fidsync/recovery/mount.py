@@ -13,15 +13,20 @@ from pathlib import Path
 from typing import Any
 
 import mfusepy
-import msgspec
 
-from fidsync.encoding import decode_json, encode_json
+from fidsync.encoding import encode_json
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.filesystem import FileSystem, PointFileSystem
 from fidsync.recovery.holds import hold_point
+from fidsync.recovery.overlay import (
+    BASE_FILE_NAME,
+    MOUNT_SOURCE_PREFIX,
+    OverlayBase,
+    read_overlay_base,
+)
 from fidsync.recovery.point import PointTree
 from fidsync.recovery.progress import ignore_warning
 from fidsync.recovery.selector import PointSelector
@@ -31,7 +36,6 @@ from fidsync.repository.repository import Repository
 
 # This is the documented default. Unless it is given, libfuse 3.12 to 3.14 print a warning.
 _THREAD_OPTIONS = {"max_idle_threads": 10} if mfusepy.fuse_version_major >= 3 else {}
-_BASE_FILE_NAME = "base.json"
 # The overlay stores the FUSE file handle of each file that it copies. After a remount the handle
 # names another file, which causes ESTALE. The kernel ignores stored handles if two lower layers
 # have the same UUID, so `empty` is a ramfs, whose UUID is null like that of FUSE.
@@ -45,14 +49,6 @@ logger = logging.getLogger(__name__)
 
 class MountError(FidsyncError):
     """The kernel or libfuse refused a mount."""
-
-
-class OverlayBase(msgspec.Struct, frozen=True):
-    """The point under an overlay. The overlay's files are meaningless on any other."""
-
-    repository_id: str
-    point_id: int
-    hold_label: str
 
 
 def prepare_mountpoint(
@@ -113,7 +109,7 @@ def prepare_overlay(
         raise ConfigurationError(
             "--writable mounts the kernel's overlay file system; run it as root"
         )
-    repository_id, base_path = manifest.repository_id, directory / _BASE_FILE_NAME
+    repository_id, base_path = manifest.repository_id, directory / BASE_FILE_NAME
 
     def select_point_id() -> int:
         return selector.open_view(repository, manifest, [b"/"], ignore_warning).point_id
@@ -125,7 +121,7 @@ def prepare_overlay(
         if any(directory.iterdir()):
             raise ConfigurationError(f"--writable {directory} is neither empty nor an overlay")
         write_file_atomically(base_path, encode_json(base))
-    base = decode_json(base_path.read_bytes(), OverlayBase, str(base_path))
+    base = read_overlay_base(directory)
     is_selected = selector.point_id is not None or selector.time_text is not None
     if base.repository_id != repository_id or (is_selected and select_point_id() != base.point_id):
         raise ConfigurationError(
@@ -155,10 +151,8 @@ def serve_overlay(
         run = functools.partial(subprocess.run, cwd=directory, capture_output=True, text=True)
         try:
             run(["mount", "-t", "ramfs", "none", "empty"], check=True)
-            run(
-                ["mount", "-t", "overlay", "-o", _OVERLAY_OPTIONS, "fidsync", mountpoint],
-                check=True,
-            )
+            source = f"{MOUNT_SOURCE_PREFIX}{directory}"
+            run(["mount", "-t", "overlay", "-o", _OVERLAY_OPTIONS, source, mountpoint], check=True)
             on_mounted()
         except subprocess.CalledProcessError as error:
             errors.append(" ".join(error.stderr.split()))

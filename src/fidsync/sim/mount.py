@@ -13,6 +13,7 @@ from pathlib import Path
 
 import mfusepy
 
+from fidsync.changelog.fid import unpack_fid
 from fidsync.errors import FidsyncError
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.driver import T, Task
@@ -49,6 +50,12 @@ def mount_simulator(client: SimulatorClient, mountpoint: Path) -> None:
         raise operations.failure
 
 
+def _flatten_fid(fid: int) -> int:
+    """Return the inode number that a Lustre client shows."""
+    sequence, object_id = unpack_fid(fid)
+    return sequence << 24 | object_id
+
+
 class _Fuse(mfusepy.FUSE):
     def rename_fuse_3(self, old: bytes, new: bytes, flags: int) -> int:
         # mfusepy discards the flags, so RENAME_EXCHANGE would destroy the target.
@@ -80,7 +87,7 @@ class SimulatorOperations:
     def getattr(self, path: str, handle_id: int | None) -> dict[str, int]:
         attributes = self._run_task(self._fids.stat(self._resolve_fid(path, handle_id)))
         return {
-            "st_ino": attributes.fid,
+            "st_ino": _flatten_fid(attributes.fid),
             "st_mode": attributes.mode,
             "st_nlink": attributes.link_count,
             "st_uid": attributes.uid,
@@ -98,7 +105,9 @@ class SimulatorOperations:
         fid = self._resolve_fid(path)
         entries = {b".": fid, b"..": self._run_task(self._fids.lookup(fid, b".."))}
         entries |= self._run_task(self._fids.listdir(fid))
-        return [(os.fsdecode(name), {"st_ino": fid}, 0) for name, fid in entries.items()]
+        return [
+            (os.fsdecode(name), {"st_ino": _flatten_fid(fid)}, 0) for name, fid in entries.items()
+        ]
 
     def readlink(self, path: str) -> str:
         return os.fsdecode(self._get_inode(path).symlink_target or b"")

@@ -1,0 +1,62 @@
+"""`fidsync failback-writer`."""
+
+import os
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fidsync.cli.options import ConfigOption
+from fidsync.config import Config, SimulatorConfig, load_config
+from fidsync.errors import ConfigurationError
+from fidsync.monitoring.logs import configure_logging
+from fidsync.recovery.failback.posix import MountExecutor
+from fidsync.recovery.failback.writer import Writer
+from fidsync.rpc.server import Server, reduce_thread_switch_interval
+from fidsync.sim.client import SimulatorClient
+from fidsync.source.factory import open_source
+from fidsync.source.interface import Source
+from fidsync.source.simulator.writer import SimulatorExecutor
+from fidsync.text import escape_text
+
+
+def run_command(
+    config_path: ConfigOption,
+    address: Annotated[str, typer.Option("--listen", metavar="HOST:PORT", help="The address.")],
+    mountpoint: Annotated[
+        Path | None,
+        typer.Argument(
+            metavar="MOUNT",
+            exists=True,
+            file_okay=False,
+            help="A writable client mount of the whole source. The simulator needs none.",
+        ),
+    ] = None,
+) -> None:
+    """Write what `fidsync failback --writer` sends, and stay in the foreground.
+
+    Run it as root at the primary site, and stop it after the failback.
+    """
+    config = load_config(config_path)
+    configure_logging("failback-writer")
+    reduce_thread_switch_interval()
+    with ExitStack() as stack:
+        writer = create_writer(stack, config, open_source(config), mountpoint)
+        Server(address, config.primary_tls, writer.handlers)
+        print(escape_text(f"Listening on {address}."), flush=True)
+        signal.pause()
+
+
+def create_writer(
+    stack: ExitStack, config: Config, source: Source, mountpoint: Path | None
+) -> Writer:
+    if mountpoint:
+        return Writer(source, MountExecutor(source, os.open(mountpoint, os.O_DIRECTORY)))
+    if not isinstance(config.source, SimulatorConfig):
+        raise ConfigurationError(
+            "a Lustre file system is written through a client mount; run `fidsync failback-writer "
+            "MOUNT` on a client, and pass its address to `fidsync failback --writer`"
+        )
+    return Writer(source, SimulatorExecutor(stack.enter_context(SimulatorClient(config))))

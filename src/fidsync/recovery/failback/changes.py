@@ -1,0 +1,173 @@
+"""Finds where a tree at the backup site differs from its base: the point that it started from."""
+
+import os
+import stat
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.destination.index import DestinationIndex, compute_signature
+from fidsync.recovery.failback.local import (
+    Listing,
+    get_short_path,
+    open_directory,
+    open_short_path,
+    read_xattrs,
+    scan_directories,
+)
+from fidsync.recovery.tree import Link, read_inode
+from fidsync.repository.query.resolution import lookup_names, split_path
+from fidsync.repository.query.view import View
+
+
+class Identity(NamedTuple):
+    key: bytes  # Equal for the links of an inode, and kept by a rename.
+    base_fid: int  # The inode of the base that this one probably was, or 0.
+    has_base_data: bool = False  # Its data is certainly that of `base_fid`.
+
+
+def get_base_identity(fid: int) -> Identity:
+    return Identity(b"fid:%d" % fid, fid, True)
+
+
+class ScanResult(NamedTuple):
+    signature: int  # Differs after any modification of the tree.
+    entry_count: int
+
+
+class DirectoryChanges:
+    """Nothing is known about an ordinary directory, so any of its entries may have changed."""
+
+    def __init__(self, view: View, scanned_root: int) -> None:
+        self.view = view
+        self._root = scanned_root
+        self._device = os.fstat(scanned_root).st_dev
+
+    def find_changes(self) -> ScanResult:
+        return self.scan_tree()
+
+    def scan_tree(self) -> ScanResult:
+        return self._summarize_listings(scan_directories(self._root))
+
+    def list_changed_names(self, path: bytes) -> set[bytes] | None:
+        """Return the names in a directory whose subtree may differ from the base; None for all."""
+        return None
+
+    def identify_inode(self, parent_base_fid: int, path: bytes, status: os.stat_result) -> Identity:
+        # An overlay can keep the inode number of a link that it copied up and then modified.
+        key = self._get_key(status) + b":%d" % _has_links(status.st_mode, status.st_nlink)
+        return Identity(key, self._lookup_base(parent_base_fid, os.path.basename(path)))
+
+    def _get_key(self, status: os.stat_result) -> bytes:
+        device = 0 if status.st_dev == self._device else status.st_dev  # It can change on reboot.
+        return b"%d:%d" % (device, status.st_ino)
+
+    def _lookup_base(self, parent_fid: int, name: bytes) -> int:
+        return (parent_fid and self.view.lookup_entry(parent_fid, name)) or 0
+
+    def _summarize_listings(self, listings: Iterator[tuple[bytes, Listing]]) -> ScanResult:
+        signature, entry_count = compute_signature(os.fstat(self._root)), 0
+        for path, listing in listings:
+            entry_count += len(listing)
+            for name, entry in listing.items():
+                signature += hash((path, name, entry.st_size, entry.st_mtime_ns, entry.st_ctime_ns))
+        return ScanResult(signature, entry_count)
+
+
+class OverlayChanges(DirectoryChanges):
+    """Scans only the upper layer, which has every changed name and its ancestors."""
+
+    def list_changed_names(self, path: bytes) -> set[bytes]:
+        with open_directory(self._root, path) as descriptor:
+            return set(os.listdir(get_short_path(descriptor, b"")))
+
+    def identify_inode(self, parent_base_fid: int, path: bytes, status: os.stat_result) -> Identity:
+        with open_short_path(self._root, path) as upper_path:
+            key, xattrs = self._get_key(os.lstat(upper_path)), read_xattrs(upper_path)
+        is_directory = stat.S_ISDIR(status.st_mode)
+        has_base_data = b"trusted.overlay.metacopy" in xattrs
+        is_copied_up = is_directory or has_base_data or b"trusted.overlay.origin" in xattrs
+        if not is_copied_up or xattrs.get(b"trusted.overlay.opaque") == b"y":
+            return Identity(key, 0)
+        origin = xattrs.get(b"trusted.overlay.redirect", os.path.basename(path))
+        if origin.startswith(b"/"):
+            fids = lookup_names(self.view, names := split_path(origin))
+            fid = fids[-1] if len(fids) > len(names) else 0
+        else:
+            fid = self._lookup_base(parent_base_fid, origin)
+        if fid and is_directory:
+            return get_base_identity(fid)
+        # A copy-up separates a name from the other links, which still need the base's inode.
+        if not fid or read_inode(self.view, fid).link_count > 1:
+            return Identity(key, 0)
+        return Identity(key, fid, has_base_data)
+
+
+class MirrorChanges(DirectoryChanges):
+    """Compares each inode with the status in which the mirror left it."""
+
+    def __init__(self, view: View, root: int, index: DestinationIndex) -> None:
+        super().__init__(view, root)
+        self._index = index
+        self._changed_names: dict[bytes, set[bytes]] = {}
+        self._scanned_keys: dict[bytes, bytes] = {}  # By the path of each changed directory.
+
+    def find_changes(self) -> ScanResult:
+        self._index.connection.execute(
+            "CREATE INDEX IF NOT EXISTS signatures_by_inode ON signatures (inode_number)"
+        )
+        return self._summarize_listings(self._compare_listings())
+
+    def list_changed_names(self, path: bytes) -> set[bytes] | None:
+        with open_directory(self._root, path) as descriptor:
+            key = self._get_key(os.fstat(descriptor))
+        if path and self._scanned_keys.get(path) != key:  # It was renamed after the scan.
+            return None
+        return self._changed_names.get(path, set())
+
+    def identify_inode(self, parent_base_fid: int, path: bytes, status: os.stat_result) -> Identity:
+        query = (
+            "SELECT coalesce((SELECT max(fid) FROM signatures WHERE inode_number = ?), "
+            "(SELECT fid FROM unchanged WHERE parent_fid = ? AND name = ?), 0)"
+        )
+        parameters = status.st_ino, parent_base_fid, os.path.basename(path)
+        [fid] = self._index.connection.execute(query, parameters).fetchone()
+        return Identity(self._get_key(status), fid)
+
+    def _compare_listings(self) -> Iterator[tuple[bytes, Listing]]:
+        query = (
+            "SELECT name, fid, signature FROM unchanged LEFT JOIN signatures USING (fid) "
+            "WHERE parent_fid = ?"
+        )
+        # The base FID of each directory that is not listed yet, and the keys along its path.
+        directories: dict[bytes, tuple[int, list[bytes]]] = {b"": (ROOT_FID, [])}
+        for path, listing in scan_directories(self._root):
+            base_fid, keys = directories.pop(path)
+            rows = {name: row for name, *row in self._index.connection.execute(query, [base_fid])}
+            # The mirror never had a lost entry, so no job has deleted it.
+            absent_names = rows.keys() - listing.keys()
+            names = {n for n in absent_names if not self._index.is_lost(Link(base_fid, n))}
+            for name, status in listing.items():
+                fid, signature = rows.get(name, (0, None))
+                if is_changed := signature != compute_signature(status):
+                    names.add(name)
+                if stat.S_ISDIR(status.st_mode):
+                    child_path, key = os.path.join(path, name), self._get_key(status)
+                    if is_changed:
+                        fid = self.identify_inode(base_fid, child_path, status).base_fid
+                        self._scanned_keys[child_path] = key
+                    directories[child_path] = fid, [*keys, key]
+            if names:
+                self._add_changed_names(path, keys, names)
+            yield path, listing
+
+    def _add_changed_names(self, path: bytes, keys: list[bytes], names: set[bytes]) -> None:
+        self._changed_names.setdefault(path, set()).update(names)
+        for key in reversed(keys):
+            self._scanned_keys[path] = key
+            path, name = os.path.split(path)
+            self._changed_names.setdefault(path, set()).add(name)
+
+
+def _has_links(mode: int, link_count: int) -> bool:
+    return link_count > 1 and not stat.S_ISDIR(mode)

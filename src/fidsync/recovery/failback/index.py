@@ -1,0 +1,121 @@
+"""What a failback has written to the source, so that its next pass can continue.
+
+A row is committed before the modification that it describes. The index only saves work: without
+it, the files of earlier passes count as those of other clients, and are moved aside.
+"""
+
+import os
+import sqlite3
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from fidsync.errors import FidsyncError
+from fidsync.recovery.tree import Inode
+
+_SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA cache_size = -65536;
+BEGIN EXCLUSIVE;
+CREATE TABLE IF NOT EXISTS copies (
+    fid INTEGER PRIMARY KEY, key BLOB, signature BLOB, data_version TEXT,
+    size INTEGER, mtime_ns INTEGER, previous_size INTEGER, previous_mtime_ns INTEGER
+);
+CREATE INDEX IF NOT EXISTS copies_by_key ON copies (key);
+-- Names that are being created, so their FIDs are not known yet.
+CREATE TABLE IF NOT EXISTS creations (
+    parent_fid INTEGER, name BLOB, key BLOB, size INTEGER, mtime_ns INTEGER
+);
+-- The lines of the list of unreplicated changes.
+CREATE TABLE IF NOT EXISTS differences (line BLOB UNIQUE, is_written INTEGER DEFAULT FALSE);
+COMMIT;
+"""
+
+
+class FailbackError(FidsyncError):
+    """The repository, the tree or the source is not in the state that failback requires."""
+
+
+class Copy(NamedTuple):
+    """An inode of the source that holds, or is about to hold, the node with `key`."""
+
+    fid: int
+    key: bytes
+    signature: bytes | None  # Of its data, if it has `size` and `mtime_ns`.
+    data_version: str | None  # None until a snapshot has shown the last modification.
+    size: int
+    mtime_ns: int
+    previous_size: int = -1  # Its state until the last modification has taken place.
+    previous_mtime_ns: int = 0
+
+    def has_final_state(self, inode: Inode) -> bool:
+        return inode.size == self.size and is_same_time(inode.mtime_ns, self.mtime_ns)
+
+
+class Creation(NamedTuple):
+    parent_fid: int
+    name: bytes
+    key: bytes
+    size: int
+    mtime_ns: int
+
+
+def is_same_time(stored_ns: int, requested_ns: int) -> bool:
+    return stored_ns in (requested_ns, requested_ns - requested_ns % 10**9)  # Lustre has seconds.
+
+
+class CopyIndex:
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._connection = connection
+
+    def get_copy(self, fid: int) -> Copy | None:
+        row = self._connection.execute("SELECT * FROM copies WHERE fid = ?", [fid]).fetchone()
+        return Copy(*row) if row else None
+
+    def find_fids(self, key: bytes) -> list[int]:
+        return [
+            r[0] for r in self._connection.execute("SELECT fid FROM copies WHERE key = ?", [key])
+        ]
+
+    def list_unversioned_fids(self) -> BitMap64:
+        query = "SELECT fid FROM copies WHERE data_version IS NULL"
+        return BitMap64(fid for (fid,) in self._connection.execute(query))
+
+    def list_creations(self) -> list[Creation]:
+        return list(map(Creation._make, self._connection.execute("SELECT * FROM creations")))
+
+    def commit_copies(self, copies: Iterable[Copy], creations: Iterable[Creation] = ()) -> None:
+        """Add or replace `copies`, and replace all creations."""
+        with self._connection as connection:
+            connection.executemany("REPLACE INTO copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)", copies)
+            connection.execute("DELETE FROM creations WHERE TRUE")
+            connection.executemany("INSERT INTO creations VALUES (?, ?, ?, ?, ?)", creations)
+
+    def commit_differences(self, lines: Iterable[bytes]) -> None:
+        with self._connection as connection:
+            statement = "INSERT OR IGNORE INTO differences (line) VALUES (?)"
+            connection.executemany(statement, ([line] for line in lines))
+
+    def list_differences(self, *, includes_written: bool) -> list[bytes]:
+        query = "SELECT line FROM differences WHERE ? OR NOT is_written ORDER BY line"
+        return [line for (line,) in self._connection.execute(query, [includes_written])]
+
+    def mark_differences_written(self) -> None:
+        with self._connection as connection:
+            connection.execute("UPDATE differences SET is_written = TRUE WHERE NOT is_written")
+
+
+@contextmanager
+def open_copy_index(path: Path) -> Iterator[CopyIndex]:
+    """Also excludes other commands that use `path`."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    os.close(os.open(path, os.O_CREAT, 0o600))
+    try:
+        with closing(sqlite3.connect(path)) as connection:
+            connection.executescript(_SCHEMA)
+            yield CopyIndex(connection)
+    except sqlite3.DatabaseError as error:
+        raise FailbackError(f"cannot use the failback index {path}: {error}") from error

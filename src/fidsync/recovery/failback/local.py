@@ -1,0 +1,95 @@
+"""Reads a local tree that jobs may be modifying. Paths are relative, and the root's is empty."""
+
+import errno
+import os
+import stat
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+
+from fidsync.encoding import encode_msgpack
+from fidsync.recovery.destination.directories import DIRECTORY_FLAGS
+from fidsync.recovery.tree import Inode
+
+ABSENCE_ERRORS = (FileNotFoundError, NotADirectoryError)
+
+_THREAD_COUNT = 16  # On a parallel file system, each `lstat` waits for a server.
+
+Listing = dict[bytes, os.stat_result]
+
+
+@contextmanager
+def open_directory(root: int, path: bytes) -> Iterator[int]:
+    """Follows no symlink, and is not limited by PATH_MAX."""
+    descriptor = os.open(".", DIRECTORY_FLAGS, dir_fd=root)
+    try:
+        for name in filter(None, path.split(b"/")):
+            descriptor, parent = os.open(name, DIRECTORY_FLAGS, dir_fd=descriptor), descriptor
+            os.close(parent)
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def get_short_path(directory: int, name: bytes) -> bytes:
+    """Return a path for the calls that take no directory descriptor."""
+    return b"/proc/self/fd/%d/%s" % (directory, name or b".")
+
+
+@contextmanager
+def open_short_path(root: int, path: bytes) -> Iterator[bytes]:
+    parent_path, name = os.path.split(path)
+    with open_directory(root, parent_path) as parent:
+        yield get_short_path(parent, name)
+
+
+def scan_directories(root: int) -> Iterator[tuple[bytes, Listing]]:
+    """Yield the path and the listing of each directory, parents first."""
+    stack = [b""]
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        while paths := stack[-4 * _THREAD_COUNT :]:
+            del stack[-len(paths) :]
+            listings = executor.map(partial(_list_directory, root), paths)
+            for path, listing in zip(paths, listings, strict=True):
+                yield path, listing
+                names = (name for name, status in listing.items() if stat.S_ISDIR(status.st_mode))
+                stack += (os.path.join(path, name) for name in names)
+
+
+def read_local_inode(path: bytes, status: os.stat_result) -> Inode:
+    xattrs = read_xattrs(path)
+    return Inode(
+        fid=status.st_ino,
+        mode=status.st_mode,
+        uid=status.st_uid,
+        gid=status.st_gid,
+        link_count=status.st_nlink,
+        size=status.st_size,
+        device=status.st_rdev,
+        atime_ns=status.st_atime_ns,
+        mtime_ns=status.st_mtime_ns,
+        ctime_ns=status.st_ctime_ns,
+        data_version=0,
+        symlink_target=os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
+        xattrs=encode_msgpack(xattrs) if xattrs else None,
+    )
+
+
+def read_xattrs(path: bytes) -> dict[bytes, bytes]:
+    try:
+        names = os.listxattr(path, follow_symlinks=False)
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return {}
+    return {os.fsencode(name): os.getxattr(path, name, follow_symlinks=False) for name in names}
+
+
+def _list_directory(root: int, path: bytes) -> Listing:
+    listing = {}
+    with suppress(*ABSENCE_ERRORS), open_directory(root, path) as descriptor:
+        for name in os.listdir(get_short_path(descriptor, b"")):
+            with suppress(FileNotFoundError):
+                listing[name] = os.lstat(name, dir_fd=descriptor)
+    return listing

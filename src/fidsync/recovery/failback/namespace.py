@@ -1,0 +1,266 @@
+"""One pass of a failback: makes the source equal to the backup site's tree, from the root down.
+
+Each node of the tree claims an inode of the source: the one that an earlier pass wrote for it, or
+the one that it was in the base. A claim is only a guess, which hashes confirm. Where a directory
+claims its own FID, only the names that changed on one of the two sides are visited.
+"""
+
+import os
+import stat
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.patterns import Matcher, compile_patterns
+from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError
+from fidsync.recovery.failback.inodes import InodeWriter, Target, convert_inode
+from fidsync.recovery.failback.source_state import (
+    BATCH_INODE_COUNT,
+    Listings,
+    SourceState,
+    get_content,
+    group_entries,
+)
+from fidsync.recovery.failback.staging import StagingDirectory
+from fidsync.recovery.failback.tree import BackupTree, Children, NameSelection, Node, lookup_keys
+from fidsync.recovery.failback.unreplicated import (
+    SourceEntry,
+    UnreplicatedDirectory,
+    has_attributes,
+)
+from fidsync.recovery.failback.writer import WriterClient
+from fidsync.recovery.point import OmittedError
+from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.tree import Inode
+from fidsync.source.operations import Link, Rename, SetAttributes
+from fidsync.text import escape_text
+
+_MAX_BATCH_DIRECTORY_COUNT = 500
+
+
+class _Directory(NamedTuple):
+    """A directory of the source that has its final name."""
+
+    fid: int
+    path: bytes
+    node: Node
+    inode: Inode | None  # None if the snapshot lacks it.
+    matcher: Matcher
+
+
+class _Entry(NamedTuple):
+    """One name on both sides."""
+
+    parent: _Directory
+    name: bytes
+    node: Node | None
+    fid: int  # 0 if the source lacks the name.
+
+    @property
+    def path(self) -> bytes:
+        return os.path.join(self.parent.path, self.name)
+
+
+class NamespacePass:
+    def __init__(
+        self,
+        tree: BackupTree,
+        state: SourceState,
+        index: CopyIndex,
+        writer: WriterClient,
+        staging: StagingDirectory,
+        unreplicated: UnreplicatedDirectory,
+    ) -> None:
+        self.written_entry_count = 0
+        self._tree = tree
+        self._state = state
+        self._index = index
+        self._writer = writer
+        self._inode_writer = InodeWriter(tree, state, index, writer)
+        self._staging = staging
+        self._unreplicated = unreplicated
+        self._claimed_fids = BitMap64([ROOT_FID])
+        self._renamed_fids = BitMap64()  # Directories that have left their name in the snapshot.
+        self._changed_entries = group_entries([state.changed_links])
+        for fid, entries in state.changed_entries.items():
+            self._changed_entries[fid] |= entries
+
+    def copy_tree(self, report_progress: ReportProgress) -> None:
+        root, point = self._tree.read_root(), self._tree.base.point
+        self._index.commit_copies([Copy(ROOT_FID, root.identity.key, None, None, 0, 0)])
+        inode = self._state.read_inodes(BitMap64([ROOT_FID]))[ROOT_FID]
+        stack = [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
+        total_count = point.entry_count if self._state.changed_fids is None else None
+        visited_count, modified_fids = 0, BitMap64(fid for fid, _ in self._state.moved_links)
+        while directories := stack[-_MAX_BATCH_DIRECTORY_COUNT:]:
+            del stack[-len(directories) :]
+            entries = self._list_entries(directories)
+            for start in range(0, len(entries), BATCH_INODE_COUNT):
+                report_progress("Copying files", visited_count + start, total_count)
+                batch = entries[start : start + BATCH_INODE_COUNT]
+                stack += self._copy_entries(batch, modified_fids)
+            visited_count += len(entries)
+            self._writer.execute_operations(
+                SetAttributes(fid, convert_inode(node.inode))
+                for fid, _, node, old, _ in directories
+                if fid != ROOT_FID
+                and (not old or fid in modified_fids or not has_attributes(old, node.inode))
+            )
+        self._staging.remove_tree(self._state, self._claimed_fids, self._unreplicated)
+        self._unreplicated.write_list()
+        self._writer.execute_operations([SetAttributes(ROOT_FID, convert_inode(root.inode))])
+
+    def _list_entries(self, directories: list[_Directory]) -> list[_Entry]:
+        """Return the names of `directories` that may differ between the two sides."""
+        selections = [
+            NameSelection(node, set(self._changed_entries.get(fid, ())))
+            if inode and self._state.changed_fids is not None and fid == node.identity.base_fid
+            else NameSelection(node, None)
+            for fid, _, node, inode, _ in directories
+        ]
+        all_children = self._tree.read_children(selections)
+        listings = self._list_source_entries(directories, all_children)
+        reserved_names = {self._staging.name, self._unreplicated.name}
+        entries = []
+        for directory, children in zip(directories, all_children, strict=True):
+            listing = listings[directory.fid]
+            for name in sorted(children.nodes.keys() | listing.keys()):
+                node = children.nodes.get(name)
+                if directory.fid != ROOT_FID or name not in reserved_names:
+                    is_moved = (directory.fid, name) in self._state.moved_links
+                    entries.append(
+                        _Entry(directory, name, node, 0 if is_moved else listing.get(name, 0))
+                    )
+                elif node:
+                    raise FailbackError(f"failback needs the name /{name.decode()}; rename it")
+        return entries
+
+    def _list_source_entries(
+        self, directories: list[_Directory], all_children: list[Children]
+    ) -> Listings:
+        """A name that has not changed on the source is looked up in the base."""
+        listed_fids, keys = BitMap64(), set()
+        for directory, children in zip(directories, all_children, strict=True):
+            if not children.is_complete:
+                keys |= {(directory.fid, name) for name in children.nodes}
+            elif directory.inode:
+                listed_fids.add(directory.fid)
+        listings = group_entries([lookup_keys(self._tree.base.view, keys)])
+        for fid, name in keys:
+            if name in self._changed_entries.get(fid, ()):
+                listings[fid][name] = self._changed_entries[fid][name]
+        return listings | self._state.list_directories(listed_fids)
+
+    def _copy_entries(self, entries: list[_Entry], modified_fids: BitMap64) -> list[_Directory]:
+        """Return the subdirectories. Add the parents whose entries change to `modified_fids`."""
+        candidates = [self._list_candidates(entry) for entry in entries]
+        fids = BitMap64(fid for fids in candidates for fid in fids)
+        inodes = self._state.read_inodes(fids | BitMap64(e.fid for e in entries if e.fid))
+        replaceable_fids = self._state.select_replaceable(inodes)
+        replaceable_fids |= self._claimed_fids & BitMap64(inodes)
+        free_fids = replaceable_fids.copy()
+        targets: dict[bytes, Target] = {}
+        links, added_links, removed_entries = [], [], []
+        for entry, candidate_fids in zip(entries, candidates, strict=True):
+            target = targets.get(entry.node.identity.key) if entry.node else None
+            is_first_link = not target
+            if not target:
+                target = self._claim_inode(entry, candidate_fids, inodes, free_fids)
+            elif target.is_directory:  # A job has renamed it during the pass.
+                target = None
+            if target:
+                targets[target.node.identity.key] = target
+                links.append((entry, target))
+            if (target and target.fid == entry.fid != 0) or not (target or entry.fid):
+                continue
+            modified_fids.add(entry.parent.fid)
+            removed_entries.append(entry)
+            if target and (target.fid or not is_first_link):
+                added_links.append((entry, target))
+
+        self._remove_entries(removed_entries, inodes, replaceable_fids)
+        self._inode_writer.create_inodes(list(targets.values()))
+        self._claimed_fids.update([target.fid for target in targets.values()])
+        self._add_links(added_links)
+        self._inode_writer.update_files(list(targets.values()))
+        self.written_entry_count += sum(t.is_modified or t.fid != e.fid for e, t in links)
+        return [
+            _Directory(t.fid, e.path, t.node, t.inode, e.parent.matcher.enter_directory(e.name))
+            for e, t in links
+            if t.is_directory and t.needs_update
+        ]
+
+    def _list_candidates(self, entry: _Entry) -> list[int]:
+        if not entry.node:
+            return []
+        key, base_fid, _ = entry.node.identity
+        return self._index.find_fids(key) + ([base_fid] if base_fid and self._state.base else [])
+
+    def _claim_inode(
+        self,
+        entry: _Entry,
+        candidate_fids: list[int],
+        inodes: dict[int, Inode],
+        free_fids: BitMap64,
+    ) -> Target | None:
+        """Return None if the source must not have the name. Remove the claim from `free_fids`."""
+        if not (node := entry.node):
+            return None
+        link = entry.parent.fid, entry.name
+        if node.omission or node.inode.is_excluded:
+            if self._state.base and (inode := inodes.get(node.inode.fid)):  # It is the only copy.
+                return Target(node, link, inode, inode.fid, needs_update=False)
+            if node.omission and self._state.base:
+                return None
+            if node.omission:
+                raise OmittedError(
+                    f"{escape_text(entry.path)} is {node.omission}; copy what the point has with "
+                    "`fidsync restore --partial`, and pass --from"
+                )
+        for fid in candidate_fids:
+            if fid in self._claimed_fids:
+                if (copy := self._index.get_copy(fid)) and copy.key == node.identity.key:
+                    # For a directory, this means that a job has renamed it during the pass.
+                    is_directory = stat.S_ISDIR(node.inode.mode)
+                    return (
+                        None if is_directory else Target(node, link, None, fid, needs_update=False)
+                    )
+            elif fid in free_fids and get_content(inodes[fid]) == get_content(node.inode):
+                free_fids.remove(fid)
+                return Target(node, link, inodes[fid], fid)
+        return Target(node, link)
+
+    def _remove_entries(
+        self, entries: list[_Entry], inodes: dict[int, Inode], replaceable_fids: BitMap64
+    ) -> None:
+        staged_entries, moved_entries = list[SourceEntry](), list[SourceEntry]()
+        for entry in entries:
+            if (inode := inodes.get(entry.fid)) and entry.fid not in self._renamed_fids:
+                is_directory = stat.S_ISDIR(inode.mode)
+                if not entry.node and entry.parent.matcher.matches_name(entry.name, is_directory):
+                    continue  # The path rules kept it from the backup site.
+                is_staged = is_directory or inode.fid in replaceable_fids
+                removed = SourceEntry(entry.parent.fid, entry.name, entry.path, inode)
+                (staged_entries if is_staged else moved_entries).append(removed)
+        self._unreplicated.move_entries(moved_entries)
+        self._staging.add_entries(staged_entries)
+
+    def _add_links(self, links: list[tuple[_Entry, Target]]) -> None:
+        directory_fids = BitMap64(t.fid for _, t in links if t.is_directory and t.inode)
+        rows = self._state.snapshot.list_links(directory_fids).rows() if directory_fids else []
+        old_links = {fid: (parent_fid, name) for parent_fid, name, fid in rows}
+        operations = []
+        for entry, target in links:
+            link = entry.parent.fid, entry.name
+            if target.fid in directory_fids:  # One at a time, because each changes other paths.
+                old_parent_fid, old_name = (
+                    self._staging.find_link(target.fid) or old_links[target.fid]
+                )
+                self._writer.execute_operations(
+                    [Rename(old_parent_fid, old_name, target.fid, *link)]
+                )
+                self._renamed_fids.add(target.fid)
+            else:
+                operations.append(Link(*link, target.fid))
+        self._writer.execute_operations(operations)

@@ -1,0 +1,185 @@
+"""The steps of a failback. The command can be killed after any statement, and then repeated."""
+
+import json
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.config import ReplicationConfig
+from fidsync.recovery.failback.index import CopyIndex, FailbackError
+from fidsync.recovery.failback.namespace import NamespacePass
+from fidsync.recovery.failback.promotion import get_promotion_number
+from fidsync.recovery.failback.source_state import SourceState
+from fidsync.recovery.failback.staging import StagingDirectory
+from fidsync.recovery.failback.tree import BackupTree
+from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
+from fidsync.recovery.failback.writer import WriterClient
+from fidsync.recovery.point import PointTree
+from fidsync.recovery.progress import ReportProgress
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+from fidsync.sender.coordinator.cut import SourceController
+from fidsync.source.errors import BarrierError
+from fidsync.source.interface import Source
+
+_BARRIER_RETRY_SECONDS = 60.0  # The barrier of a killed command lasts until its timeout.
+
+
+class PassReport(msgspec.Struct, frozen=True):
+    copied_entry_count: int = 0
+    sent_bytes: int = 0
+    unreplicated_directory: bytes | None = None
+    unreplicated_changes: list[dict[str, object]] = []  # Of all passes.
+
+
+class Failback:
+    """`manifest` is promoted, and pinned by the caller."""
+
+    def __init__(
+        self,
+        repository: Repository,
+        manifest: Manifest,
+        source: Source,
+        settings: ReplicationConfig,
+    ) -> None:
+        self._repository = repository
+        self._manifest = manifest
+        self._source = source
+        self._identity = source.get_identity()
+        self._consumer = settings.consumer
+        self._state_store = source.shards[0].state_store
+        self._number = get_promotion_number(manifest)
+        # Neither is a valid consumer name, so the senders leave the marker and the snapshots alone.
+        self._marker_key = f"failback-copy/{manifest.repository_id}/{self._number}"
+        settings = replace(settings, consumer=f"{settings.consumer}_failback")
+        self._snapshots = SourceController(source, settings)
+
+    def check_filled(self, view: View) -> None:
+        """Refuse a source that evidently does not hold the data of `view`."""
+        if self._is_marked():
+            raise FailbackError("the source holds an unfinished copy; repeat that command")
+        names = [name for page in view.list_entries(BitMap64([ROOT_FID])) for name in page["name"]]
+        if names and not any(self._source.resolve_path(b"/" + name) for name in names):
+            raise FailbackError(
+                f"the new source has none of the top-level entries of point {view.point_id}; "
+                "copy the data to it before you pass --no-copy"
+            )
+        self._snapshots.destroy_snapshots()
+
+    def copy_tree(
+        self,
+        tree: BackupTree,
+        index: CopyIndex,
+        writer: WriterClient,
+        report_progress: ReportProgress,
+    ) -> PassReport:
+        """Run one pass. The source then equals `tree`, unless a job has modified that meanwhile."""
+        staging_name = b".fidsync-failback-%d" % self._number
+        with self._create_snapshot() as snapshot_name:
+            report_progress("Listing the changes of the source", 0, None)
+            state = self._read_source(snapshot_name, tree.base, index)
+            attempt_id = self._mark_source(state)
+            state.record_creations()
+            name = b"fidsync-unreplicated-%d" % self._number
+            unreplicated = UnreplicatedDirectory(name, state, index, writer)
+            staging = StagingDirectory(staging_name, self._source, writer)
+            unreplicated.collect_changes(staging_name)
+            namespace = NamespacePass(tree, state, index, writer, staging, unreplicated)
+            namespace.copy_tree(report_progress)
+        if self._state_store.list_keys(f"{self._marker_key}-attempts/") != [attempt_id]:
+            raise FailbackError("another failback is filling the same source")
+        return PassReport(
+            namespace.written_entry_count,
+            writer.sent_bytes,
+            b"/" + name if self._source.resolve_path(b"/" + name) else None,
+            list(map(json.loads, index.list_differences(includes_written=True))),
+        )
+
+    def prepare_next_pass(self, index: CopyIndex) -> None:
+        with self._create_snapshot() as name:
+            SourceState(self._source, name, index).record_data_versions()
+
+    def resume_replication(self, point_id: int | None) -> Manifest:
+        manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
+        self._remove_attempts()
+        if self._is_marked():
+            self._state_store.delete(self._marker_key)
+        return manifest
+
+    @contextmanager
+    def _create_snapshot(self) -> Iterator[str]:
+        deadline = time.monotonic() + _BARRIER_RETRY_SECONDS
+        while True:
+            self._snapshots.destroy_snapshots()
+            name = self._snapshots.generate_snapshot_name()
+            try:
+                barrier = self._snapshots._create_snapshot(name)
+                break
+            except BarrierError:
+                self._source.destroy_snapshot(name)
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(max(self._snapshots.next_cut_time - time.monotonic(), 0.2))
+        try:
+            if servers := barrier.unavailable_servers:
+                raise FailbackError(f"storage servers {servers} are down; start them")
+            yield name
+        finally:
+            self._source.destroy_snapshot(name)
+
+    def _mark_source(self, state: SourceState) -> str:
+        """Record that the source's content belongs to this failback. Return the attempt's key."""
+        if not (state.base or self._is_marked()) and state.list_directories(BitMap64([ROOT_FID])):
+            raise FailbackError(
+                "the source is not empty, and is not the one that the tree was replicated from; "
+                "format it, or pass --no-copy to replicate it as it is"
+            )
+        self._state_store.create(self._marker_key, b"")
+        self._remove_attempts()
+        self._state_store.create(key := f"{self._marker_key}-attempts/{secrets.token_hex(8)}", b"")
+        return key
+
+    def _is_marked(self) -> bool:
+        return self._state_store.get(self._marker_key) is not None
+
+    def _remove_attempts(self) -> None:
+        for key in self._state_store.list_keys(f"{self._marker_key}-attempts/"):
+            self._state_store.delete(key)
+
+    def _read_source(self, snapshot_name: str, base: PointTree, index: CopyIndex) -> SourceState:
+        manifest = self._manifest
+        if (manifest.source_identity, manifest.epoch) != (self._identity, base.point.epoch):
+            return SourceState(self._source, snapshot_name, index)
+        changed_fids = self._list_changed_fids(snapshot_name, base.point.point_id)
+        return SourceState(self._source, snapshot_name, index, base, changed_fids)
+
+    def _list_changed_fids(self, snapshot_name: str, point_id: int) -> BitMap64 | None:
+        """Return at least the inodes that the former primary has changed since `point_id`.
+
+        After a crash, logs can lack transactions that other shards kept. The lists that replace
+        them in a window do not, and need no records, which the backlog cap may have cleared.
+        """
+        manifest, position = self._manifest, self._manifest.position
+        if not position or position.walk or manifest.damage:
+            return None
+        cursor = position.cut.unlogged_cursor
+        unlogged = self._source.list_unlogged_changes(cursor, snapshot_name)
+        fids = self._source.open_snapshot(snapshot_name).list_changed_inodes(cursor)
+        if fids is None or unlogged.fids is None:
+            return None
+        view = self._repository.open_view(manifest, position.point_id)
+        fids |= unlogged.fids | position.recheck_fids | PendingTree(view).fids
+        for table in (INODES, ENTRIES) if point_id != view.point_id else ():
+            for rows in view.scan_changes(table, point_id):
+                fids |= to_bitmap(rows[table.key_columns[0]])
+        return fids

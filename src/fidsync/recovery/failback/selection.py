@@ -1,0 +1,83 @@
+"""Recognizes what `--from` names: a writable mount, a mirror or another directory."""
+
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_descriptor
+from fidsync.recovery.destination.index import open_index, read_saved_state
+from fidsync.recovery.destination.update import resolve_local_path
+from fidsync.recovery.failback.changes import DirectoryChanges, MirrorChanges, OverlayChanges
+from fidsync.recovery.failback.index import FailbackError
+from fidsync.recovery.failback.tree import BackupTree
+from fidsync.recovery.overlay import find_overlay_directory, read_overlay_base
+from fidsync.recovery.point import OmittedError, PointTree, is_damaged
+from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.holds import is_mass_deletion
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+
+def open_point_tree(repository: Repository, manifest: Manifest, point_id: int | None) -> BackupTree:
+    view = repository.open_view(manifest, point_id)
+    if not view.point.is_complete or is_damaged(manifest, view.point):
+        raise OmittedError(
+            f"point {view.point_id} is {'damaged' if view.point.is_complete else 'partial'}; "
+            "select another, or copy what it has with `fidsync restore --partial` and pass --from"
+        )
+    return BackupTree(repository.store, view)
+
+
+@contextmanager
+def open_local_tree(
+    repository: Repository, manifest: Manifest, directory: Path, mirror_index_path: Path
+) -> Iterator[BackupTree]:
+    def open_root(path: Path) -> int:
+        return stack.enter_context(closing_descriptor(os.open(path, DIRECTORY_FLAGS)))
+
+    def open_base(repository_id: str, point_id: int) -> View | None:
+        if repository_id != manifest.repository_id or point_id not in get_point_ids(manifest):
+            return None
+        view = repository.open_view(manifest, point_id)
+        return None if is_damaged(manifest, view.point) else view
+
+    def open_changes() -> DirectoryChanges:
+        if overlay_directory := find_overlay_directory(directory):
+            base = read_overlay_base(overlay_directory)
+            if view := open_base(base.repository_id, base.point_id):
+                return OverlayChanges(view, open_root(overlay_directory / "upper"))
+        elif (state := read_saved_state(mirror_index_path)) and (
+            state.inode_number == os.fstat(root).st_ino
+        ):
+            if state.target or not state.base or state.is_base_incomplete:
+                raise FailbackError(
+                    f"the mirror {directory} is between two points; "
+                    "finish it with `fidsync promote --mirror`"
+                )
+            if state.path == b"/" and (view := open_base(state.repository_id, state.base.point_id)):
+                return MirrorChanges(view, root, stack.enter_context(open_index(mirror_index_path)))
+        point_id = None if manifest.newest_point else manifest.last_point_id
+        return DirectoryChanges(repository.open_view(manifest, point_id), root)
+
+    directory = resolve_local_path(directory)
+    with ExitStack() as stack:
+        root = open_root(directory)
+        changes = open_changes()
+        yield BackupTree(repository.store, changes.view, root, changes)
+
+
+def check_entry_count(entry_count: int, base: PointTree) -> None:
+    """Refuse a tree that is far smaller than `base`, such as a mountpoint without its mount."""
+    base_count = base.point.entry_count
+    if base.point.exclude_patterns and is_mass_deletion(base_count, entry_count):
+        base_count = sum(rows.height for rows in base.walk_directories(BitMap64([ROOT_FID])))
+    if not entry_count or is_mass_deletion(base_count, entry_count):
+        raise FailbackError(
+            f"the tree has {entry_count:,} entries, but point {base.point.point_id} has "
+            f"{base_count:,}; check that it is still mounted, or pass --allow-smaller"
+        )

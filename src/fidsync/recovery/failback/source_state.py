@@ -1,0 +1,169 @@
+"""A snapshot of the source, and what in it the backup site also has."""
+
+import stat
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import read_ancestor_links
+from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids, to_bitmap
+from fidsync.recovery.failback.index import Copy, CopyIndex
+from fidsync.recovery.point import IS_AVAILABLE, PointTree
+from fidsync.recovery.tree import Inode, iterate_inodes
+from fidsync.source.errors import BatchTooLargeError
+from fidsync.source.interface import Source
+
+BATCH_INODE_COUNT = 20_000
+
+Listings = defaultdict[int, dict[bytes, int]]  # Parent FID to name to FID.
+
+
+class SourceState:
+    """`base` is None unless the source has its FIDs, and `changed_fids` unless they are known."""
+
+    def __init__(
+        self,
+        source: Source,
+        snapshot_name: str,
+        index: CopyIndex,
+        base: PointTree | None = None,
+        changed_fids: BitMap64 | None = None,
+    ) -> None:
+        self.snapshot_name = snapshot_name
+        self.snapshot = source.open_snapshot(snapshot_name)
+        self.base = base
+        self.changed_fids = changed_fids
+        # The links to the changed inodes and to their ancestors.
+        self.changed_links = read_ancestor_links(
+            self.snapshot.list_links, changed_fids or BitMap64()
+        )
+        # In the directories of the base: the entries that differ from it. An absent one has FID 0.
+        self.changed_entries = self._compare_listings()
+        self.moved_links: set[tuple[int, bytes]] = set()  # Moved aside since the snapshot.
+        self._index = index
+
+    def read_inodes(self, fids: BitMap64) -> dict[int, Inode]:
+        try:
+            if len(fids) <= BATCH_INODE_COUNT:
+                return _index_inodes(self.snapshot.read_inodes(fids)) if fids else {}
+        except BatchTooLargeError:
+            pass
+        first_half = fids[: len(fids) // 2]
+        return self.read_inodes(first_half) | self.read_inodes(fids - first_half)
+
+    def read_base_inodes(self, fids: BitMap64) -> tuple[dict[int, Inode], BitMap64]:
+        """Return the inodes that the base has completely, and the FIDs that it has in part."""
+        if not self.base or not fids:
+            return {}, BitMap64()
+        stored_fids = to_bitmap(self.base.view.read_inodes(fids)["fid"])
+        rows = self.base.read_inodes(stored_fids)
+        inodes = _index_inodes(rows.filter(IS_AVAILABLE, pl.col("data_version").is_not_null()))
+        return inodes, stored_fids - BitMap64(inodes)
+
+    def list_directories(self, fids: BitMap64) -> Listings:
+        listings = group_entries(self.snapshot.list_directories(fids) if fids else [])
+        for parent_fid, listing in listings.items() if self.moved_links else ():
+            for name in [name for name in listing if (parent_fid, name) in self.moved_links]:
+                del listing[name]
+        return listings
+
+    def select_replaceable(self, inodes: dict[int, Inode]) -> BitMap64:
+        """Return the inodes whose content is that of the base, or was written by this failback.
+
+        Only these may be overwritten or deleted.
+        """
+        base_inodes, _ = self.read_base_inodes(BitMap64(inodes))
+        return BitMap64(
+            fid
+            for fid, inode in inodes.items()
+            if (
+                _is_intact_copy(copy, inode)
+                if (copy := self._index.get_copy(fid))
+                else self._has_base_content(inode, base_inodes.get(fid))
+            )
+        )
+
+    def record_creations(self) -> None:
+        """Add the inodes to the index that an interrupted pass has created."""
+        creations = self._index.list_creations()
+        listings = self.list_directories(BitMap64(creation.parent_fid for creation in creations))
+        self._index.commit_copies(
+            Copy(fid, key, None, None, size, mtime_ns)
+            for parent_fid, name, key, size, mtime_ns in creations
+            if (fid := listings[parent_fid].get(name))
+        )
+
+    def record_data_versions(self) -> None:
+        """Let the next pass detect even a write that keeps the size and the modification time."""
+        for fids in split_fids(self._index.list_unversioned_fids()):
+            copies = [
+                copy._replace(data_version=str(inode.data_version))
+                for inode in self.read_inodes(fids).values()
+                if (copy := self._index.get_copy(inode.fid)) and _is_intact_copy(copy, inode)
+            ]
+            self._index.commit_copies(copies)
+
+    def _has_base_content(self, inode: Inode, base_inode: Inode | None) -> bool:
+        if not base_inode or get_content(inode) != get_content(base_inode):
+            return False
+        if not stat.S_ISREG(inode.mode):
+            return True
+        # A source that cannot list its changes may have been rolled back, and repeat versions.
+        is_comparable = self.changed_fids is not None or inode.mtime_ns == base_inode.mtime_ns
+        is_same_version = inode.data_version == base_inode.data_version
+        return is_comparable and is_same_version and inode.size == base_inode.size
+
+    def _compare_listings(self) -> Listings:
+        differences: Listings = defaultdict(dict)
+        if not self.base or not self.changed_fids:
+            return differences
+        view = self.base.view
+        directory_fids = select_fids(
+            view.read_inodes(self.changed_fids), has_file_type(stat.S_IFDIR)
+        )
+        for fids in split_fids(directory_fids, 1000):
+            listings, base_listings = self.snapshot.list_directories(fids), view.list_entries(fids)
+            entries, base_entries = (
+                pl.concat(
+                    [ENTRY_SCHEMA.to_frame(), *(p.select(ENTRY_SCHEMA.names()) for p in pages)]
+                )
+                for pages in (listings, base_listings)
+            )
+            rows = entries.join(base_entries, ["parent_fid", "name"], "full", coalesce=True)
+            rows = rows.filter(pl.col("fid").ne_missing(pl.col("fid_right")))
+            differences |= group_entries([rows.with_columns(pl.col("fid").fill_null(0))])
+        return differences
+
+
+def get_content(inode: Inode) -> tuple[int, int, bytes | None]:
+    """Return what cannot change during the life of an inode."""
+    return stat.S_IFMT(inode.mode), inode.device, inode.symlink_target
+
+
+def group_entries(pages: Iterable[pl.DataFrame]) -> Listings:
+    listings: Listings = defaultdict(dict)
+    for page in pages:
+        for parent_fid, name, fid in page.select(ENTRY_SCHEMA.names()).iter_rows():
+            listings[parent_fid][name] = fid
+    return listings
+
+
+def split_fids(fids: BitMap64, count: int = BATCH_INODE_COUNT) -> Iterator[BitMap64]:
+    return (fids[start : start + count] for start in range(0, len(fids), count))
+
+
+def _index_inodes(rows: pl.DataFrame) -> dict[int, Inode]:
+    return {inode.fid: inode for inode in iterate_inodes(rows)}
+
+
+def _is_intact_copy(copy: Copy, inode: Inode) -> bool:
+    """Return False if another client has written to the inode."""
+    if not stat.S_ISREG(inode.mode):
+        return True
+    if copy.data_version is not None:
+        return copy.data_version == str(inode.data_version)
+    is_incomplete = not stat.S_IMODE(inode.mode)
+    is_unmodified = (inode.size, inode.mtime_ns) == (copy.previous_size, copy.previous_mtime_ns)
+    return is_incomplete or is_unmodified or copy.has_final_state(inode)

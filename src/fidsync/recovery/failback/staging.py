@@ -1,0 +1,95 @@
+"""Holds the entries that a pass has removed until its end, because they may only have moved."""
+
+import os
+import secrets
+import stat
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.failback.index import FailbackError
+from fidsync.recovery.failback.source_state import BATCH_INODE_COUNT, SourceState
+from fidsync.recovery.failback.unreplicated import (
+    SourceEntry,
+    UnreplicatedDirectory,
+    create_private_attributes,
+)
+from fidsync.recovery.failback.writer import WriterClient
+from fidsync.source.interface import Source
+from fidsync.source.operations import Create, Remove, Rename, SetAttributes
+
+_Entry = tuple[int, bytes, int, bytes]  # Parent FID, name, FID, and the path before its removal.
+
+
+class StagingDirectory:
+    def __init__(self, name: bytes, source: Source, writer: WriterClient) -> None:
+        """Create the directory, which also proves that `writer` modifies `source`."""
+        self.name = name
+        self._writer = writer
+        self._entries: list[_Entry] = []
+        self._directory_names: dict[int, bytes] = {}
+        attributes, fid = create_private_attributes(stat.S_IFDIR), source.resolve_path(b"/" + name)
+        operation = (
+            SetAttributes(fid, attributes) if fid else Create(ROOT_FID, name, attributes, [])
+        )
+        [self._fid] = writer.execute_operations([operation])
+        if source.resolve_path(b"/" + name) != self._fid:
+            raise FailbackError(
+                "the mount of the writer is not the configured source; "
+                f"remove the directory {name.decode()} from that mount"
+            )
+
+    def add_entries(self, entries: list[SourceEntry]) -> None:
+        renames = []
+        for parent_fid, name, path, inode in entries:
+            staged_name = b"%s.%s" % (name[:200], secrets.token_hex(8).encode())
+            renames.append(Rename(parent_fid, name, inode.fid, self._fid, staged_name))
+            self._entries.append((self._fid, staged_name, inode.fid, path))
+            if stat.S_ISDIR(inode.mode):
+                self._directory_names[inode.fid] = staged_name
+        self._writer.execute_operations(renames)
+
+    def find_link(self, directory_fid: int) -> tuple[int, bytes] | None:
+        name = self._directory_names.get(directory_fid)
+        return (self._fid, name) if name else None
+
+    def remove_tree(
+        self, state: SourceState, claimed_fids: BitMap64, unreplicated: UnreplicatedDirectory
+    ) -> None:
+        """Move aside what is not replaceable, and delete the rest.
+
+        The directories among `claimed_fids` have moved out since the snapshot.
+        """
+        stack = self._entries + self._list_entries(state, {self._fid: b"/" + self.name})
+        levels = [[Remove(ROOT_FID, self.name, self._fid, None)]]
+        while batch := stack[-BATCH_INODE_COUNT:]:
+            del stack[-len(batch) :]
+            inodes = state.read_inodes(BitMap64(fid for _, _, fid, _ in batch))
+            replaceable_fids = state.select_replaceable(inodes)
+            directory_paths, removals, moved_entries = {}, [], []
+            levels.append([])
+            for parent_fid, name, fid, path in batch:
+                inode, is_claimed = inodes[fid], fid in claimed_fids
+                is_replaceable = is_claimed or fid in replaceable_fids
+                if not is_replaceable:
+                    moved_entries.append(SourceEntry(parent_fid, name, path, inode))
+                if stat.S_ISDIR(inode.mode):
+                    if not is_claimed:
+                        directory_paths[fid] = path
+                        levels[-1].append(Remove(parent_fid, name, fid, None))
+                elif is_replaceable:
+                    is_checked = stat.S_ISREG(inode.mode) and not is_claimed
+                    expected_state = (inode.size, inode.mtime_ns) if is_checked else None
+                    removals.append(Remove(parent_fid, name, fid, expected_state))
+            unreplicated.move_entries(moved_entries)
+            self._writer.execute_operations(removals)
+            stack += self._list_entries(state, directory_paths)
+        for removals in reversed(levels):
+            self._writer.execute_operations(removals)
+
+    def _list_entries(self, state: SourceState, paths: dict[int, bytes]) -> list[_Entry]:
+        return [
+            (parent_fid, name, fid, os.path.join(paths[parent_fid], name))
+            for parent_fid, listing in state.list_directories(BitMap64(paths)).items()
+            for name, fid in listing.items()
+        ]

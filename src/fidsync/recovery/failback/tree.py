@@ -1,0 +1,175 @@
+"""The tree that a failback copies: a point, and optionally the local changes to it.
+
+Unchanged entries come from the repository, in batches. Only the others are read from DIR.
+"""
+
+import errno
+import itertools
+import os
+import stat
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.destination.content import read_nonzero_data
+from fidsync.recovery.destination.directories import closing_descriptor
+from fidsync.recovery.destination.index import compute_signature
+from fidsync.recovery.failback import local
+from fidsync.recovery.failback.changes import DirectoryChanges, Identity, get_base_identity
+from fidsync.recovery.point import PointTree
+from fidsync.recovery.reader import read_extents
+from fidsync.recovery.tree import Inode, iterate_inodes
+from fidsync.repository.query.view import View
+from fidsync.repository.store.base import Store
+
+# A later write can leave a change time this recent as it is: Lustre stores whole seconds.
+TIMESTAMP_MARGIN_NS = 3 * 10**9
+
+Extents = Iterator[tuple[int, bytes]]  # Ascending offsets and data. Other bytes are zeros.
+
+
+class Node(NamedTuple):
+    inode: Inode  # The attributes are None if `omission` covers them too.
+    identity: Identity
+    signature: bytes | None  # Equal signatures imply equal data.
+    local_path: bytes | None  # None if the node and all below it are those of the base.
+    omission: str | None = None
+
+
+class NameSelection(NamedTuple):
+    directory: Node
+    names: set[bytes] | None  # To read besides the changed names. None selects all.
+
+
+class Children(NamedTuple):
+    nodes: dict[bytes, Node | None]  # None for a name that is absent.
+    is_complete: bool  # The directory has no other names.
+
+
+class BackupTree:
+    def __init__(
+        self, store: Store, view: View, root: int = -1, changes: DirectoryChanges | None = None
+    ) -> None:
+        self.base = PointTree(view)
+        self.changes = changes
+        self._store = store
+        self._root = root
+
+    def get_base_signature(self, fid: int) -> bytes:
+        return b"%d:%d" % (self.base.point.point_id, fid)
+
+    def read_root(self) -> Node:
+        identity = get_base_identity(ROOT_FID)
+        if not self.changes:
+            return Node(self.base.resolve_path(b"/").get_inode(), identity, None, None)
+        inode = local.read_local_inode(local.get_short_path(self._root, b""), os.fstat(self._root))
+        return Node(inode, identity, None, b"")
+
+    def read_children(self, selections: list[NameSelection]) -> list[Children]:
+        results = []
+        # By base FID: the result, its local names, which hide those of the base, and the selection.
+        merges: dict[int, list[tuple[Children, set[bytes], set[bytes] | None]]] = {}
+        listed_fids, keys = BitMap64(), set[tuple[int, bytes]]()
+        for directory, names in selections:
+            try:
+                nodes, is_local = self._read_local_children(directory)
+            except local.ABSENCE_ERRORS:  # A job has just removed or renamed it.
+                results.append(Children({}, is_complete=False))
+                continue
+            results.append(Children(nodes, is_local or names is None))
+            if (fid := directory.identity.base_fid) and not is_local:
+                merges.setdefault(fid, []).append((results[-1], set(nodes), names))
+                if names is None:
+                    listed_fids.add(fid)
+                for name in (names or set()) - nodes.keys():
+                    keys.add((fid, name))
+                    nodes[name] = None
+        view = self.base.view
+        for entries in itertools.chain(view.list_entries(listed_fids), [lookup_keys(view, keys)]):
+            for parent_fid, name, node in self._read_base_nodes(entries):
+                for children, local_names, names in merges[parent_fid]:
+                    if name not in local_names and (names is None or name in names):
+                        children.nodes[name] = node
+        return results
+
+    def read_files(self, nodes: list[Node]) -> Iterator[Extents | None]:
+        """Yield the data of each regular file, or None if a job has just removed or renamed it.
+
+        Files of the base must have distinct, ascending FIDs, which is the order of their data.
+        """
+        ranges = [(node.inode.fid, 0, node.inode.size) for node in nodes if node.local_path is None]
+        rows = self.base.view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
+        unread_fids = set(rows["fid"].unique())
+        files = itertools.groupby(read_extents(self._store, rows), lambda extent: extent.fid)
+        for node in nodes:
+            if node.local_path is not None:
+                yield from self._read_local_file(node.local_path, node)
+            else:
+                extents = next(files)[1] if node.inode.fid in unread_fids else iter(())
+                yield ((extent.offset, extent.get_intact_data()) for extent in extents)
+
+    def _read_local_file(self, path: bytes, node: Node) -> Iterator[Extents | None]:
+        """Yield once, and close the file afterwards."""
+        try:
+            with local.open_short_path(self._root, path) as short_path:
+                descriptor = os.open(short_path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+                raise
+            yield None
+            return
+        with closing_descriptor(descriptor):
+            status = os.fstat(descriptor)
+            is_same = stat.S_ISREG(status.st_mode) and status.st_ino == node.inode.fid
+            yield read_nonzero_data(descriptor, 0, node.inode.size) if is_same else None
+
+    def _read_local_children(self, directory: Node) -> Children:
+        if directory.local_path is None or not self.changes:
+            return Children({}, is_complete=False)
+        names = self.changes.list_changed_names(directory.local_path)
+        with local.open_directory(self._root, directory.local_path) as descriptor:
+            nodes: dict[bytes, Node | None] = dict.fromkeys(
+                os.listdir(local.get_short_path(descriptor, b"")) if names is None else names
+            )
+            for name in nodes:
+                with suppress(*local.ABSENCE_ERRORS):
+                    nodes[name] = self._read_local_node(directory, descriptor, name)
+        return Children(nodes, names is None)
+
+    def _read_local_node(self, directory: Node, descriptor: int, name: bytes) -> Node:
+        assert self.changes and directory.local_path is not None
+        path, time_ns = os.path.join(directory.local_path, name), time.time_ns()
+        status = os.lstat(name, dir_fd=descriptor)
+        identity = self.changes.identify_inode(directory.identity.base_fid, path, status)
+        signature = None
+        if identity.has_base_data:
+            signature = self.get_base_signature(identity.base_fid)
+        elif status.st_ctime_ns < time_ns - TIMESTAMP_MARGIN_NS:
+            signature = b"%d" % compute_signature(status)
+        inode = local.read_local_inode(local.get_short_path(descriptor, name), status)
+        return Node(inode, identity, signature, path)
+
+    def _read_base_nodes(self, entries: pl.DataFrame) -> Iterator[tuple[int, bytes, Node]]:
+        rows = self.base.read_entries(entries)
+        links = rows.select("parent_fid", "name", "omission").iter_rows()
+        for (parent_fid, name, omission), inode in zip(links, iterate_inodes(rows), strict=True):
+            if inode.is_excluded and not omission:  # As in a restore.
+                inode = inode._replace(mode=stat.S_IFMT(inode.mode), size=0)
+            signature = self.get_base_signature(inode.fid)
+            yield (
+                parent_fid,
+                name,
+                Node(inode, get_base_identity(inode.fid), signature, None, omission),
+            )
+
+
+def lookup_keys(view: View, keys: set[tuple[int, bytes]]) -> pl.DataFrame:
+    """Return the entries that have one of the parent FIDs and names `keys`."""
+    rows = [(parent_fid, name, 0) for parent_fid, name in keys]
+    return view.lookup_entries(pl.DataFrame(rows, ENTRY_SCHEMA, orient="row"))

@@ -1,0 +1,209 @@
+"""Keeps and lists what only the source has, in a directory of the source."""
+
+import base64
+import enum
+import json
+import os
+import stat
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import derive_values
+from fidsync.changelog.columns import is_in_bitmap
+from fidsync.changelog.fid import ROOT_FID, format_fid
+from fidsync.patterns import Matcher, compile_patterns
+from fidsync.recovery.failback.content import list_writes
+from fidsync.recovery.failback.index import CopyIndex, is_same_time
+from fidsync.recovery.failback.source_state import SourceState, split_fids
+from fidsync.recovery.failback.writer import WriterClient
+from fidsync.recovery.tree import Inode
+from fidsync.source.operations import Attributes, Create, Rename, SetAttributes
+
+
+class Change(enum.StrEnum):
+    CREATED = "created"  # Moved aside.
+    MODIFIED = "modified"  # Moved aside.
+    ATTRIBUTES = "attributes"  # Reverted. The list has the attributes that the source had.
+    RENAMED = "renamed"  # The new name or link of a replicated inode. Reverted.
+    REMOVED = "removed"  # Reverted.
+
+
+class SourceEntry(NamedTuple):
+    parent_fid: int
+    name: bytes
+    path: bytes
+    inode: Inode
+
+
+def create_private_attributes(file_type: int, size: int = 0) -> Attributes:
+    mode = file_type | (0o700 if file_type == stat.S_IFDIR else 0o600)
+    return Attributes(mode, 0, 0, size, 0, time.time_ns(), time.time_ns(), None, {})
+
+
+def has_attributes(inode: Inode, expected: Inode) -> bool:
+    return (
+        (inode.mode, inode.uid, inode.gid) == (expected.mode, expected.uid, expected.gid)
+        and is_same_time(inode.mtime_ns, expected.mtime_ns)
+        and inode.decode_xattrs() == expected.decode_xattrs()
+    )
+
+
+class UnreplicatedDirectory:
+    """`/NAME/files` has the files under their paths, and `/NAME/changes-*.jsonl` the list."""
+
+    def __init__(
+        self, name: bytes, state: SourceState, index: CopyIndex, writer: WriterClient
+    ) -> None:
+        self.name = name
+        self._state = state
+        self._index = index
+        self._writer = writer
+        self._directory_fids = {b"/": ROOT_FID}
+        self._listings: dict[int, dict[bytes, int]] = {}
+
+    def collect_changes(self, staging_name: bytes) -> None:
+        """Move aside the files among the changed inodes, and list the other changes."""
+        state = self._state
+        if not state.base or not state.changed_fids:
+            return
+        root = b"/", compile_patterns(state.base.point.exclude_patterns)
+        directories = derive_values(state.changed_links, root, _enter_directory)
+        # Once a pass has written, the other differences from the base include its own.
+        is_first_pass = self._index.get_copy(ROOT_FID) is None
+        if is_first_pass:
+            self._index.commit_differences(
+                _describe_change(os.path.join(directories[fid][0], name), Change.REMOVED)
+                for fid in state.changed_entries.keys() & directories.keys()
+                for name, child_fid in state.changed_entries[fid].items()
+                if not child_fid and not directories[fid][1].matches_name(name)
+            )
+        linked_fids = (fid for names in state.changed_entries.values() for fid in names.values())
+        for fids in split_fids(state.changed_fids | BitMap64(filter(None, linked_fids))):
+            inodes = state.read_inodes(fids)
+            entries = []
+            for parent_fid, name, fid in state.changed_links.filter(is_in_bitmap(fids)).rows():
+                if fid in inodes and parent_fid in directories:
+                    parent_path, matcher = directories[parent_fid]
+                    path = os.path.join(parent_path, name)
+                    is_excluded = matcher.matches_name(name, stat.S_ISDIR(inodes[fid].mode))
+                    if not is_excluded and path.split(b"/")[1] not in (self.name, staging_name):
+                        entries.append(SourceEntry(parent_fid, name, path, inodes[fid]))
+            base_inodes, omitted_fids = state.read_base_inodes(fids)
+            if is_first_pass:
+                self._index.commit_differences(self._describe_entries(entries, base_inodes))
+            # The source has the only copy of an omitted file, which therefore keeps its name.
+            kept_fids = state.select_replaceable(inodes) | omitted_fids
+            self.move_entries([entry for entry in entries if entry.inode.fid not in kept_fids])
+        self.write_list()
+
+    def move_entries(self, entries: list[SourceEntry]) -> None:
+        """A directory can contain replicated files, so only an empty copy of it is made."""
+        if not entries:
+            return
+        base_inodes, omitted_fids = self._state.read_base_inodes(
+            BitMap64(entry.inode.fid for entry in entries)
+        )
+        stored_fids = omitted_fids | BitMap64(base_inodes)
+        self._index.commit_differences(
+            _describe_change(
+                path, Change.MODIFIED if inode.fid in stored_fids else Change.CREATED, inode
+            )
+            for _, _, path, inode in entries
+        )
+        prefix = b"/%s/files" % self.name
+        files = [entry for entry in entries if not stat.S_ISDIR(entry.inode.mode)]
+        self._create_directories(
+            {prefix + entry.path for entry in entries if stat.S_ISDIR(entry.inode.mode)}
+            | {os.path.dirname(prefix + entry.path) for entry in files}
+        )
+        renames = []
+        for parent_fid, name, path, inode in files:
+            new_parent_fid = self._directory_fids[os.path.dirname(prefix + path)]
+            new_name = self._reserve_name(new_parent_fid, os.path.basename(path))
+            renames.append(Rename(parent_fid, name, inode.fid, new_parent_fid, new_name))
+            self._state.moved_links.add((parent_fid, name))
+        self._writer.execute_operations(renames)
+
+    def write_list(self) -> None:
+        """Write the changes that no earlier call has written."""
+        if not (data := b"".join(self._index.list_differences(includes_written=False))):
+            return
+        self._create_directories({b"/" + self.name})
+        parent_fid = self._directory_fids[b"/" + self.name]
+        name = self._reserve_name(parent_fid, b"changes-%d.jsonl" % time.time_ns())
+        attributes = create_private_attributes(stat.S_IFREG, len(data))
+        [fid] = self._writer.execute_operations([Create(parent_fid, name, attributes, None)])
+        self._writer.execute_operations(list_writes(fid, len(data), iter([(0, data)]), []))
+        self._writer.execute_operations([SetAttributes(fid, attributes)])
+        self._index.mark_differences_written()
+
+    def _create_directories(self, paths: set[bytes]) -> None:
+        """Find or create the absolute `paths` and their ancestors, and list them."""
+        if not self._listings:
+            self._listings[ROOT_FID] = self._state.list_directories(BitMap64([ROOT_FID]))[ROOT_FID]
+        if not (paths := paths - self._directory_fids.keys()):
+            return
+        self._create_directories(set(map(os.path.dirname, paths)))
+        links = {
+            path: (self._directory_fids[os.path.dirname(path)], os.path.basename(path))
+            for path in paths - self._directory_fids.keys()
+        }
+        fids = {path: self._listings[parent].get(name, 0) for path, (parent, name) in links.items()}
+        inodes = self._state.read_inodes(BitMap64(filter(None, fids.values())))
+        existing_fids = BitMap64(fid for fid, inode in inodes.items() if stat.S_ISDIR(inode.mode))
+        attributes = create_private_attributes(stat.S_IFDIR)
+        creations = {
+            path: Create(parent_fid, self._reserve_name(parent_fid, name), attributes, [])
+            for path, (parent_fid, name) in links.items()
+            if fids[path] not in existing_fids
+        }
+        fids |= zip(creations, self._writer.execute_operations(creations.values()), strict=True)
+        listings = self._state.list_directories(existing_fids)
+        self._listings |= {fid: listings[fid] for fid in fids.values()}
+        self._directory_fids |= fids
+
+    def _reserve_name(self, parent_fid: int, name: bytes) -> bytes:
+        """Return `name`, with a suffix if an earlier pass has used it."""
+        listing, unused_name, number = self._listings[parent_fid], name, 0
+        while unused_name in listing:
+            unused_name = b"%s.~%d~" % (name[:240], number := number + 1)
+        listing[unused_name] = 0
+        return unused_name
+
+    def _describe_entries(
+        self, entries: list[SourceEntry], base_inodes: dict[int, Inode]
+    ) -> Iterator[bytes]:
+        for parent_fid, name, path, inode in entries:
+            if (base := base_inodes.get(inode.fid)) and base.data_version == inode.data_version:
+                if stat.S_ISDIR(inode.mode):  # Its time changes with its entries.
+                    base = base._replace(mtime_ns=inode.mtime_ns)
+                assert self._state.base
+                if self._state.base.view.lookup_entry(parent_fid, name) != inode.fid:
+                    yield _describe_change(path, Change.RENAMED, inode)
+                elif not has_attributes(inode, base):
+                    yield _describe_change(path, Change.ATTRIBUTES, inode)
+
+
+def _enter_directory(
+    parent: tuple[bytes, Matcher], name: bytes, _fid: int
+) -> tuple[bytes, Matcher]:
+    return os.path.join(parent[0], name), parent[1].enter_directory(name)
+
+
+def _describe_change(path: bytes, change: Change, inode: Inode | None = None) -> bytes:
+    fields: dict[str, object] = {"path": path, "change": change}
+    if inode:
+        xattrs = inode.decode_xattrs().items()
+        fields |= {
+            "fid": format_fid(inode.fid),
+            "mode": stat.filemode(inode.mode),
+            "uid": inode.uid,
+            "gid": inode.gid,
+            "xattrs": {os.fsdecode(name): base64.b64encode(value) for name, value in xattrs},
+        }
+        if not stat.S_ISDIR(inode.mode):
+            fields |= {"size": inode.size, "mtime_ns": inode.mtime_ns}
+    return json.dumps(fields, default=os.fsdecode).encode() + b"\n"

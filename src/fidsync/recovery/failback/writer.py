@@ -1,0 +1,160 @@
+"""The part of a failback that runs at the primary site, and its client.
+
+File data crosses the link only in these requests, compressed. The writer also hashes the source's
+data, so that only differing blocks are sent.
+"""
+
+import secrets
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, Protocol, TypeVar
+
+import polars as pl
+import zstandard
+from blake3 import blake3
+from msgspec import Raw
+
+from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
+from fidsync.recovery.failback.index import FailbackError
+from fidsync.recovery.progress import ReportWarning
+from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.source.interface import Source
+from fidsync.source.operations import Operation, OperationExecutor, OperationResults
+
+_MAX_REQUEST_BYTES = 8 << 20
+_MAX_REQUEST_OPERATION_COUNT = 2000
+_CONCURRENT_REQUEST_COUNT = 8
+
+T = TypeVar("T")
+
+
+class OpenSession(Request[None]):
+    """Fence the previous session, and wait for its operations to end."""
+
+    session_id: str
+    source_identity: str
+
+
+class ExecuteOperations(Request[OperationResults]):
+    session_id: str
+    compressed_operations: bytes
+
+
+class HashRanges(Request[list[bytes]]):
+    snapshot_name: str
+    ranges: list[tuple[int, int, int]]  # FID, offset and length.
+
+
+def hash_block(data: Buffer) -> bytes:
+    return blake3(data).digest(16)
+
+
+class Writer:
+    def __init__(self, source: Source, executor: OperationExecutor) -> None:
+        self.handlers: dict[type, Callable[[Any], Any]] = {
+            OpenSession: self._open_session,
+            ExecuteOperations: self._execute_operations,
+            HashRanges: self._hash_ranges,
+        }
+        self._source = source
+        self._executor = executor
+        self._session_id = ""
+        self._running_count = 0
+        self._condition = threading.Condition()
+
+    def call(self, request: Request[ReplyT]) -> ReplyT:
+        reply: ReplyT = self.handlers[type(request)](request)
+        return reply
+
+    def _open_session(self, request: OpenSession) -> None:
+        if (identity := self._source.get_identity()) != request.source_identity:
+            raise FailbackError(
+                f"the writer has source {identity}, but the configuration has source "
+                f"{request.source_identity}"
+            )
+        with self._condition:
+            self._session_id = request.session_id
+            self._condition.wait_for(lambda: not self._running_count)
+
+    def _execute_operations(self, request: ExecuteOperations) -> OperationResults:
+        data = zstandard.decompress(request.compressed_operations)
+        operations = decode_msgpack(data, list[Operation], "operations")
+        with self._condition:
+            if request.session_id != self._session_id:
+                raise FailbackError("the writer has restarted, or serves another failback")
+            self._running_count += 1
+        try:
+            return self._executor.execute_operations(operations)
+        finally:
+            with self._condition:
+                self._running_count -= 1
+                self._condition.notify_all()
+
+    def _hash_ranges(self, request: HashRanges) -> list[bytes]:
+        ranges = pl.DataFrame(request.ranges, RANGE_SCHEMA, orient="row")
+        data = memoryview(self._source.open_snapshot(request.snapshot_name).read_data(ranges))
+        bounds = zip(ranges["length"].cum_sum(), ranges["length"], strict=True)
+        return [hash_block(data[end - length : end]) for end, length in bounds]
+
+
+class WriterConnection(Protocol):
+    def call(self, request: Request[ReplyT]) -> ReplyT: ...
+
+
+class WriterClient:
+    """Keeps a bounded number of requests in flight."""
+
+    def __init__(self, connection: WriterConnection, identity: str, warn: ReportWarning) -> None:
+        self.sent_bytes = 0
+        self._connection = connection
+        self._warn = warn
+        self._session_id = secrets.token_hex(8)
+        connection.call(OpenSession(self._session_id, identity))
+
+    def execute_operations(self, operations: Iterable[Operation]) -> list[int]:
+        """Execute independent `operations` durably, and return the FID of each."""
+        fids = []
+        for byte_count, results in _map_in_threads(self._send_batch, _encode_batches(operations)):
+            self.sent_bytes += byte_count
+            fids += results.fids
+            for warning in results.warnings:
+                self._warn(warning)
+        return fids
+
+    def hash_ranges(self, requests: Iterable[HashRanges]) -> Iterator[tuple[int, int, int, bytes]]:
+        """Yield each range with its hash."""
+        call = self._connection.call
+        for request, hashes in _map_in_threads(lambda item: (item, call(item)), requests):
+            for (fid, offset, length), digest in zip(request.ranges, hashes, strict=True):
+                yield fid, offset, length, digest
+
+    def _send_batch(self, batch: list[Raw]) -> tuple[int, OperationResults]:
+        data = zstandard.compress(encode_msgpack(batch))
+        return len(data), self._connection.call(ExecuteOperations(self._session_id, data))
+
+
+def _encode_batches(operations: Iterable[Operation]) -> Iterator[list[Raw]]:
+    batch, byte_count = [], 0
+    for operation in operations:
+        batch.append(Raw(encode_msgpack(operation)))
+        byte_count += len(batch[-1])
+        if byte_count >= _MAX_REQUEST_BYTES or len(batch) >= _MAX_REQUEST_OPERATION_COUNT:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch
+
+
+def _map_in_threads(function: Callable[[T], ReplyT], items: Iterable[T]) -> Iterator[ReplyT]:
+    """Unlike `Executor.map`, this consumes `items` only as results are consumed."""
+    futures: deque[Future[ReplyT]] = deque()
+    with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
+        for item in items:
+            futures.append(executor.submit(function, item))
+            if len(futures) >= _CONCURRENT_REQUEST_COUNT:
+                yield futures.popleft().result()
+        while futures:
+            yield futures.popleft().result()
