@@ -23,6 +23,7 @@ COMMANDS = {
         "sender": "Run a sender at the primary site.",
         "receiver": "Run a receiver at the backup site.",
         "agent": "Run an agent on a Lustre server.",
+        "detach": "Release the pool of a stopped Lustre target, for its failover.",
     },
     "Replication": {
         "status": "Show the replication state and the recovery point age.",

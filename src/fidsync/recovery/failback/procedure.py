@@ -123,7 +123,7 @@ class Failback:
             self._snapshots.destroy_snapshots()
             name = self._snapshots.generate_snapshot_name()
             try:
-                barrier = self._snapshots._create_snapshot(name)
+                barrier = self._snapshots.create_snapshot(name)
                 break
             except BarrierError:
                 self._source.destroy_snapshot(name)

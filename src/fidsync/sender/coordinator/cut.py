@@ -112,7 +112,7 @@ class SourceController:
         open_fids = self._source.list_open_files()
 
         time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
-        barrier = self._create_snapshot(snapshot_name)
+        barrier = self.create_snapshot(snapshot_name)
         indexes, unavailable_servers = barrier.indexes, sorted(barrier.unavailable_servers)
         logger.info(
             "cut taken",
@@ -199,7 +199,7 @@ class SourceController:
         shard.clear_records(self._consumer, consumer.position)
         return _RecheckMark(log.current_index, consumer, log.boot_id)
 
-    def _create_snapshot(self, name: str) -> Barrier:
+    def create_snapshot(self, name: str) -> Barrier:
         settings = self._settings
         timeout_seconds = max(
             settings.barrier_timeout_seconds,
