@@ -5,8 +5,9 @@ matcher therefore treat all paths below them alike, which makes most renames fre
 """
 
 import functools
+import itertools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from wcmatch import fnmatch
@@ -35,6 +36,8 @@ class Matcher:
         final_rules = [rule for rule in reversed(rules) if len(rule.components) == 1]
         self._final_rules = [(rule, _compile_names(rule.components)) for rule in final_rules]
         self._any_name = _compile_names(tuple(rule.components[0] for rule in final_rules))
+        prefixes = {rule.components[0] for rule in rules} - {_ANY_DIRECTORIES}
+        self._any_prefix = _compile_names(tuple(sorted(prefixes)))
 
     @property
     def may_match(self) -> bool:
@@ -48,7 +51,20 @@ class Matcher:
                     return not rule.is_negated
         return self.is_matched
 
+    def match_file_names(self, names: Sequence[bytes]) -> list[int]:
+        """Return the indexes of the matches. A name that fits no pattern runs no Python code."""
+        if self.is_matched:
+            return list(range(len(names)))
+        candidates = itertools.compress(itertools.count(), map(self._any_name.match, names))
+        return [index for index in candidates if self.matches_name(names[index])]
+
+    @functools.cached_property
+    def _default_child(self) -> "Matcher":
+        return _create_matcher(tuple(r for r in self._rules if r.components[0] == _ANY_DIRECTORIES))
+
     def enter_directory(self, name: bytes) -> "Matcher":
+        if not self._any_prefix.match(name):
+            return self if self.is_matched else self._default_child
         if self.matches_name(name, is_directory=True):
             return _MATCHED
         rules = []

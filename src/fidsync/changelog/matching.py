@@ -1,5 +1,8 @@
 """Applies path patterns to FIDs, whose paths follow from their links."""
 
+from collections import defaultdict
+
+import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
@@ -47,10 +50,13 @@ class LinkedPaths:
         fids = self._links["fid"]
         if not patterns:
             return BitMap64(), to_bitmap(fids)
-        matchers, unrooted = match_directories(self._ancestors, patterns), compile_patterns([])
-        entries = zip(
-            self._links["parent_fid"].to_list(), self._links["name"].to_list(), strict=True
-        )
-        matches = [matchers.get(parent, unrooted).matches_name(name) for parent, name in entries]
-        is_matched = pl.Series(matches, dtype=pl.Boolean)
+        directories = defaultdict[Matcher, list[int]](list)  # There are few distinct matchers.
+        for fid, matcher in match_directories(self._ancestors, patterns).items():
+            directories[matcher].append(fid)
+        links, is_matched = self._links.with_row_index(), np.zeros(len(fids), bool)
+        for matcher, parent_fids in directories.items():
+            if matcher.may_match:
+                group = links.filter(is_in_bitmap(BitMap64(parent_fids), "parent_fid"))
+                indexes = matcher.match_file_names(group["name"].to_list())
+                is_matched[group["index"].to_numpy()[indexes]] = True
         return to_bitmap(fids.filter(is_matched)), to_bitmap(fids.filter(~is_matched))
