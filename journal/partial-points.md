@@ -50,8 +50,10 @@ the pending files, and a commit that changes one rewrites it: at most 2 bytes pe
 Walking the source wherever the remaining patterns differ is exact for `/scratch`, but a full walk
 for `*.tmp`. Scanning the backup for files without data is exact for both, but reads the `inodes`
 table. Literal paths use the first and all other patterns the second. At 2 billion files the scan
-delays one window by an estimated 7 minutes or more. An index of excluded files would remove that,
-at the price of a lookup for every deletion.
+takes an estimated 7 minutes or more, and at first delayed one window by that much. An index of excluded
+files would cost a lookup for every deletion. Partial points during the scan would be exact nowhere,
+which is no better than none. So windows share the scan, and their points record the union of the old
+and new patterns until it ends. gitignore syntax cannot express every union of lists with negations.
 
 ## Retention and outages
 
@@ -68,10 +70,41 @@ the recent ones, starting at 2 s. The error is always toward keeping points long
   directory is not among the changed inodes, so the point had an entry without an inode. A window
   without records now also lists the directories that link to a deleted inode.
 
-## An open problem: checkpoints that are rewritten without a pause
+## Checkpoints that are rewritten without a pause
 
-With a checkpoint of 60 s of link time, `/home` was up to 69 to 81 s behind. We blamed an overloaded
-host, but a second run on a much quieter one gave 70 to 100 s, and 316 s for the complete point with renames.
-A single burst delays `/home` by only 12 s. Barriers took 10 to 30 ms, so they are not the cause. The
-logs show windows that send nothing: the likely cause is that a job which would miss the objective gets
-the whole link, while windows defer all data outside the priority paths. A small share for windows is untried.
+With a checkpoint of 60 s of link time, `/home` was 69 to 100 s behind, and the complete point up to
+316 s old with renames. We first blamed an overloaded host. The coordinator's log showed three causes.
+
+1. A job that needed the whole link made windows defer everything. For 48 s each window sent 0.0 MB,
+   while the pending files grew from 5 to 7,754. That frees almost nothing: small changes take 3% of
+   the link, and the next job has to send them.
+2. Beside any other job, every window sent 21 to 24 MB in 5 s, 35% of the link, although the load needs
+   20%. The rest went to the start of a checkpoint that was replaced seconds later. That job took 149 s.
+3. With renames, a cut holds the checkpoint and a part of its successor: 1 to 2 checkpoints.
+
+| Option | Result |
+|---|---|
+| **A byte allowance for whole files** | Chosen for 1 and 2. In place, where it acts alone, a job takes 73 to 76 s; 75 s is the limit beside the load. |
+| The same without an initial credit | The first window beside a job runs before the rate is known. Its debt deferred up to 837 small files for 10 s. |
+| An allowance beside every job | Not built. A file slightly above it would wait for an 11-hour job. |
+| Omit open files from the job | Not built. The point would not be complete. |
+| Wait for a cut with few pending bytes | Not built. The link idles, and such a cut may never come. |
+| Move the job to any point that needs fewer bytes | Not built. With delete and recreate it prefers the cut just after the deletion, so no point would hold a whole checkpoint. |
+| **Move it only if open files account for the saving** | Chosen for 3. The remaining bytes only fall, so a job cannot be postponed forever. |
+
+A test of the last rule failed only on a freshly booted host. A job's start time came from a default
+factory that had bound the real clock, so the simulation had compared it with its virtual one.
+
+## Costs that were not bounded by the change
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| While pending data prevented a log's first clear, each window reread the FIDs of all its records (159,000 inodes). | Clearing the first record breaks purge safety. Forgetting the FIDs is wrong if the source later cannot list its changes. | Keep the bitmap, and read only its intersection with the source's list of changed inodes. |
+| A job could copy a directory that was moved under an excluded path, because a window compared only 20,000 pending files. | If the job skips them, its point stays partial. Comparing all pending files costs too much under a steady flow of such moves. | A receiver lists the subtree in the backup, unless it has more entries than there are pending files. |
+| A restarted shard during a walk caused a search of all inodes for orphans. | A set of the inodes without an entry can reach 10^8 during an initial sync. | A restart loses a record only together with its effect, so the window compares all FIDs of the remaining records. Lost records need the search, but only among rows after the last complete point. |
+| A failing mass-change detector stopped retention. | Ignoring the failure could prune the last point before an attack. | After 10 failures, retention continues and keeps the detector's base. |
+| The `parents` row of a lost entry was never deleted. | A rebuild of the index slows link lookups for hours. | The scrub deletes such rows. It reads the table once per lost run. |
+| An excluded file whose `stat` fails kept points partial. | A placeholder for every match of `paths.exclude`: it may be a directory, or have an included link. | A placeholder for the files of `fidsync exclude`. |
+
+We also believed that lost records during a walk of a subtree cause a full comparison. A test of that
+case reads no idle inode at the source; the only cost was the search for orphans.
