@@ -69,6 +69,15 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     barrier_seconds: SecondsOrZero = 0.0  # Time to establish the barrier.
     snapshot_mount_seconds: SecondsOrZero = 0.0
 
+    def __post_init__(self) -> None:
+        if self.metadata_servers[0].retired:
+            raise ConfigurationError(
+                "the first metadata server has the root, and cannot be retired"
+            )
+
+    def list_servers(self) -> list[SimulatorNodeConfig]:
+        return [node for node in self.metadata_servers + self.storage_servers if not node.retired]
+
     def list_shard_indexes(self) -> list[int]:
         return [index for index, node in enumerate(self.metadata_servers) if not node.retired]
 
@@ -148,7 +157,7 @@ class Config(Section, frozen=True):
     def list_source_nodes(self) -> Sequence[NodeConfig | SimulatorNodeConfig]:
         if isinstance(self.source, LustreConfig):
             return self.source.agents
-        return self.source.metadata_servers + self.source.storage_servers
+        return self.source.list_servers()
 
     def list_nodes(self) -> list[NodeConfig | SimulatorNodeConfig]:
         return [*self.list_source_nodes(), *self.senders, *self.receivers]

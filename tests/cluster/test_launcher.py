@@ -64,8 +64,8 @@ def test_up_changes_only_the_given_options(create_cluster):
     assert cluster.config.replication.min_interval_seconds == 7
     assert cluster.config.replication.backlog_cap_records == 500
 
-    result = run_fidsync("cluster", "up", cluster.directory, "--shards", 3, expected_exit_code=2)
-    assert "--shards 3 differs from the 1" in result.stderr
+    result = run_fidsync("cluster", "up", cluster.directory, "--retire", "x", expected_exit_code=2)
+    assert "no metadata or storage server is named 'x'" in result.stderr
 
 
 def test_cluster_is_private_and_the_link_separates_the_sites(cluster):

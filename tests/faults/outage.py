@@ -35,6 +35,10 @@ def run_tasks(client, tasks):
     return outcomes
 
 
+def count_shards(client):
+    return len(client.run_task(client.fids.list_active_shards()))
+
+
 def list_directories(project, shard_count):
     return [f"/project{project}/run{index}" for index in range(shard_count)]
 
@@ -43,7 +47,7 @@ def populate_projects(projects, worker):
     client = worker.client
     for project in projects:
         client.mkdir(f"/project{project}")
-        paths = enumerate(list_directories(project, client.fids.shard_count))
+        paths = enumerate(list_directories(project, count_shards(client)))
         fids = run_tasks(client, (client.paths.mkdir(path, shard_index=i) for i, path in paths))
         names = [b"file%d" % index for index in range(FILES_PER_DIRECTORY)]
         run_tasks(client, (client.fids.create_file(fid, n, n) for fid in fids for n in names))
@@ -69,7 +73,7 @@ def change_projects(projects, seed, worker):
             yield from client.paths.write_file(temporary_path, generator.randbytes(100))
             yield from client.paths.rename(temporary_path, path)
 
-    directories = [d for p in projects for d in list_directories(p, client.fids.shard_count)]
+    directories = [d for p in projects for d in list_directories(p, count_shards(client))]
     # The other half of each directory stays unchanged, and resync must not read those inodes.
     paths = [f"{d}/file{i}" for d in directories for i in range(FILES_PER_DIRECTORY // 2)]
     while not worker.is_stopping:

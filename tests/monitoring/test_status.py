@@ -137,9 +137,10 @@ def test_backlog_follows_added_and_retired_shards():
     shards = create_shards(110) | {
         2: ShardObservation(LogState(47, Consumer(1, 30)), []),
         3: ShardObservation(LogState(0, None), []),
+        4: ShardObservation(LogState(5, Consumer(1, 0)), []),
     }
     status = build_status(source=SourceObservation(publication, Controls()), shards=shards)
-    assert {s.shard_index: s.backlog_records for s in status.shards} == {0: 10, 2: 7, 3: 0}
+    assert {s.shard_index: s.backlog_records for s in status.shards} == {0: 10, 2: 7, 3: 0, 4: 5}
     assert (status.state, status.alerts) == ("ok", [])
 
 

@@ -23,6 +23,10 @@ def run_command(
     storage_nodes: Annotated[
         int | None, _declare_count("Storage servers.", topology.DEFAULT_STORAGE_NODE_COUNT, 1)
     ] = None,
+    retire: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="Remove this empty metadata or storage server."),
+    ] = None,
     senders: Annotated[
         int | None, _declare_count("Senders.", topology.DEFAULT_SENDER_COUNT, 0)
     ] = None,
@@ -58,6 +62,9 @@ def run_command(
 
     Options that are not given keep their values. A changed option restarts the senders, the
     receivers and the link. One that changes the simulator restarts its servers too.
+
+    A higher --shards or --storage-nodes adds servers, and a lower one retires the last ones, which
+    must be empty. Clients continue meanwhile, and only the senders restart.
     """
     durations = {
         "write_back_seconds": write_back,
@@ -72,6 +79,7 @@ def run_command(
         topology.ClusterOptions(
             shards=shards,
             storage_nodes=storage_nodes,
+            retired_names=tuple(retire or ()),
             senders=senders,
             receivers=receivers,
             backlog_cap=backlog_cap,

@@ -15,5 +15,5 @@ def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:
     print_line(f"Frozen:          {stats.frozen_seconds:.3f} s in {stats.barrier_count:,} barriers")
     print_table(
         ["SHARD", "CURRENT_INDEX", "CLEARED_INDEX"],
-        [(index, row.current_index, row.cleared_index) for index, row in enumerate(stats.shards)],
+        [(row.shard_index, row.current_index, row.cleared_index) for row in stats.shards],
     )

@@ -16,6 +16,7 @@ from fidsync.cluster.link import ConfigureLink, GetLinkCounters, LinkCounters, L
 from fidsync.cluster.link_node import LinkState, read_link_state
 from fidsync.cluster.process import POLL_INTERVAL_SECONDS, Node, Role, stop_nodes
 from fidsync.cluster.topology import (
+    SERVER_KEYS,
     ClusterOptions,
     Settings,
     apply_options,
@@ -27,6 +28,7 @@ from fidsync.config import (
     ADDRESS_KEYS,
     Config,
     NodeConfig,
+    SimulatorConfig,
     SimulatorNodeConfig,
     TlsConfig,
     load_config,
@@ -39,7 +41,8 @@ from fidsync.files import write_file_atomically
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping, ReplyT, Request
 from fidsync.sim.connections import get_simulator_config
-from fidsync.sim.disk import format_disk
+from fidsync.sim.disk import format_disk, is_formatted
+from fidsync.sim.messages import CheckEmpty, RetireServer
 
 # -P keeps the working directory off the module search path.
 FIDSYNC_COMMAND = [sys.executable, "-P", "-m", "fidsync"]
@@ -69,13 +72,19 @@ class LocalCluster:
                 for key in ADDRESS_KEYS
             }
             old_settings = read_settings(self.config_path)
-            settings = apply_options(old_settings, options, find_free_addresses(reserved_addresses))
-            if settings != old_settings:
-                parse_config(settings, self.config_path)  # An invalid option stops no node.
-                stop_nodes([node for node in nodes if node.role not in ("mds", "oss")])
-                if settings["source"] != old_settings["source"]:
-                    stop_nodes(nodes)
-                self.write_settings(settings)
+            addresses = find_free_addresses(reserved_addresses)
+            settings = apply_options(self.directory, old_settings, options, addresses)
+            if settings == old_settings:
+                return
+            # An invalid option, or a server that is not empty, stops no node.
+            source = get_simulator_config(parse_config(settings, self.config_path))
+            _format_disks(source, {node.name for node in nodes})
+            retired_nodes = self._retire_servers(source, nodes)
+            old_keys, new_keys = map(_omit_servers, (old_settings, settings))
+            roles = ("sender",) if old_keys == new_keys else ("sender", "link", "receiver")
+            stop_nodes([node for node in nodes if node.role in roles])
+            stop_nodes(retired_nodes if old_keys["source"] == new_keys["source"] else nodes)
+            self.write_settings(settings)
 
     def load_config(self) -> Config:
         self._check_exists()
@@ -91,8 +100,8 @@ class LocalCluster:
         source = get_simulator_config(config)
         link = NodeConfig(name="link", address=self._read_link_state().control_address)
         roles: dict[Role, Sequence[NodeConfig | SimulatorNodeConfig]] = {
-            "mds": source.metadata_servers,
-            "oss": source.storage_servers,
+            "mds": [node for node in source.metadata_servers if not node.retired],
+            "oss": [node for node in source.storage_servers if not node.retired],
             "sender": config.senders,
             "link": [link],
             "receiver": config.receivers,
@@ -105,16 +114,9 @@ class LocalCluster:
 
     def start(self, nodes: Sequence[Node] | None = None) -> None:
         """Start those of `nodes` (by default, all) that are down, and wait until they reply."""
-        tls = self.load_config().primary_tls
+        self._check_exists()
         with self._lock_directory():
-            nodes = self.list_nodes() if nodes is None else nodes
-            stopped_nodes = [node for node in nodes if not node.get_pid()]
-            for start_index in range(0, len(stopped_nodes), _CONCURRENT_START_COUNT):
-                batch = stopped_nodes[start_index : start_index + _CONCURRENT_START_COUNT]
-                for node in batch:
-                    node.start()
-                for node in batch:
-                    _wait_until_ready(node, tls)
+            self._start_nodes(self.list_nodes() if nodes is None else nodes)
 
     def stop(self) -> None:
         nodes = self.list_nodes()
@@ -140,6 +142,28 @@ class LocalCluster:
         address = self._read_link_state().control_address
         return _call_node(address, self.load_config().primary_tls, GetLinkCounters())
 
+    def _start_nodes(self, nodes: Sequence[Node]) -> None:
+        tls = self.load_config().primary_tls
+        stopped_nodes = [node for node in nodes if not node.get_pid()]
+        for start_index in range(0, len(stopped_nodes), _CONCURRENT_START_COUNT):
+            batch = stopped_nodes[start_index : start_index + _CONCURRENT_START_COUNT]
+            for node in batch:
+                node.start()
+            for node in batch:
+                _wait_until_ready(node, tls)
+
+    def _retire_servers(self, source: SimulatorConfig, nodes: list[Node]) -> list[Node]:
+        """Remove the servers that `source` no longer has from the file system, and return them."""
+        servers = [node for node in nodes if node.role in ("mds", "oss")]
+        kept_names = {server.name for server in source.list_servers()}
+        if retired_nodes := [node for node in servers if node.name not in kept_names]:
+            self._start_nodes(servers)
+            # Every server is checked first, so that a refusal leaves the file system unchanged.
+            for request in (CheckEmpty(), RetireServer()):
+                for node in retired_nodes:
+                    _call_node(node.listen_address, self.load_config().primary_tls, request)
+        return retired_nodes
+
     def _create_files(self, options: ClusterOptions) -> None:
         for path in (self.directory / "tls", self.directory / "nodes"):
             if path.exists():
@@ -148,9 +172,7 @@ class LocalCluster:
                 )
         addresses = find_free_addresses(set())
         settings = create_settings(self.directory, options, addresses)
-        source = get_simulator_config(parse_config(settings, self.config_path))
-        for node in source.metadata_servers + source.storage_servers:
-            format_disk(source, node)
+        _format_disks(get_simulator_config(parse_config(settings, self.config_path)), set())
         create_certificates(self.directory / "tls")
         self._write_link_state(LinkState(next(addresses), LinkSettings()))
         self.write_settings(settings)
@@ -194,6 +216,17 @@ class LocalCluster:
             yield
         finally:
             os.close(descriptor)
+
+
+def _format_disks(source: SimulatorConfig, existing_names: set[str]) -> None:
+    for node in source.list_servers():
+        # An interrupted command can have formatted a new server's disk.
+        if node.name not in existing_names and not is_formatted(Path(node.data_directory)):
+            format_disk(source, node)
+
+
+def _omit_servers(settings: Settings) -> Settings:
+    return settings | {"source": settings["source"] | dict.fromkeys(SERVER_KEYS)}
 
 
 def _call_node(address: str, tls: TlsConfig, request: Request[ReplyT]) -> ReplyT:

@@ -18,6 +18,7 @@ DEFAULT_SHARD_COUNT = 8
 DEFAULT_STORAGE_NODE_COUNT = 4
 DEFAULT_SENDER_COUNT = 2
 DEFAULT_RECEIVER_COUNT = 2
+SERVER_KEYS = ("metadata_servers", "storage_servers")
 
 _PORTS = range(10_000, 65_536)
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
@@ -35,6 +36,7 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     receivers: int | None = None
     backlog_cap: int | None = None
     repository: str | None = None
+    retired_names: tuple[str, ...] = ()
     source_settings: Settings = {}  # Keys of `SimulatorConfig`.
 
 
@@ -61,51 +63,35 @@ def find_free_addresses(reserved_addresses: set[str]) -> Iterator[str]:
 
 
 def create_settings(directory: Path, options: ClusterOptions, addresses: Iterator[str]) -> Settings:
-    def create_servers(role: str, server_count: int) -> list[Settings]:
-        return [
-            {
-                "name": name,
-                "address": next(addresses),
-                "data_directory": str(get_node_directory(directory, name)),
-            }
-            for name in (f"{role}{index}" for index in range(server_count))
-        ]
-
     settings = {
         "repository": str(directory / "repository"),
         "source": {
             "type": "simulator",
             "identity": str(uuid.uuid4()),
-            "metadata_servers": create_servers("mds", options.shards or DEFAULT_SHARD_COUNT),
-            "storage_servers": create_servers(
-                "oss", options.storage_nodes or DEFAULT_STORAGE_NODE_COUNT
-            ),
+            "metadata_servers": [],
+            "storage_servers": [],
         },
         **{
             f"{site}_tls": msgspec.to_builtins(get_tls_config(directory / "tls", site))
             for site in SITES
         },
     }
-    defaults = ClusterOptions(senders=DEFAULT_SENDER_COUNT, receivers=DEFAULT_RECEIVER_COUNT)
-    return apply_options(apply_options(settings, defaults, addresses), options, addresses)
+    defaults = {
+        "shards": DEFAULT_SHARD_COUNT,
+        "storage_nodes": DEFAULT_STORAGE_NODE_COUNT,
+        "senders": DEFAULT_SENDER_COUNT,
+        "receivers": DEFAULT_RECEIVER_COUNT,
+    }
+    unset = {key: value for key, value in defaults.items() if getattr(options, key) is None}
+    return apply_options(directory, settings, msgspec.structs.replace(options, **unset), addresses)
 
 
 def apply_options(
-    settings: Settings, options: ClusterOptions, addresses: Iterator[str]
+    directory: Path, settings: Settings, options: ClusterOptions, addresses: Iterator[str]
 ) -> Settings:
     """Return a copy of `settings` that differs only in the keys that `options` set."""
-    for option, key, server_count in [
-        ("--shards", "metadata_servers", options.shards),
-        ("--storage-nodes", "storage_servers", options.storage_nodes),
-    ]:
-        existing_count = len(settings["source"][key])
-        if server_count not in (None, existing_count):
-            raise ConfigurationError(
-                f"{option} {server_count} differs from the {existing_count} that the file system "
-                "was created with; use another directory"
-            )
-
     settings = copy.deepcopy(settings)
+    _apply_server_options(directory, settings["source"], options, addresses)
     for role, node_count, address_keys in [
         ("sender", options.senders, ["address", "metrics_address"]),
         ("receiver", options.receivers, ["address", "listen_address", "metrics_address"]),
@@ -122,3 +108,26 @@ def apply_options(
     if options.repository is not None:
         settings["repository"] = resolve_location(options.repository, Path.cwd())
     return settings
+
+
+def _apply_server_options(
+    directory: Path, source: Settings, options: ClusterOptions, addresses: Iterator[str]
+) -> None:
+    servers_by_name = {server["name"]: server for key in SERVER_KEYS for server in source[key]}
+    for name in options.retired_names:
+        if name not in servers_by_name:
+            raise ConfigurationError(f"no metadata or storage server is named {name!r}")
+        servers_by_name[name]["retired"] = True
+    for role, servers, server_count in [
+        ("mds", source["metadata_servers"], options.shards),
+        ("oss", source["storage_servers"], options.storage_nodes),
+    ]:
+        if server_count is None:
+            continue
+        current_servers = [server for server in servers if not server.get("retired")]
+        for server in current_servers[server_count:]:
+            server["retired"] = True
+        for _ in range(len(current_servers), server_count):
+            name = f"{role}{len(servers)}"
+            path = str(get_node_directory(directory, name))
+            servers.append({"name": name, "address": next(addresses), "data_directory": path})

@@ -10,6 +10,7 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.rpc.client import Client, PendingCall
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sim.layout import get_shard_start_fid
+from fidsync.sim.membership import is_storage, map_server_ids
 
 FIDS_PER_REQUEST = 500_000  # Keeps each message well below the frame limit.
 
@@ -22,24 +23,28 @@ def get_simulator_config(config: Config) -> SimulatorConfig:
 
 class Connections:
     def __init__(self, config: Config) -> None:
-        source = get_simulator_config(config)
-        tls = config.primary_tls
-        self.metadata_servers = [Client(node.address, tls) for node in source.metadata_servers]
-        self.storage_servers = [Client(node.address, tls) for node in source.storage_servers]
-        self.servers = self.metadata_servers + self.storage_servers
-
-    def split_by_shard(self, fids: BitMap64) -> Iterator[tuple[Client, bytes]]:
-        """Yield metadata servers, each with packed FIDs that it owns. A server can repeat."""
-        values = fids.to_array()
-        for index, server in enumerate(self.metadata_servers):
-            start = bisect.bisect_left(values, get_shard_start_fid(index))
-            end = bisect.bisect_left(values, get_shard_start_fid(index + 1))
-            for offset in range(start, end, FIDS_PER_REQUEST):
-                yield server, values[offset : min(end, offset + FIDS_PER_REQUEST)].tobytes()
+        nodes = map_server_ids(get_simulator_config(config))
+        self.tls = config.primary_tls
+        self.clients = {
+            key: Client(n.address, self.tls) for key, n in nodes.items() if not n.retired
+        }
+        self.shard_indexes = [key for key in self.clients if not is_storage(key)]
+        self.metadata_servers = [self.clients[index] for index in self.shard_indexes]
+        self.storage_servers = [client for key, client in self.clients.items() if is_storage(key)]
 
     def close(self) -> None:
-        for server in self.servers:
-            server.close()
+        for client in self.clients.values():
+            client.close()
+
+
+def split_by_shard(fids: BitMap64, shard_indexes: Iterable[int]) -> Iterator[tuple[int, bytes]]:
+    """Yield shard indexes, each with packed FIDs that the shard owns. An index can repeat."""
+    values = fids.to_array()
+    for index in shard_indexes:
+        start = bisect.bisect_left(values, get_shard_start_fid(index))
+        end = bisect.bisect_left(values, get_shard_start_fid(index + 1))
+        for offset in range(start, end, FIDS_PER_REQUEST):
+            yield index, values[offset : min(end, offset + FIDS_PER_REQUEST)].tobytes()
 
 
 def try_calls(

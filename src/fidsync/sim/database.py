@@ -45,7 +45,7 @@ class Database:
         self.snapshots = Snapshots[int]()  # Each refers only to payloads before its address.
         self.flush_callbacks: list[Callable[[], None]] = []  # Run before each frame is built.
         self.directory = directory
-        self._label = label
+        self.label = label  # After recovery, the one that the disk was formatted with.
         self._mount_seconds = mount_seconds
         self._mount_times: dict[str, float] = {}  # When each snapshot becomes readable.
         self._compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
@@ -66,7 +66,8 @@ class Database:
         return table
 
     def recover_tables(self) -> None:
-        checkpoint = read_checkpoint(self.directory, self._label)
+        checkpoint = read_checkpoint(self.directory, self.label)
+        self.label = checkpoint.label
         self._checkpoint_segment = checkpoint.first_segment
         try:
             for frame in checkpoint.frames:
@@ -153,7 +154,7 @@ class Database:
                     self._encode_frame(existing_names, target_snapshot, {table_name: page})
                 )
         frames.append(self._encode_frame(snapshot_names, None, {}))
-        checkpoint = Checkpoint(self._label, first_segment, frames)
+        checkpoint = Checkpoint(self.label, first_segment, frames)
         await asyncio.to_thread(write_checkpoint, self.directory, checkpoint)
         self._checkpoint_segment = first_segment
 

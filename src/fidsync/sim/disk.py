@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,9 @@ from fidsync.errors import ConfigurationError
 from fidsync.files import TEMPORARY_SUFFIX, sync_directory, write_file_atomically
 
 _CHECKPOINT_NAME = "checkpoint"
+_LABEL_PATTERN = re.compile(
+    r"server (\d+) of file system (.*) \((\d+) metadata and (\d+) stor", re.S
+)
 
 
 class Checkpoint(msgspec.Struct):
@@ -21,7 +25,7 @@ class Checkpoint(msgspec.Struct):
 
 
 def format_label(source: SimulatorConfig, node: SimulatorNodeConfig) -> str:
-    """Describe everything that the placement of inodes and data depends on."""
+    """Identify the server. The counts in the label of shard 0 define the initial membership."""
     index = (source.metadata_servers + source.storage_servers).index(node)
     return (
         f"server {index} of file system {source.identity} ({len(source.metadata_servers)} "
@@ -29,10 +33,20 @@ def format_label(source: SimulatorConfig, node: SimulatorNodeConfig) -> str:
     )
 
 
+def parse_server_counts(label: str) -> tuple[int, int]:
+    """Return the numbers of metadata and storage servers at the time of formatting."""
+    [(_, _, shard_count, storage_count)] = _LABEL_PATTERN.findall(label)
+    return int(shard_count), int(storage_count)
+
+
+def is_formatted(directory: Path) -> bool:
+    return (directory / _CHECKPOINT_NAME).exists()
+
+
 def format_disk(source: SimulatorConfig, node: SimulatorNodeConfig) -> None:
-    """Prepare the data directory of one server of a new file system."""
+    """Prepare the data directory of one new server."""
     directory = Path(node.data_directory)
-    if (directory / _CHECKPOINT_NAME).exists():
+    if is_formatted(directory):
         raise ConfigurationError(f"data directory {directory} is already formatted")
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     sync_directory(directory.parent)
@@ -41,11 +55,11 @@ def format_disk(source: SimulatorConfig, node: SimulatorNodeConfig) -> None:
 
 def lock_disk(directory: Path) -> int:
     """Return a file descriptor that keeps other servers out of a formatted `directory`."""
-    if not (directory / _CHECKPOINT_NAME).exists():
+    if not is_formatted(directory):
         # Serving a lost disk as an empty one would report its files as deleted.
         raise ConfigurationError(
             f"data directory {directory} is not formatted; restore its contents, or pass "
-            "--format if the whole file system is new"
+            "--format if the server is new"
         )
     descriptor = os.open(directory, os.O_RDONLY)
     try:
@@ -59,11 +73,22 @@ def lock_disk(directory: Path) -> int:
 def read_checkpoint(directory: Path, label: str) -> Checkpoint:
     path = directory / _CHECKPOINT_NAME
     checkpoint = decode_msgpack(path.read_bytes(), Checkpoint, str(path))
-    if checkpoint.label != label:
+    if checkpoint.label != label and not _has_only_added_servers(checkpoint.label, label):
         raise ConfigurationError(
             f"data directory {directory} belongs to {checkpoint.label}, not to {label}"
         )
     return checkpoint
+
+
+def _has_only_added_servers(old_label: str, new_label: str) -> bool:
+    servers = set()
+    for label in (old_label, new_label):
+        if not (match := _LABEL_PATTERN.match(label)):
+            return False
+        index, shard_count = int(match[1]), int(match[3])
+        servers.add((match[2], index if index < shard_count else ~(index - shard_count)))
+    counts = map(parse_server_counts, (old_label, new_label))
+    return len(servers) == 1 and all(map(int.__le__, *counts))
 
 
 def write_checkpoint(directory: Path, checkpoint: Checkpoint) -> None:

@@ -1,8 +1,8 @@
-"""Placement of inodes and file data. Both follow from the FID, so neither needs a lookup."""
+"""Placement of inodes and file data. A FID encodes its shard, file type and layout."""
 
 import hashlib
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from fidsync.changelog.fid import OBJECT_ID_BITS, ROOT_FID, pack_fid
 
@@ -21,6 +21,16 @@ _FIRST_SHARD_PREFIX = ROOT_FID >> _SHARD_SHIFT
 _TYPE_CODES = {stat.S_IFREG: 0, stat.S_IFDIR: 1, stat.S_IFLNK: 2}
 FID_TYPE_MASK = 3 << OBJECT_ID_BITS
 
+# The high bits of a sequence within its shard select one of `Membership.layouts`.
+_GRANT_SEQUENCE_BITS = 23
+LAYOUT_SHIFT = OBJECT_ID_BITS + _GRANT_SEQUENCE_BITS
+MAX_LAYOUT_COUNT = 1 << (_SHARD_SEQUENCE_BITS - _GRANT_SEQUENCE_BITS)
+MAX_GRANT_COUNT = -_FIRST_SEQUENCE % (1 << _GRANT_SEQUENCE_BITS) // 4
+
+
+def get_layout_index(fid: int) -> int:
+    return (fid >> LAYOUT_SHIFT) % MAX_LAYOUT_COUNT
+
 
 def get_shard_index(fid: int) -> int:
     return (fid >> _SHARD_SHIFT) - _FIRST_SHARD_PREFIX
@@ -30,13 +40,16 @@ def get_shard_start_fid(shard_index: int) -> int:
     return (_FIRST_SHARD_PREFIX + shard_index) << _SHARD_SHIFT
 
 
-def choose_directory_shard(parent_fid: int, name: bytes, shard_count: int) -> int:
+def choose_directory_shard(parent_fid: int, name: bytes, shard_indexes: list[int]) -> int:
     digest = hashlib.blake2s(name, digest_size=4, salt=parent_fid.to_bytes(8)).digest()
-    return int.from_bytes(digest) % shard_count
+    return shard_indexes[int.from_bytes(digest) % len(shard_indexes)]
 
 
-def list_granted_fids(shard_index: int, grant_number: int, file_type: int) -> range:
+def list_granted_fids(
+    shard_index: int, grant_number: int, file_type: int, layout_index: int
+) -> range:
     sequence = _FIRST_SEQUENCE + (shard_index << _SHARD_SEQUENCE_BITS) + 4 * grant_number
+    sequence += layout_index << _GRANT_SEQUENCE_BITS
     first_fid = pack_fid(sequence + _TYPE_CODES.get(file_type, 3), 1)
     return range(first_fid, first_fid + _OBJECTS_PER_SEQUENCE)
 
@@ -53,16 +66,8 @@ def is_symlink(fid: int) -> bool:
     return fid & FID_TYPE_MASK == 2 << OBJECT_ID_BITS
 
 
-def list_stripe_servers(fid: int, storage_count: int) -> list[int]:
-    """Return the storage servers over which the stripes rotate. The first is the home server."""
-    return [(fid + index) % storage_count for index in range(min(storage_count, MAX_STRIPE_COUNT))]
-
-
-def split_range(
-    fid: int, offset: int, length: int, storage_count: int
-) -> Iterator[tuple[int, int, int]]:
-    """Yield the storage server index, offset and length of each part within one stripe."""
-    servers = list_stripe_servers(fid, storage_count)
+def split_range(servers: Sequence[int], offset: int, length: int) -> Iterator[tuple[int, int, int]]:
+    """Yield the server, offset and length of each part within one stripe."""
     end = offset + length
     while offset < end:
         stripe_index = offset // STRIPE_BYTES

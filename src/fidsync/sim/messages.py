@@ -9,6 +9,7 @@ import msgspec
 
 from fidsync.errors import FidsyncError
 from fidsync.rpc.protocol import CrossSiteRequest, Request
+from fidsync.sim.membership import Member, Membership
 from fidsync.sim.operations import AnyOperation, NamespaceOperation
 
 # A server that needs longer for a step of a cut counts as down. Its disk has probably hung.
@@ -51,6 +52,7 @@ class ExecuteBatch(Request[list[Any]]):
 class FrozenState(msgspec.Struct):
     current_index: int = 0
     decisions: Decisions = {}
+    membership_version: int = 0
 
 
 class Freeze(Request[FrozenState]):
@@ -114,6 +116,32 @@ class ServerStats(msgspec.Struct):
 
 class GetStats(CrossSiteRequest[ServerStats]):
     pass
+
+
+class DrainServer(Request[None]):
+    """Stops the placement of new files or directories on this server."""
+
+
+class CheckEmpty(Request[None]):
+    pass
+
+
+class RetireServer(Request[None]):
+    """Removes this server from the file system. Fails unless it is empty."""
+
+
+# Requests to shard 0.
+
+
+class GetMembership(CrossSiteRequest[Membership]):
+    snapshot_name: str | None = None
+
+
+class UpdateMember(Request[Membership]):
+    server_id: int
+    member: Member
+    storage_count: int  # In the caller's configuration.
+    membership: Membership  # The caller's copy.
 
 
 # Requests to a metadata server.
@@ -238,13 +266,13 @@ class ListLinks(CrossSiteRequest[EntryPage]):
 
 class RelayReply(msgspec.Struct):
     replies: list[Any]
-    failures: dict[int, str]  # The error message for the index of each unreachable server.
+    failures: dict[int, str]  # The error message for the ID of each unreachable server.
 
 
 class RelayRequest(Request[RelayReply]):
     """Sends `request` to other storage servers."""
 
-    server_indexes: list[int]
+    server_ids: list[int]
     request: Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
 
 

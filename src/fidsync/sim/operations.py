@@ -60,6 +60,10 @@ class ListDirectory(Query):
     fid: int
 
 
+class ReadMembership(Query):
+    """Returns the `Membership`."""
+
+
 class GrantSequence(Operation):
     """Returns a number for `layout.list_granted_fids`."""
 
@@ -176,6 +180,7 @@ MetadataOperation = (
     | Lookup
     | GetInode
     | ListDirectory
+    | ReadMembership
     | GrantSequence
     | Open
     | Close

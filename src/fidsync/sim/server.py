@@ -12,10 +12,12 @@ from fidsync.errors import FidsyncError
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.database import Database
 from fidsync.sim.disk import format_label
+from fidsync.sim.membership import is_storage, map_server_ids
 from fidsync.sim.metadata.service import MetadataService
+from fidsync.sim.peers import Peers
 from fidsync.sim.service import PeriodicTask, Service
 from fidsync.sim.storage.service import StorageService
-from fidsync.sim.transport import Peer, serve_requests
+from fidsync.sim.transport import serve_requests
 
 logger = logging.getLogger(__name__)
 
@@ -25,21 +27,19 @@ TASK_INTERVAL_SECONDS = 0.5
 @asynccontextmanager
 async def run_server(config: Config, name: str) -> AsyncIterator[Service]:
     source = get_simulator_config(config)
-    node = find_node(source.metadata_servers + source.storage_servers, name)
-    metadata_servers = [Peer(peer.address, config.primary_tls) for peer in source.metadata_servers]
-    storage_servers = [Peer(peer.address, config.primary_tls) for peer in source.storage_servers]
+    node = find_node(source.list_servers(), name)
+    [server_id] = [key for key, other in map_server_ids(source).items() if other is node]
     # The thread that writes the log needs the GIL several times per commit.
     sys.setswitchinterval(0.0002)
     database = Database(
         Path(node.data_directory), format_label(source, node), source.snapshot_mount_seconds
     )
     async with aclosing(database):
-        service: Service
-        if node in source.metadata_servers:
-            index = source.metadata_servers.index(node)
-            service = MetadataService(database, source, index, metadata_servers, storage_servers)
-        else:
-            service = StorageService(database, source, storage_servers)
+        peers = Peers(database, config, server_id)
+        service_class = StorageService if is_storage(server_id) else MetadataService
+        service = service_class(database, source, peers)
+        if not peers.membership.version:
+            await peers.sync_membership()  # A new server has usually joined when it answers.
         await database.commit()
         address = node.listen_address or node.address
         async with (
@@ -47,7 +47,8 @@ async def run_server(config: Config, name: str) -> AsyncIterator[Service]:
             asyncio.TaskGroup() as group,
         ):
             tasks = [
-                group.create_task(_repeat_task(task)) for task in service.list_periodic_tasks()
+                group.create_task(_repeat_task(task))
+                for task in [*service.list_periodic_tasks(), peers.sync_membership]
             ]
             yield service
             for task in tasks:

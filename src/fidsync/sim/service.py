@@ -3,18 +3,21 @@
 import abc
 import asyncio
 import shutil
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from fidsync.config import SimulatorConfig
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
 from fidsync.sim.barrier import ServerBarrier
 from fidsync.sim.database import Database
+from fidsync.sim.membership import MemberState
 from fidsync.sim.messages import ClientEvictedError, ExecuteBatch, FrozenState, ServerStats
 from fidsync.sim.operations import Query, Row
+from fidsync.sim.peers import Peers
 from fidsync.sim.tables import Table
 from fidsync.source.errors import create_rollback_error
 
@@ -23,6 +26,9 @@ Outcomes = list[int | None]
 PeriodicTask = Callable[[], Awaitable[None]]
 
 _MODIFICATIONS_PER_SLICE = 50
+# The objects of deleted files are destroyed in the background.
+_RETIREMENT_TIMEOUT_SECONDS = 3.0
+_RETIREMENT_POLL_SECONDS = 0.05
 
 
 class _LastBatch(Row, frozen=True):
@@ -34,7 +40,8 @@ class _LastBatch(Row, frozen=True):
 
 
 class Service(abc.ABC):
-    def __init__(self, database: Database, source: SimulatorConfig) -> None:
+    def __init__(self, database: Database, source: SimulatorConfig, peers: Peers) -> None:
+        self.peers = peers
         self.database = database
         self.barrier = ServerBarrier()
         self.stats = ServerStats()
@@ -53,6 +60,9 @@ class Service(abc.ABC):
             messages.ListSnapshots: lambda _: list(self.database.snapshots),
             messages.DestroySnapshot: lambda request: self.database.destroy_snapshot(request.name),
             messages.CheckGeneration: self._check_generation,
+            messages.DrainServer: lambda _: self.peers.report_state(MemberState.DRAINING),
+            messages.CheckEmpty: lambda _: self._wait_until_empty(),
+            messages.RetireServer: self._retire_server,
             messages.ProbeDisk: lambda _: self.database.commit(),
             messages.GetStats: lambda _: self.get_stats(),
         }
@@ -74,6 +84,14 @@ class Service(abc.ABC):
     @abc.abstractmethod
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
         """Called as part of the creation of a snapshot."""
+
+    @abc.abstractmethod
+    def count_files(self) -> int:
+        """Count the files and unfinished operations that need this server."""
+
+    def require_membership(self) -> None:
+        if self.peers.is_retired:  # The caller then consults the membership, as if it were down.
+            raise UnreachableError(f"{self.peers.node.name} is retired")
 
     def get_stats(self) -> ServerStats:
         self.stats.snapshot_names = list(self.database.snapshots)
@@ -114,6 +132,7 @@ class Service(abc.ABC):
 
     async def _execute_batch(self, batch: ExecuteBatch) -> list[object]:
         async with self._client_locks[batch.client_id]:
+            self.require_membership()
             last_batch = self._last_batches.get(batch.client_id) or _LastBatch()
             if last_batch.is_evicted:
                 raise ClientEvictedError(f"client {batch.client_id} was evicted: lease expired")
@@ -127,6 +146,22 @@ class Service(abc.ABC):
                 await self.execute_modifications(batch, outcomes)
         results = iter(await self.execute_queries(queries) if queries else [])
         return [next(results) if outcome is None else outcome for outcome in outcomes]
+
+    async def _retire_server(self, _request: messages.RetireServer) -> None:
+        await self._wait_until_empty()
+        await self.peers.report_state(MemberState.DRAINING)  # Shard 0 refuses the last server.
+        await self._wait_until_empty()
+        await self.peers.retire_server()
+
+    async def _wait_until_empty(self) -> None:
+        deadline = time.monotonic() + _RETIREMENT_TIMEOUT_SECONDS
+        while count := self.count_files() or sum(c.locked() for c in self._client_locks.values()):
+            if time.monotonic() > deadline:
+                raise FidsyncError(
+                    f"{self.peers.node.name} is not empty (files: {count:,}); run "
+                    "`fidsync sim drain`, and replace its files by copies"
+                )
+            await asyncio.sleep(_RETIREMENT_POLL_SECONDS)
 
     def _freeze(self, request: messages.Freeze) -> FrozenState | Awaitable[FrozenState]:
         self.barrier.freeze(request.generation, request.timeout_seconds)

@@ -11,6 +11,7 @@ from fidsync.sim.messages import GetStats
 
 
 class ShardStats(msgspec.Struct, frozen=True):
+    shard_index: int
     current_index: int
     cleared_index: int  # The lowest position of any consumer.
 
@@ -37,7 +38,7 @@ def read_stats(config: Config) -> SimulatorStats:
         barrier_count=max(server.barrier_count for server in servers),
         frozen_seconds=max(server.frozen_seconds for server in servers),
         shards=[
-            ShardStats(server.current_index, server.cleared_index)
-            for server in servers[: len(connections.metadata_servers)]
+            ShardStats(index, server.current_index, server.cleared_index)
+            for index, server in zip(connections.shard_indexes, servers, strict=False)
         ],
     )

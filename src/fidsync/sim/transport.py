@@ -8,7 +8,7 @@ import abc
 import asyncio
 import inspect
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Iterable
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager
 from typing import cast
 
@@ -207,14 +207,6 @@ class Peer:
         reply_type: type[ReplyT] = get_reply_type(request.__class__)
         return decode_reply(kind, bytearray(body), reply_type, self._address)
 
-    async def try_call(
-        self, request: Request[ReplyT], deadline_seconds: float
-    ) -> ReplyT | UnreachableError:
-        try:
-            return await self.call(request, deadline_seconds)
-        except UnreachableError as error:
-            return error
-
     async def _acquire_connection(self) -> _ClientConnection:
         while self._idle_connections:
             if (connection := self._idle_connections.pop()).transport:
@@ -230,7 +222,3 @@ class Peer:
             connection.close()
             raise
         return connection
-
-
-async def call_peers(peers: Iterable[Peer], request: Request[ReplyT]) -> list[ReplyT]:
-    return await asyncio.gather(*(peer.call(request) for peer in peers))

@@ -22,13 +22,9 @@ class SimulatorClient(Driver):
     """Blocking calls that raise `OSError`. `paths` and `fids` offer the same calls as tasks."""
 
     def __init__(self, config: Config, timeout_seconds: float = 60.0) -> None:
-        connections = Connections(config)
+        self._connections = connections = Connections(config)
         super().__init__(connections, timeout_seconds)
-        self.fids = FidApi(
-            len(connections.metadata_servers),
-            len(connections.storage_servers),
-            get_simulator_config(config).write_back_seconds,
-        )
+        self.fids = FidApi(self.servers, get_simulator_config(config).write_back_seconds)
         self.paths = PathApi(self.fids)
 
         self.resolve_path = self._make_blocking(self.paths.resolve_path)

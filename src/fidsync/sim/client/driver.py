@@ -23,12 +23,22 @@ from typing import Any, TypeVar
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.client import Client, PendingCall
 from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS, Ping
+from fidsync.sim.client.servers import ServerMap
 from fidsync.sim.connections import Connections, try_calls
+from fidsync.sim.membership import is_storage
 from fidsync.sim.messages import ExecuteBatch, RenewLease
-from fidsync.sim.operations import AnyOperation, Read, Write, create_os_error
+from fidsync.sim.operations import (
+    AnyOperation,
+    Read,
+    Remove,
+    Rename,
+    StorageOperation,
+    Write,
+    create_os_error,
+)
 
 T = TypeVar("T")
-Call = tuple[int, AnyOperation]  # The index is into `Connections.servers`.
+Call = tuple[int, AnyOperation]  # With the ID of its server.
 Task = Generator[Call | list[Call] | float, Any, T]  # A float is a delay in seconds.
 
 _MAX_BATCH_OPERATIONS = 2000
@@ -48,8 +58,7 @@ _QueuedCall = tuple[AnyOperation, Task[object], float]
 
 @dataclass(eq=False)
 class _Channel:
-    server: Client
-    is_storage: bool
+    server_id: int
     queue: deque[_QueuedCall] = field(default_factory=deque)
     batch: ExecuteBatch | None = None
     batch_calls: list[_QueuedCall] = field(default_factory=list)
@@ -59,6 +68,11 @@ class _Channel:
     pending_call: PendingCall[list[object]] | None = None
     resend_time: float = 0.0
     next_batch_time: float = 0.0
+
+
+class _Channels(dict[int, _Channel]):
+    def __missing__(self, server_id: int) -> _Channel:
+        return self.setdefault(server_id, _Channel(server_id))
 
 
 class Driver:
@@ -74,12 +88,11 @@ class Driver:
         # If set, the batch for a storage server that is down is resent without a time limit, and
         # later calls to that server fail with EIO, so that tasks on other files continue.
         self.tolerates_storage_outages = False
-        self._connections = connections
+        self.servers = ServerMap(connections)
         self._timeout_seconds = timeout_seconds
         self._client_id = secrets.randbits(63)
         self._sequences = itertools.count(1)
-        self._channels = [_Channel(server, False) for server in connections.metadata_servers]
-        self._channels += [_Channel(server, True) for server in connections.storage_servers]
+        self._channels = _Channels()
         self._probe_executor = ThreadPoolExecutor()
         self._sleeping_tasks: list[tuple[float, int, Task[object]]] = []
         self._delayed_calls: list[tuple[float, int, _Channel, _QueuedCall]] = []
@@ -90,7 +103,8 @@ class Driver:
     def close(self) -> None:
         self._closed.set()
         self._probe_executor.shutdown(wait=False, cancel_futures=True)
-        for channel in self._channels:
+        self.servers.close()
+        for channel in self._channels.values():
             if channel.pending_call:
                 channel.pending_call.close()
 
@@ -137,11 +151,14 @@ class Driver:
 
     def count_blocked_calls(self) -> int:
         """Return the number of calls that wait for a storage server that is down."""
-        return sum(len(channel.batch_calls) for channel in self._channels if channel.is_down)
+        return sum(
+            len(channel.batch_calls) for channel in self._channels.values() if channel.is_down
+        )
 
     def has_runnable_calls(self) -> bool:
         return bool(self._sleeping_tasks or self._delayed_calls) or any(
-            channel.queue or (channel.batch and not channel.is_down) for channel in self._channels
+            channel.queue or (channel.batch and not channel.is_down)
+            for channel in self._channels.values()
         )
 
     def _exchange_batches(self, wake_time: float) -> None:
@@ -149,7 +166,7 @@ class Driver:
         while self._sleeping_tasks and self._sleeping_tasks[0][0] <= now:
             self._resume_task(heapq.heappop(self._sleeping_tasks)[2], None)
             wake_time = now
-        for channel in self._channels if self.tolerates_storage_outages else ():
+        for channel in list(self._channels.values()) if self.tolerates_storage_outages else ():
             while channel.is_down and channel.queue:
                 self._resume_task(channel.queue.popleft()[1], -errno.EIO)
                 wake_time = now
@@ -162,7 +179,7 @@ class Driver:
             wake_time = min(wake_time, self._delayed_calls[0][0])
 
         poller = select.poll()
-        busy_channels = [channel for channel in self._channels if channel.batch or channel.queue]
+        busy_channels = [each for each in self._channels.values() if each.batch or each.queue]
         for channel in busy_channels:
             if not channel.pending_call and channel.resend_time <= now:
                 self._send_batch(channel)
@@ -176,7 +193,8 @@ class Driver:
                 self._receive_results(channel, channel.pending_call)
             elif channel.pending_call and channel.resend_time <= now:
                 channel.pending_call.close()
-                error = UnreachableError(f"no reply from {channel.server.address}: timed out")
+                address = self._get_client(channel).address
+                error = UnreachableError(f"no reply from {address}: timed out")
                 self._schedule_resend(channel, error)
 
     def _send_batch(self, channel: _Channel) -> None:
@@ -194,21 +212,42 @@ class Driver:
         try:
             if channel.probe:
                 channel.probe = channel.probe.result()
-            channel.pending_call = channel.server.send_request(channel.batch)
+            channel.pending_call = self._get_client(channel).send_request(channel.batch)
             channel.resend_time = time.monotonic() + INACTIVITY_TIMEOUT_SECONDS
         except UnreachableError as error:
             self._schedule_resend(channel, error)
 
     def _schedule_resend(self, channel: _Channel, error: UnreachableError) -> None:
         channel.pending_call = None
+        if self.servers.membership.is_retired(channel.server_id):
+            self._redirect_calls(channel)
+            return
         channel.resend_time = time.monotonic() + _RESEND_INTERVAL_SECONDS
         waited_seconds = channel.resend_time - channel.batch_time
-        if channel.is_storage and self.tolerates_storage_outages:
+        if is_storage(channel.server_id) and self.tolerates_storage_outages:
             channel.is_down = waited_seconds > STORAGE_OUTAGE_SECONDS
         elif waited_seconds > self._timeout_seconds:
             raise error
         # Connecting to a paused server on this thread would block the tasks of all servers.
-        channel.probe = self._probe_executor.submit(channel.server.call, Ping())
+        channel.probe = self._probe_executor.submit(lambda: self._get_client(channel).call(Ping()))
+        self._probe_executor.submit(self.servers.refresh_membership)
+
+    def _get_client(self, channel: _Channel) -> Client:
+        return self.servers.get_client(channel.server_id)
+
+    def _redirect_calls(self, channel: _Channel) -> None:
+        """A retired server was empty: its stripes are on other servers, and its inodes deleted."""
+        calls = [*channel.batch_calls, *channel.queue]
+        channel.queue.clear()
+        channel.batch, channel.batch_calls, channel.probe = None, [], None
+        channel.is_down, channel.resend_time = False, 0.0
+        for operation, task, deadline in calls:
+            if isinstance(operation, StorageOperation):
+                home_id, *_ = self.servers.membership.list_stripe_servers(operation.fid)
+                self._channels[home_id].queue.append((operation, task, deadline))
+            else:
+                is_retried = isinstance(operation, Remove | Rename)
+                self._resume_task(task, -errno.ESTALE if is_retried else -errno.ENOENT)
 
     def _receive_results(self, channel: _Channel, pending_call: PendingCall[list[object]]) -> None:
         channel.pending_call = None  # Its connection now returns to the pool, or is closed.
@@ -232,7 +271,7 @@ class Driver:
         now = time.monotonic()
         if now > deadline:
             raise UnreachableError(
-                f"{operation} on {channel.server.address} waited for another metadata server "
+                f"{operation} on shard {channel.server_id} waited for another metadata server "
                 f"for {self._timeout_seconds} seconds"
             )
         retry_time = now + random.uniform(0, _MAX_CONFLICT_DELAY_SECONDS)
@@ -278,7 +317,8 @@ class Driver:
     def _renew_leases(self) -> None:
         request = RenewLease(self._client_id)
         while not self._closed.wait(_LEASE_RENEWAL_INTERVAL_SECONDS) and not self._failure:
-            try_calls((server, request) for server in self._connections.metadata_servers)
+            try_calls((server, request) for server in self.servers.list_metadata_clients())
+            self.servers.refresh_membership()
 
 
 def _take_calls(queue: deque[_QueuedCall]) -> list[_QueuedCall]:

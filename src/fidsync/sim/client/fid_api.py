@@ -12,7 +12,9 @@ import msgspec
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.sim import layout, operations
 from fidsync.sim.client.driver import Call, T, Task
+from fidsync.sim.client.servers import ServerMap
 from fidsync.sim.layout import get_shard_index, is_directory, is_regular_file
+from fidsync.sim.membership import ROOT_SERVER_ID, Membership, MemberState, is_storage
 from fidsync.sim.messages import DIRECTORY_BYTES
 from fidsync.sim.operations import Create, Inode, StorageOperation, create_os_error
 
@@ -42,12 +44,30 @@ class Handle(msgspec.Struct, gc=False):
 
 
 class FidApi:
-    def __init__(self, shard_count: int, storage_count: int, write_back_seconds: float = 0) -> None:
+    def __init__(self, servers: ServerMap, write_back_seconds: float = 0) -> None:
         self._write_back_seconds = write_back_seconds
-        self.shard_count = shard_count
-        self._storage_count = storage_count
+        self._servers = servers
         self._handle_ids = itertools.count(1)
-        self._granted_fids: dict[tuple[int, int], Iterator[int]] = defaultdict(lambda: iter(()))
+        self._granted_fids: dict[tuple[int, ...], Iterator[int]] = defaultdict(lambda: iter(()))
+
+    def list_active_shards(self) -> Task[list[int]]:
+        """Return the indexes of the shards that receive new directories."""
+        if not self._servers.membership.version:
+            yield from self.refresh_membership()
+        server_ids = self._servers.membership.list_server_ids(MemberState.ACTIVE)
+        return [server_id for server_id in server_ids if not is_storage(server_id)]
+
+    def list_stripe_servers(self, fid: int) -> Task[tuple[int, ...]]:
+        if not self._servers.membership.has_layout(fid):
+            yield from self.refresh_membership()
+            if not self._servers.membership.has_layout(fid):
+                raise create_os_error(errno.EIO)
+        return self._servers.membership.list_stripe_servers(fid)
+
+    def refresh_membership(self) -> Task[None]:
+        """Without this call, a client learns of added and drained servers within 5 seconds."""
+        fields = yield ROOT_SERVER_ID, operations.ReadMembership()
+        self._servers.update_membership(msgspec.convert(fields, Membership))
 
     def find_entry(self, parent_fid: int, name: bytes) -> Task[int]:
         """Return the FID of `name`, or 0 if it does not exist."""
@@ -133,17 +153,27 @@ class FidApi:
         gid: int = 0,
         shard_index: int | None = None,
     ) -> Task[int]:
-        """Create a directory on `shard_index`, which by default is chosen by a hash."""
-        if shard_index is None:
-            shard_index = layout.choose_directory_shard(parent_fid, name, self.shard_count)
-        elif not 0 <= shard_index < self.shard_count:
+        """Create a directory on `shard_index`. If that is None or retired, a hash chooses one."""
+        if shard_index is not None and shard_index not in self._servers.membership.members:
+            yield from self.refresh_membership()
+        if shard_index is not None and (
+            is_storage(shard_index) or shard_index not in self._servers.membership.members
+        ):
             raise create_os_error(errno.EINVAL)
-        fid = yield from self._allocate_fid(shard_index, stat.S_IFDIR)
-        operation = Create(parent_fid, name, fid, stat.S_IFDIR | mode & 0o1777, uid, gid)
-        if shard_index != get_shard_index(parent_fid):
-            operation.parent = yield from self.get_inode(parent_fid)
-        yield shard_index, operation
-        return fid
+        while True:
+            if shard_index is None or self._servers.membership.is_retired(shard_index):
+                shard_indexes = yield from self.list_active_shards()
+                shard_index = layout.choose_directory_shard(parent_fid, name, shard_indexes)
+            try:
+                fid = yield from self._allocate_fid(shard_index, stat.S_IFDIR)
+                operation = Create(parent_fid, name, fid, stat.S_IFDIR | mode & 0o1777, uid, gid)
+                if shard_index != get_shard_index(parent_fid):
+                    operation.parent = yield from self.get_inode(parent_fid)
+                yield shard_index, operation
+                return fid
+            except FileNotFoundError:
+                if not self._servers.membership.is_retired(shard_index):
+                    raise
 
     def link(self, fid: int, new_parent_fid: int, new_name: bytes) -> Task[None]:
         yield get_shard_index(new_parent_fid), operations.Link(new_parent_fid, new_name, fid)
@@ -234,25 +264,27 @@ class FidApi:
         fid = handle.fid
         if not data:
             return
+        servers = yield from self.list_stripe_servers(fid)
         if offset + len(data) <= layout.STRIPE_BYTES:
-            yield self._address_home(operations.Write(fid, offset, memoryview(data)))
+            yield servers[0], operations.Write(fid, offset, memoryview(data))
             return
         if not handle.is_striped:
-            yield self._address_home(operations.MarkStriped(fid))
+            yield servers[0], operations.MarkStriped(fid)
             handle.is_striped = True
         calls: list[Call] = []
-        for index, start, length in layout.split_range(fid, offset, len(data), self._storage_count):
+        for server_id, start, length in layout.split_range(servers, offset, len(data)):
             part = memoryview(data)[start - offset : start - offset + length]
-            calls.append((self.shard_count + index, operations.Write(fid, start, part)))
+            calls.append((server_id, operations.Write(fid, start, part)))
         yield calls
 
     def read(self, fid: int, offset: int = 0, length: int = layout.MAX_FILE_BYTES) -> Task[bytes]:
         _check_range(offset, 0)
         size, _ = yield from self.get_size_and_write_time(fid)
-        parts = layout.split_range(fid, offset, min(length, size - offset), self._storage_count)
+        servers = self._servers.membership.list_stripe_servers(fid)
+        parts = layout.split_range(servers, offset, min(length, size - offset))
         calls: list[Call] = [
-            (self.shard_count + index, operations.Read(fid, start, part_length))
-            for index, start, part_length in parts
+            (server_id, operations.Read(fid, start, part_length))
+            for server_id, start, part_length in parts
         ]
         return b"".join((yield calls))
 
@@ -291,7 +323,8 @@ class FidApi:
 
     def set_unreadable(self, fid: int, is_unreadable: bool = True) -> Task[None]:
         """Inject or remove a media error, which affects the file's data in snapshots too."""
-        yield self._address_stripes(operations.SetUnreadable(fid, is_unreadable))
+        servers = yield from self.list_stripe_servers(fid)
+        yield _address_servers(servers, operations.SetUnreadable(fid, is_unreadable))
 
     def _close_on_error(self, task: Task[T], handle: Handle) -> Task[T]:
         # A `finally` clause would also yield when an abandoned generator is closed.
@@ -308,14 +341,17 @@ class FidApi:
         handle.is_writable = False
 
     def _allocate_fid(self, shard_index: int, file_type: int) -> Task[int]:
-        key = shard_index, file_type
+        if not self._servers.membership.version:
+            yield from self.refresh_membership()
+        layout_index = len(self._servers.membership.layouts) - 1
+        key = shard_index, file_type, layout_index
         if fid := next(self._granted_fids[key], 0):
             return fid
         grant_number = yield shard_index, operations.GrantSequence()
         # A concurrent task may have received a grant in the meantime.
         if fid := next(self._granted_fids[key], 0):
             return fid
-        fids = layout.list_granted_fids(shard_index, grant_number, file_type)
+        fids = layout.list_granted_fids(shard_index, grant_number, file_type, layout_index)
         self._granted_fids[key] = iter(fids[1:])
         return fids[0]
 
@@ -340,23 +376,23 @@ class FidApi:
 
     def _truncate_objects(self, fid: int, size: int) -> Task[None]:
         operation = operations.Truncate(fid, size)
-        if (yield self._address_home(operation)):
-            yield self._address_stripes(operation)[1:]
+        servers = yield from self.list_stripe_servers(fid)
+        if (yield servers[0], operation):
+            yield _address_servers(servers, operation)[1:]
 
     def get_size_and_write_time(self, fid: int) -> Task[tuple[int, int]]:
         operation = operations.GetObject(fid)
-        size, write_time_ns, is_striped = yield self._address_home(operation)
+        servers = yield from self.list_stripe_servers(fid)
+        size, write_time_ns, is_striped = yield servers[0], operation
         if is_striped:
-            sizes, write_times_ns, _ = zip(*(yield self._address_stripes(operation)), strict=True)
+            objects = yield _address_servers(servers, operation)
+            sizes, write_times_ns, _ = zip(*objects, strict=True)
             return max(sizes), max(write_times_ns)
         return size, write_time_ns
 
-    def _address_home(self, operation: StorageOperation) -> Call:
-        return self.shard_count + operation.fid % self._storage_count, operation
 
-    def _address_stripes(self, operation: StorageOperation) -> list[Call]:
-        indexes = layout.list_stripe_servers(operation.fid, self._storage_count)
-        return [(self.shard_count + index, operation) for index in indexes]
+def _address_servers(server_ids: tuple[int, ...], operation: StorageOperation) -> list[Call]:
+    return [(server_id, operation) for server_id in dict.fromkeys(server_ids)]
 
 
 def _try_call(call: Call) -> Task[bool]:

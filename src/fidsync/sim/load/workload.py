@@ -41,6 +41,7 @@ class Profile(enum.StrEnum):
 
 class WorkloadSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
+    root_name: bytes = _ROOT_NAME  # Concurrent loads need separate directories below the root.
     job_count: int = 1000
     mean_file_bytes: int = 1024  # Sizes are distributed exponentially.
     shard_weights: tuple[float, ...] | None = None  # Shares of new directories; equal if None.
@@ -84,7 +85,8 @@ class Workload:
         # Not derived from the seed, so that a repeated run finds its names unused.
         run_id = secrets.token_hex(4).encode()
         self._name_suffixes = (b"%s-%d" % (run_id, number) for number in itertools.count())
-        self._root_fid = client.run_task(self.ensure_directory(ROOT_FID, _ROOT_NAME))
+        self._root_fid = client.run_task(self.ensure_directory(ROOT_FID, settings.root_name))
+        self._checkpoint_path = b"/%s/%s" % (settings.root_name, _CHECKPOINT_NAME)
 
     def open_jobs(self, file_counts: dict[int, float]) -> list[Job]:
         """Create or reopen jobs. `file_counts` maps a job's index to how many old files to list."""
@@ -175,7 +177,7 @@ class Workload:
         data = self.generate_bytes(CHECKPOINT_BYTES)
         self.written_bytes -= len(data)
         if not self._may_replace_checkpoint:
-            yield from self._client.paths.write_file(CHECKPOINT_PATH, data, offset=0)
+            yield from self._client.paths.write_file(self._checkpoint_path, data, offset=0)
             return
         self._may_replace_checkpoint = False
         try:
@@ -193,7 +195,7 @@ class Workload:
         if method == "recreate":
             with contextlib.suppress(FileNotFoundError):
                 yield from self.fids.unlink(self._root_fid, _CHECKPOINT_NAME)
-        yield from self._client.paths.write_file(CHECKPOINT_PATH, data)
+        yield from self._client.paths.write_file(self._checkpoint_path, data)
 
     def _open_job(self, job_index: int, file_count: float) -> Task[Job]:
         job = Job((yield from self.ensure_directory(self._root_fid, b"job-%04d" % job_index)))
@@ -220,9 +222,10 @@ class Workload:
             return (yield from self.fids.lookup(parent_fid, name))
 
     def _create_directory(self, parent_fid: int, name: bytes) -> Task[int]:
-        shard_indexes = range(self.fids.shard_count)
-        (shard_index,) = self.random.choices(shard_indexes, self.settings.shard_weights)
-        return self.fids.mkdir(parent_fid, name, shard_index=shard_index)
+        weights = self.settings.shard_weights
+        indexes = range(len(weights)) if weights else (yield from self.fids.list_active_shards())
+        (shard_index,) = self.random.choices(indexes, weights)
+        return (yield from self.fids.mkdir(parent_fid, name, shard_index=shard_index))
 
     def take_file(self, files: list[File]) -> File:
         index = self.random.randrange(len(files))

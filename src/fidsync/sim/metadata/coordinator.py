@@ -11,6 +11,7 @@ of it with the request to create the snapshot, so that a barrier waits for no di
 
 import asyncio
 import errno
+import functools
 import secrets
 from collections import defaultdict
 from collections.abc import AsyncIterator
@@ -33,9 +34,9 @@ from fidsync.sim.operations import (
     Rename,
     Row,
 )
+from fidsync.sim.peers import Peers
 from fidsync.sim.service import Outcomes
 from fidsync.sim.tables import Table
-from fidsync.sim.transport import Peer
 
 # While transactions overlap, the requests to a shard start at least this far apart.
 _BUSY_REQUEST_INTERVAL_SECONDS = 0.012
@@ -46,8 +47,9 @@ _StepResult = dict[int, int] | FidsyncError
 class _StepQueue:
     """Merges the steps that concurrent transactions send to one shard."""
 
-    def __init__(self, shard: Peer) -> None:
-        self._shard = shard
+    def __init__(self, peers: Peers, shard_index: int) -> None:
+        self._peers = peers
+        self._shard_index = shard_index
         self._steps: dict[asyncio.Future[_StepResult], Prepare | Finish] = {}
         self._task: asyncio.Task[None] | None = None
 
@@ -65,13 +67,21 @@ class _StepQueue:
             next_time = loop.time() + _BUSY_REQUEST_INTERVAL_SECONDS
             results: list[_StepResult]
             try:
-                results = [*await self._shard.call(ExecuteSteps(list(steps.values())))]
+                results = [*await self._execute_steps(list(steps.values()))]
             except FidsyncError as error:
                 results = [error] * len(steps)
             for future, result in zip(steps, results, strict=True):
                 future.set_result(result)
             if len(steps) > 1 or self._steps:
                 await asyncio.sleep(next_time - loop.time())
+
+    async def _execute_steps(self, steps: list[Prepare | Finish]) -> list[dict[int, int]]:
+        if not self._peers.membership.is_retired(self._shard_index):
+            return await self._peers.call(self._shard_index, ExecuteSteps(steps))
+        return [
+            dict.fromkeys(step.operations, errno.ESTALE) if isinstance(step, Prepare) else {}
+            for step in steps
+        ]
 
 
 class _Decision(Row, frozen=True):
@@ -88,10 +98,10 @@ class Transaction(Row, frozen=True):
 
 
 class Coordinator:
-    def __init__(self, database: Database, shard_index: int, shards: list[Peer]) -> None:
+    def __init__(self, database: Database, peers: Peers) -> None:
         self._database = database
-        self._shard_index = shard_index
-        self._queues = [_StepQueue(shard) for shard in shards]
+        self._shard_index = peers.server_id
+        self._get_queue = functools.cache(functools.partial(_StepQueue, peers))
         self._decisions = database.add_table("decisions", Table[int, _Decision](int, _Decision))
         self._active_ids: set[int] = set()
 
@@ -136,7 +146,7 @@ class Coordinator:
     ) -> None:
         operations = self._group_by_participant(batch, outcomes)
         futures = [
-            self._queues[shard_index].submit_step(
+            self._get_queue(shard_index).submit_step(
                 Prepare(transaction.transaction_id, self._shard_index, batch.time_ns, parts)
             )
             for shard_index, parts in operations.items()
@@ -171,7 +181,7 @@ class Coordinator:
 
     async def _send_decisions(self, decisions: dict[int, _Decision]) -> None:
         futures = [
-            (key, self._queues[shard_index].submit_step(Finish(key, decision.committed_indexes)))
+            (key, self._get_queue(shard_index).submit_step(Finish(key, decision.committed_indexes)))
             for key, decision in decisions.items()
             for shard_index in decision.participant_indexes
         ]

@@ -21,8 +21,8 @@ from fidsync.sim.operations import (
     Remove,
     create_os_error,
 )
+from fidsync.sim.peers import Peers
 from fidsync.sim.tables import Table
-from fidsync.sim.transport import Peer
 
 
 def _list_locks(operation: NamespaceOperation) -> tuple[list[Entry], list[Entry]]:
@@ -46,12 +46,12 @@ def _list_locks(operation: NamespaceOperation) -> tuple[list[Entry], list[Entry]
 
 
 class Participant:
-    def __init__(self, database: Database, namespace: Namespace, shards: list[Peer]) -> None:
+    def __init__(self, database: Database, namespace: Namespace, peers: Peers) -> None:
         self.exclusive_locks: set[Entry] = set()
         self._lock_counts: Counter[Entry] = Counter()  # Exclusive and shared.
         self._database = database
         self._namespace = namespace
-        self._shards = shards
+        self._peers = peers
         self._prepared = database.add_table("prepared", Table[int, Prepare](int, Prepare))
         self._old_ids: set[int] = set()
 
@@ -88,9 +88,13 @@ class Participant:
         """Abort the transactions, prepared before the last call, that no coordinator knows."""
         old_ids, self._old_ids = self._old_ids, set(self._prepared.rows)
         for transaction in filter(None, map(self._prepared.get, old_ids)):
-            coordinator = self._shards[transaction.coordinator_index]
+            shard_index = transaction.coordinator_index
             with suppress(FidsyncError):
-                if transaction.transaction_id not in await coordinator.call(ListTransactions()):
+                is_retired = self._peers.membership.is_retired(shard_index)
+                known_ids = (
+                    () if is_retired else await self._peers.call(shard_index, ListTransactions())
+                )
+                if transaction.transaction_id not in known_ids:
                     self._finish_transaction(Finish(transaction.transaction_id, []))
 
     def _prepare_transaction(self, step: Prepare) -> dict[int, int]:

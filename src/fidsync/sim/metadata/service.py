@@ -15,14 +15,15 @@ from fidsync.errors import UnreachableError
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
 from fidsync.sim.database import Database
-from fidsync.sim.layout import list_stripe_servers
+from fidsync.sim.membership import ROOT_SERVER_ID, is_storage
 from fidsync.sim.messages import ExecuteBatch, FrozenState, ServerStats
 from fidsync.sim.metadata.reader import ShardReader
+from fidsync.sim.metadata.registry import Registry
 from fidsync.sim.metadata.shard import Shard
 from fidsync.sim.metadata.state_store import StateStore
 from fidsync.sim.operations import Close, Query
+from fidsync.sim.peers import Peers
 from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
-from fidsync.sim.transport import Peer, call_peers
 
 logger = logging.getLogger(__name__)
 
@@ -36,19 +37,11 @@ _DESTROY_DEADLINE_SECONDS = 30.0
 
 
 class MetadataService(Service):
-    def __init__(
-        self,
-        database: Database,
-        source: SimulatorConfig,
-        shard_index: int,
-        metadata_servers: list[Peer],
-        storage_servers: list[Peer],
-    ) -> None:
-        super().__init__(database, source)
-        clock_skew_seconds = source.metadata_servers[shard_index].clock_skew_seconds
+    def __init__(self, database: Database, source: SimulatorConfig, peers: Peers) -> None:
+        super().__init__(database, source, peers)
+        clock_skew_seconds = source.metadata_servers[peers.server_id].clock_skew_seconds
         self._emergency_record_limit = source.emergency_record_limit
-        self._storage_servers = storage_servers
-        self._shard = Shard(database, shard_index, metadata_servers, clock_skew_seconds)
+        self._shard = Shard(database, peers, clock_skew_seconds)
         self._reader = ShardReader(database, self._shard, self.stats)
         self._state_store = StateStore(database)
         self._idle_intervals: dict[int, int] = {}
@@ -59,11 +52,15 @@ class MetadataService(Service):
         unused_generation = database.counters.get("first_generation", 0) + _GENERATIONS_PER_START
         database.counters.put("first_generation", max(unused_generation, time.time_ns()))
         self._generations = itertools.count(database.counters.rows["first_generation"])
+        self._registry_handlers: Handlers = {}
+        if peers.server_id == ROOT_SERVER_ID:
+            self._registry_handlers = Registry(self, source, self._generations).get_handlers()
 
     def get_handlers(self) -> Handlers:
         return {
             **super().get_handlers(),
             **self._state_store.get_handlers(),
+            **self._registry_handlers,
             messages.GetLogState: self._get_log_state,
             messages.RenewLease: lambda request: self._renew_lease(request.client_id),
             messages.AllocateGeneration: lambda _: next(self._generations),
@@ -107,10 +104,17 @@ class MetadataService(Service):
 
     def get_frozen_state(self) -> FrozenState:
         decisions = self._shard.coordinator.list_decisions()
-        return FrozenState(self._shard.changelog.current_index, decisions)
+        return FrozenState(
+            self._shard.changelog.current_index, decisions, self.peers.membership.version
+        )
 
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
         self._shard.complete_snapshot(request)
+
+    def count_files(self) -> int:
+        shard = self._shard
+        transaction_count = len(shard.coordinator.list_transactions())
+        return shard.count_inodes() or len(shard.handles.destroyed_fids.rows) + transaction_count
 
     def get_stats(self) -> ServerStats:
         self.stats.current_index = self._shard.changelog.current_index
@@ -126,7 +130,7 @@ class MetadataService(Service):
     async def _list_changed_inodes(
         self, request: messages.ListChangedFids
     ) -> messages.ChangedFids | None:
-        if not self.has_generation(request.generation):
+        if request.generation and not self.has_generation(request.generation):
             return None
         return await self._shard.list_changed_inodes(request)
 
@@ -169,7 +173,11 @@ class MetadataService(Service):
             if self._idle_intervals.get(client_id, 0) <= LEASE_TIMEOUT_INTERVALS:
                 continue
             # The files must stay listed as open until the client can no longer write to them.
-            await call_peers(self._storage_servers, messages.EvictClient(client_id))
+            await self.peers.report_state()
+            request = messages.EvictClient(client_id)
+            await asyncio.gather(
+                *(self.peers.call(key, request) for key in self._list_storage_ids())
+            )
             await self.evict_client(client_id)
             for key in self._shard.handles.list_keys():
                 if key[0] == client_id:
@@ -182,7 +190,7 @@ class MetadataService(Service):
         await self.database.commit()
         # Only the home server knows that a file is striped, so its part is destroyed last.
         home, others = slice(0, 1), slice(1, None)
-        reachable_fids = set(fids)
+        reachable_fids = set(filter(self.peers.membership.has_layout, fids))
         striped_fids = await self._destroy_objects(fids, home, False, reachable_fids)
         await self._destroy_objects(striped_fids, others, True, reachable_fids)
         await self._destroy_objects(striped_fids, home, True, reachable_fids)
@@ -190,21 +198,24 @@ class MetadataService(Service):
             table.put(fid, None)
             if fid not in reachable_fids:
                 table.put(fid, True)  # At the end of the queue, where it delays no other file.
-        await asyncio.sleep(len(self._storage_servers) / _DESTROY_REQUESTS_PER_SECOND)
+        await asyncio.sleep(len(self._list_storage_ids()) / _DESTROY_REQUESTS_PER_SECOND)
+
+    def _list_storage_ids(self) -> list[int]:
+        return list(filter(is_storage, self.peers.membership.list_server_ids()))
 
     async def _destroy_objects(
         self, fids: list[int], stripes: slice, includes_striped: bool, reachable_fids: set[int]
     ) -> list[int]:
         """Return the striped files. Remove from `reachable_fids` those with a server down."""
-        server_count = len(self._storage_servers)
-        fids_by_home = defaultdict(list)
+        membership = self.peers.membership
+        fids_by_servers = defaultdict(list)
         for fid in reachable_fids.intersection(fids):
-            fids_by_home[fid % server_count].append(fid)
+            fids_by_servers[membership.list_stripe_servers(fid)].append(fid)
         tasks = []
-        for group in fids_by_home.values():
+        for server_ids, group in fids_by_servers.items():
             request = messages.DestroyObjects(group, includes_striped)
-            for index in list_stripe_servers(group[0], server_count)[stripes]:
-                call = self._storage_servers[index].try_call(request, _DESTROY_DEADLINE_SECONDS)
+            for server_id in list(dict.fromkeys(server_ids))[stripes]:
+                call = self.peers.try_call(server_id, request, _DESTROY_DEADLINE_SECONDS)
                 tasks.append((group, asyncio.create_task(call)))
             await self.database.slicer.yield_if_due()
         striped_fids = []

@@ -25,6 +25,7 @@ from fidsync.sim import messages, operations
 from fidsync.sim.database import Database
 from fidsync.sim.messages import ExecuteBatch, FrozenState, Ranges
 from fidsync.sim.operations import Query, StorageOperation, create_os_error
+from fidsync.sim.peers import Peers
 from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
 from fidsync.sim.storage.cleaner import Cleaner
 from fidsync.sim.storage.extents import (
@@ -37,7 +38,6 @@ from fidsync.sim.storage.extents import (
     replace_extents,
 )
 from fidsync.sim.tables import Table
-from fidsync.sim.transport import Peer
 from fidsync.sim.versions import VersionedTable
 from fidsync.source.errors import UnreadableFileError
 
@@ -50,11 +50,8 @@ _RANGE = struct.Struct("3q")
 
 
 class StorageService(Service):
-    def __init__(
-        self, database: Database, source: SimulatorConfig, storage_servers: list[Peer]
-    ) -> None:
-        super().__init__(database, source)
-        self._storage_servers = storage_servers
+    def __init__(self, database: Database, source: SimulatorConfig, peers: Peers) -> None:
+        super().__init__(database, source, peers)
         self._objects = VersionedTable(database, "objects", StoredObject)
         self._unreadable_fids = database.add_table("unreadable", Table[int, bool](int, bool))
         database.recover_tables()
@@ -96,6 +93,9 @@ class StorageService(Service):
             try_query(functools.partial(self._execute_query, objects), query) for query in queries
         ]
 
+    def count_files(self) -> int:
+        return len(self._objects.rows)
+
     def get_stats(self) -> messages.ServerStats:
         self.stats.data_bytes = self._cleaner.count_live_bytes()
         return super().get_stats()
@@ -110,14 +110,12 @@ class StorageService(Service):
     async def _relay_request(self, relayed: messages.RelayRequest) -> messages.RelayReply:
         request: Request[Any] = relayed.request
         deadline_seconds = messages.CUT_DEADLINE_SECONDS + self.barrier_seconds
-        indexes = relayed.server_indexes
-        calls = (
-            self._storage_servers[index].try_call(request, deadline_seconds) for index in indexes
-        )
+        server_ids = relayed.server_ids
+        calls = (self.peers.try_call(key, request, deadline_seconds) for key in server_ids)
         reply = messages.RelayReply([], {})
-        for index, outcome in zip(indexes, await asyncio.gather(*calls), strict=True):
+        for server_id, outcome in zip(server_ids, await asyncio.gather(*calls), strict=True):
             if isinstance(outcome, UnreachableError):
-                reply.failures[index] = str(outcome)
+                reply.failures[server_id] = str(outcome)
             else:
                 reply.replies.append(outcome)
         return reply
@@ -204,6 +202,7 @@ class StorageService(Service):
         return data
 
     async def _destroy_objects(self, request: messages.DestroyObjects) -> list[int]:
+        self.require_membership()
         striped_fids = []
         slicer = self.database.slicer
         async for page in slicer.iterate_pages(request.fids, _DESTRUCTIONS_PER_SLICE):

@@ -22,9 +22,11 @@ from fidsync.sim.connections import (
     broadcast_request,
     execute_calls,
     get_simulator_config,
+    split_by_shard,
 )
+from fidsync.source.errors import BarrierError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
-from fidsync.source.simulator.cursor import Cursor, decode_cursor, encode_cursor
+from fidsync.source.simulator.cursor import Cursor, encode_cursor
 from fidsync.source.simulator.servers import Servers
 
 
@@ -79,11 +81,11 @@ class SimulatorSource:
         self._metadata_servers = self._servers.metadata_servers
         self._snapshot_barriers: dict[str, Barrier] = {}
         self.shards: list[Shard] = [
-            SimulatorShard(*item) for item in enumerate(self._metadata_servers)
+            SimulatorShard(key, self._servers.clients[key]) for key in self._servers.shard_indexes
         ]
 
     def check_servers(self) -> None:
-        pass  # A server refuses to start with other numbers of servers.
+        self._servers.check_membership()
 
     def get_identity(self) -> str:
         return self._source_config.identity  # Each server checks it against its disk.
@@ -105,11 +107,14 @@ class SimulatorSource:
 
     def freeze(self, timeout_seconds: float) -> Barrier:
         self._servers.wait_for_restarts()
+        membership = self._servers.check_membership()
         down_names = self._servers.list_down_names()
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
         try:
             request = messages.Freeze(generation, timeout_seconds)
             states = self._servers.call_servers(request, down_names)
+            if states[0].membership_version != membership.version:
+                raise BarrierError("the servers of the file system changed during a cut")
         except FidsyncError:
             with contextlib.suppress(FidsyncError):
                 self._servers.call_available_servers(messages.Thaw(generation))
@@ -150,7 +155,7 @@ class SimulatorSource:
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         """A server that is rolled back would change data without a trace, so that is an error."""
         barrier = self._snapshot_barriers[snapshot_name]
-        previous = decode_cursor(cursor) if cursor else Cursor(0, {})
+        previous = self._servers.decode_cursor(cursor, snapshot_name) if cursor else Cursor(0, {})
         omitted = {name: previous.get_generation(name) for name in barrier.unavailable_servers}
         next_cursor = encode_cursor(Cursor(barrier.generation, omitted))
         if not cursor:
@@ -160,7 +165,10 @@ class SimulatorSource:
             for server, name in self._servers.storage_names.items()
             if name not in omitted
         }
-        generations = dict.fromkeys(self._metadata_servers, previous.generation)
+        generations = {
+            self._servers.clients[index]: previous.get_generation(self._servers.names[index])
+            for index in self._servers.shard_indexes
+        }
         self._servers.execute_calls(
             (server, messages.CheckGeneration(generation))
             for server, generation in (generations | storage_generations).items()
@@ -177,9 +185,10 @@ class SimulatorSource:
         requested_fids, pending_fids = BitMap64(), fids
         while pending_fids:
             requested_fids |= pending_fids
-            groups = self._servers.split_by_shard(pending_fids)
+            groups = split_by_shard(pending_fids, self._servers.shard_indexes)
+            calls = [(self._servers.clients[key], messages.GetLinks(part)) for key, part in groups]
             parent_fids = BitMap64()
-            for reply in execute_calls((shard, messages.GetLinks(part)) for shard, part in groups):
+            for reply in execute_calls(calls):
                 links |= reply
                 parent_fids.update({parent_fid for parent_fid, _ in reply.values()})
             pending_fids = parent_fids - requested_fids
@@ -197,8 +206,8 @@ class SimulatorSource:
         return {fid: paths[fid] or b"/" for fid in fids if fid in paths}
 
     def resolve_path(self, path: bytes) -> int | None:
-        paths = PathApi(FidApi(len(self.shards), len(self._servers.storage_servers)))
         with contextlib.closing(Driver(self._servers, INACTIVITY_TIMEOUT_SECONDS)) as driver:
+            paths = PathApi(FidApi(driver.servers))
             try:
                 return driver.run_task(paths.resolve_path(path, follow_symlinks=False))
             except OSError:  # An errno describes the path; a failure is an UnreachableError.

@@ -1,5 +1,6 @@
 """Calls to the servers of a simulated file system, some of whose storage servers may be down."""
 
+import functools
 import math
 import threading
 import time
@@ -15,10 +16,14 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.sim import messages
 from fidsync.sim.connections import Connections, get_simulator_config, require_replies, try_calls
+from fidsync.sim.membership import ROOT_SERVER_ID, Membership, is_storage, map_server_ids
+from fidsync.source.errors import UnknownServerError
+from fidsync.source.simulator.cursor import Cursor, decode_cursor
 
 # A cut waits this long for a storage server, so that a restart does not cause a partial point.
 RESTART_TIMEOUT_SECONDS = 3.0
 
+_CACHED_SNAPSHOT_COUNT = 8
 _PROBE_INTERVAL_SECONDS = 0.1
 _MAX_DIRECT_STORAGE_SERVERS = 8
 # After a failure a server is called directly, because only its relay may be cut off from it.
@@ -32,9 +37,12 @@ class Servers(Connections):
         super().__init__(config)
         source = get_simulator_config(config)
         self._deadline_seconds = messages.CUT_DEADLINE_SECONDS + source.barrier_seconds
-        names = [node.name for node in source.storage_servers]
-        self.storage_names = dict(zip(self.storage_servers, names, strict=True))
-        self._storage_indexes = {server: i for i, server in enumerate(self.storage_servers)}
+        self.names = {key: node.name for key, node in map_server_ids(source).items()}
+        self._storage_ids = {client: key for key, client in self.clients.items() if is_storage(key)}
+        self.storage_names = {client: self.names[key] for client, key in self._storage_ids.items()}
+        self.read_snapshot_membership = functools.lru_cache(_CACHED_SNAPSHOT_COUNT)(
+            self._read_membership
+        )
         self._failure_times: dict[Client, float] = {}
         self._down_servers: set[Client] = set()
         self._condition = threading.Condition()
@@ -43,6 +51,27 @@ class Servers(Connections):
     def close(self) -> None:
         self._closed.set()
         super().close()
+
+    def check_membership(self) -> Membership:
+        """Return the current membership, if it has exactly the configured servers."""
+        membership = self._read_membership(None)
+        for server_id in sorted(self.clients.keys() ^ membership.list_server_ids()):
+            if server_id not in membership.members:
+                raise UnknownServerError(f"{self.names[server_id]} has not joined the file system")
+            change = "retired" if server_id in self.clients else "added"
+            raise UnknownServerError(
+                f"source server {membership.members[server_id].name} was {change}; "
+                "update [source] in the configuration, and restart the senders"
+            )
+        return membership
+
+    def decode_cursor(self, data: bytes, snapshot_name: str) -> Cursor:
+        """Return the cursor, in which a server that has joined since has had no cut."""
+        cursor = decode_cursor(data)
+        for server_id, member in self.read_snapshot_membership(snapshot_name).members.items():
+            if member.join_generation > cursor.generation:
+                cursor.omitted_generations[self.names.get(server_id, member.name)] = 0
+        return cursor
 
     def list_down_names(self) -> list[str]:
         with self._condition:
@@ -84,8 +113,8 @@ class Servers(Connections):
         direct_servers, groups = self._plan_relays(omitted_names)
         calls: list[tuple[Client, Request[Any]]] = [(server, request) for server in direct_servers]
         for group in groups:
-            indexes = [self._storage_indexes[server] for server in group]
-            calls.append((group[0], messages.RelayRequest(indexes, cast(Any, request))))
+            server_ids = [self._storage_ids[server] for server in group]
+            calls.append((group[0], messages.RelayRequest(server_ids, cast(Any, request))))
         # A relay needs the extra time to report which server missed the deadline.
         outcomes = self._try_calls(calls, self._deadline_seconds * (1.5 if groups else 1))
         results = outcomes[: len(direct_servers)]
@@ -95,8 +124,8 @@ class Servers(Connections):
                 results.append(outcome)
                 continue
             results += [msgspec.convert(reply, reply_type) for reply in outcome.replies]
-            for index, message in outcome.failures.items():
-                self._mark_down(self.storage_servers[index], start_time)
+            for server_id, message in outcome.failures.items():
+                self._mark_down(self.clients[server_id], start_time)
                 results.append(UnreachableError(message))
         return require_replies(results)
 
@@ -120,6 +149,9 @@ class Servers(Connections):
                 else:
                     start_indexes[server] = page.next_index
         return fids
+
+    def _read_membership(self, snapshot_name: str | None) -> Membership:
+        return self.clients[ROOT_SERVER_ID].call(messages.GetMembership(snapshot_name))
 
     def _plan_relays(
         self, omitted_names: Collection[str]

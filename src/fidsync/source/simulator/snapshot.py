@@ -2,10 +2,10 @@
 
 import stat
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 
 import numpy as np
 import polars as pl
-from numpy.typing import NDArray
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import (
@@ -24,10 +24,8 @@ from fidsync.sim.connections import FIDS_PER_REQUEST
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
-from fidsync.source.simulator.cursor import decode_cursor
+from fidsync.source.simulator.placement import Integers, SnapshotPlacement
 from fidsync.source.simulator.servers import Servers
-
-Integers = NDArray[np.int64]
 
 _BYTES_PER_REQUEST = 8 << 20  # Well below the frame limit.
 
@@ -46,12 +44,15 @@ class SimulatorSnapshot:
         self._name = name
         self._omitted_names = frozenset(omitted_names)
         self._reports_changed_ranges = reports_changed_ranges
-        self._stripe_count = min(len(servers.storage_servers), layout.MAX_STRIPE_COUNT)
+
+    @cached_property
+    def _placement(self) -> SnapshotPlacement:
+        return SnapshotPlacement(self._servers, self._name)
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         replies = self._servers.execute_calls(
             (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
-            for server, part in self._servers.split_by_shard(fids)
+            for server, part in self._placement.split_by_shard(fids)
         )
         columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
         columns |= self._read_object_attributes(columns["fid"])
@@ -90,21 +91,17 @@ class SimulatorSnapshot:
         down_names = self._omitted_names.union(self._servers.list_down_names())
         if not down_names:
             return BitMap64()
-        is_down = np.array([name in down_names for name in self._servers.storage_names.values()])
-        has_stripe_down = np.any([np.roll(is_down, -i) for i in range(self._stripe_count)], axis=0)
         values = _select_regular_files(np.frombuffer(fids.to_array(), np.int64))
-        homes = values % len(is_down)
-        uncertain_fids = values[has_stripe_down[homes] & ~is_down[homes]]
+        is_down = self._placement.match_servers(values, down_names)
+        uncertain_fids = values[is_down.any(axis=1) & ~is_down[:, 0]]
         objects = self._read_objects(uncertain_fids, np.zeros_like(uncertain_fids))
-        affected_fids = np.append(
-            values[is_down[homes]], objects["fid"][objects["is_striped"] == 1]
-        )
+        affected_fids = np.append(values[is_down[:, 0]], objects["fid"][objects["is_striped"] == 1])
         return to_bitmap(self.list_links(to_bitmap(pl.Series(affected_fids)))["fid"])
 
     def _list_entries(
         self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64
     ) -> Iterator[pl.DataFrame]:
-        groups = list(self._servers.split_by_shard(fids))
+        groups = list(self._placement.split_by_shard(fids))
         calls = [(server, request_type(self._name, part)) for server, part in groups]
         for (server, _), page in zip(groups, self._servers.execute_calls(calls), strict=True):
             while True:
@@ -121,8 +118,11 @@ class SimulatorSnapshot:
         return {}  # The simulator never migrates a directory.
 
     def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
-        shards = self._servers.metadata_servers
-        generations = dict.fromkeys(shards, decode_cursor(cursor).generation)
+        previous = self._servers.decode_cursor(cursor, self._name)
+        generations = {
+            self._placement.get_client(index): previous.get_generation(self._servers.names[index])
+            for index in self._placement.shard_indexes
+        }
         return self._servers.list_changed_fids(self._name, generations)
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
@@ -166,7 +166,8 @@ class SimulatorSnapshot:
         regular_fids = _select_regular_files(fids)
         objects = [self._read_objects(regular_fids, np.zeros_like(regular_fids))]
         striped_fids = objects[0]["fid"][objects[0]["is_striped"] == 1]
-        objects.append(self._read_objects(*self._expand_other_stripes(striped_fids)))
+        indexes, stripe_indexes = self._placement.list_other_stripes(striped_fids)
+        objects.append(self._read_objects(striped_fids[indexes], stripe_indexes))
         columns = {name: np.zeros_like(fids) for name in ("size", "data_version", "write_time_ns")}
         for rows in objects:
             indexes = fids.searchsorted(rows["fid"])
@@ -186,7 +187,8 @@ class SimulatorSnapshot:
         replies = self._request_ranges(versions, np.zeros_like(fids))
         rows = [row for reply in replies for row in reply.striped_versions]
         striped_versions = np.array(rows, np.int64).reshape(-1, 2)
-        replies += self._request_ranges(*self._expand_other_stripes(striped_versions))
+        indexes, stripe_indexes = self._placement.list_other_stripes(striped_versions[:, 0])
+        replies += self._request_ranges(striped_versions[indexes], stripe_indexes)
         columns = _unpack_columns((reply.ranges for reply in replies), RANGE_SCHEMA.names())
         return pl.DataFrame(columns).cast(RANGE_SCHEMA).sort("fid", "offset")
 
@@ -198,21 +200,15 @@ class SimulatorSnapshot:
             for server, indexes in self._group_by_server(versions[:, 0], stripe_indexes)
         )
 
-    def _expand_other_stripes(self, rows: Integers) -> tuple[Integers, Integers]:
-        """Repeat each row for every server but its home. Return the rows and stripe indexes."""
-        stripe_indexes = np.arange(1, self._stripe_count)
-        return rows.repeat(len(stripe_indexes), axis=0), np.tile(stripe_indexes, len(rows))
-
     def _group_by_server(
         self, fids: Integers, stripe_indexes: Integers
     ) -> Iterator[tuple[Client, Integers]]:
         """Yield storage servers, each with ascending indexes of the stripes that it stores."""
-        servers = self._servers.storage_servers
-        server_indexes = (fids + stripe_indexes % self._stripe_count) % len(servers)
-        order = server_indexes.astype(np.uint16).argsort(kind="stable")  # A radix sort.
-        for indexes in _split_runs(order, server_indexes[order]):
+        server_ids = self._placement.find_servers(fids, stripe_indexes)
+        order = server_ids.astype(np.uint16).argsort(kind="stable")  # A radix sort.
+        for indexes in _split_runs(order, server_ids[order]):
             for start in range(0, len(indexes), FIDS_PER_REQUEST):
-                server = servers[server_indexes[indexes[0]]]
+                server = self._placement.get_client(int(server_ids[indexes[0]]))
                 if (name := self._servers.storage_names[server]) in self._omitted_names:
                     raise UnreachableError(f"snapshot {self._name} omits storage server {name}")
                 yield server, indexes[start:][:FIDS_PER_REQUEST]
