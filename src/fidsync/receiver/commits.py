@@ -34,6 +34,8 @@ def summarize_manifest(manifest: Manifest) -> ReplicationState:
         source_identity=manifest.source_identity,
         consumer=manifest.consumer,
         promoted=manifest.promoted,
+        is_adopting=manifest.adopted_point_id is not None,
+        accepts_rollback=manifest.accepts_rollback,
         position=position,
         plan=manifest.plan,
         plan_id=manifest.plan_id,

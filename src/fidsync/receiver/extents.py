@@ -87,6 +87,8 @@ def _open_view(repository: Repository, request: HashRanges | LookupIntactChunks)
         return view
     # The plan pins the pack of every row in its base, even if the point is not retained.
     base = view.manifest
+    if request.point_id == base.adopted_point_id:
+        return repository.open_view(base, request.point_id)
     return View(repository.catalog, repository.scanner, base, base.epoch, request.point_id)
 
 

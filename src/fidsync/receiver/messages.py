@@ -34,6 +34,8 @@ class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
     source_identity: str | None
     consumer: str | None
     promoted: bool
+    is_adopting: bool = False
+    accepts_rollback: bool = False
     position: ResumePosition | None
     plan: Plan | None
     plan_id: int | None
@@ -181,6 +183,7 @@ class FindOriginals(Request[dict[int, Predecessor]]):
 
     plan_id: int
     files: bytes
+    links: bytes | None = None  # These lead from the root to more files, which are paired by path.
 
 
 class PendingPage(msgspec.Struct, frozen=True):
@@ -222,6 +225,10 @@ class RecentInodes(msgspec.Struct, frozen=True, tag=True):
     seconds: float
 
 
+class AllInodes(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
 class OrphanInodes(msgspec.Struct, frozen=True, tag=True):
     """Those without a link, among the ones that were written after this point."""
 
@@ -246,7 +253,9 @@ class IncludedInodes(msgspec.Struct, frozen=True, tag=True):
     exclude_patterns: list[str]
 
 
-InodeSelection = RecentInodes | OrphanInodes | PendingInodes | DamagedInodes | IncludedInodes
+InodeSelection = (
+    AllInodes | RecentInodes | OrphanInodes | PendingInodes | DamagedInodes | IncludedInodes
+)
 
 
 class FidPage(msgspec.Struct, frozen=True):

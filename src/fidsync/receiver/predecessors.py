@@ -4,16 +4,21 @@ A large checkpoint takes several windows to write. Meanwhile it has a temporary 
 previous checkpoint is already deleted.
 """
 
+import contextlib
 import difflib
 
 import polars as pl
 
 from fidsync.changelog.columns import to_bitmap
+from fidsync.receiver.adoption import pair_links
 from fidsync.receiver.messages import EntryKey, FindOriginals, FindPredecessors, Predecessor
 from fidsync.receiver.tasks import decode_frame
+from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CONTENTS, ENTRIES
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 _MAX_CANDIDATES = 32
 
@@ -29,6 +34,26 @@ def find_predecessors(repository: Repository, request: FindPredecessors) -> dict
 
 def find_originals(repository: Repository, request: FindOriginals) -> dict[int, Predecessor]:
     view, files = repository.open_plan_view(request.plan_id), decode_frame(request.files)
+    originals = {fid: Predecessor(old) for fid, old in _find_by_fingerprint(view, files).items()}
+    if request.links and (point_id := view.manifest.adopted_point_id):
+        # A damaged point must not block the new epoch.
+        with contextlib.suppress(PointMissingError, *LOSS_ERRORS):
+            adopted = repository.open_view(view.manifest, point_id)
+            pairs = _find_adopted_files(adopted, files, decode_frame(request.links))
+            originals |= {fid: Predecessor(old, point_id) for fid, old in pairs.items()}
+    return originals
+
+
+def _find_adopted_files(view: View, files: pl.DataFrame, links: pl.DataFrame) -> dict[int, int]:
+    """Prefer the file with the same path, unless only another one has the same fingerprint."""
+    pairs = pair_links(view, links)
+    large = files.join(pairs, on="fid")
+    old_files = view.read_inodes(to_bitmap(large["old_fid"])).select("fingerprint", old_fid="fid")
+    confirmed = large.join(old_files, on=["old_fid", "fingerprint"])
+    return dict(pairs.rows()) | _find_by_fingerprint(view, files.join(confirmed, "fid", "anti"))
+
+
+def _find_by_fingerprint(view: View, files: pl.DataFrame) -> dict[int, int]:
     candidates = view.read_rows(CONTENTS, to_bitmap(files["fingerprint"]))
     # A file that grows finds its own row.
     pairs = files.join(candidates.group_by("fingerprint").tail(2), on="fingerprint").filter(
@@ -43,7 +68,7 @@ def find_originals(repository: Repository, request: FindOriginals) -> dict[int, 
     size, original_size = pl.col("size"), pl.col("size_original")
     pairs = pairs.filter(pl.col("fid") != pl.col("fid_original"))
     pairs = pairs.sort(size == original_size, size < original_size, "point_id", "fid_original")
-    return {fid: Predecessor(original) for fid, original in pairs["fid", "fid_original"].rows()}
+    return dict(pairs["fid", "fid_original"].rows())
 
 
 def _find_predecessor(

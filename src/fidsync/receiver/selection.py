@@ -46,6 +46,8 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
             return FidPage(_select_recent(repository, view, seconds), None)
         case messages.PendingInodes(directories):
             return FidPage(_select_pending(view, directories), None)
+        case messages.AllInodes():
+            return _collect_fids(view.scan_table(INODES, (start_fid,)))
         case messages.OrphanInodes(base_point_id):
             pages = view.scan_changes(INODES, base_point_id, (start_fid,))
             page = _collect_fids(pages, lambda rows: rows.remove("deleted"))

@@ -27,6 +27,7 @@ class WindowId(msgspec.Struct, frozen=True):
     point_id: int
     snapshot_name: str
     unavailable_servers: list[str] = []
+    is_adopting: bool = False
 
 
 class TaskResult(msgspec.Struct, frozen=True, omit_defaults=True):

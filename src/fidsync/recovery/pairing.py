@@ -72,10 +72,10 @@ def compare_inodes(store: Store, old: View, new: View, pairs: pl.DataFrame) -> p
     inodes = new.read_inodes(to_bitmap(pairs["fid"].drop_nulls()))
     rows = pairs.join(old_inodes.select(pl.all().name.prefix("old_")), on="old_fid", how="left")
     rows = rows.join(inodes, on="fid", how="left").with_row_index("pair_index")
-    is_excluded = pl.any_horizontal(pl.col("data_version", "old_data_version").is_null())
-    is_similar = are_equal("size", "device", "symlink_target") & (
-        ~is_excluded | are_equal("mtime_ns")
-    )
+    is_excluded = pl.col("data_version").is_null()
+    is_similar = are_equal("size", "device", "symlink_target")
+    is_similar &= is_excluded == pl.col("old_data_version").is_null()
+    is_similar &= ~is_excluded | are_equal("mtime_ns")
     files = rows.filter(is_similar, has_file_type(stat.S_IFREG), pl.col("size") > 0)
     batch_index = (pl.col("size") // BLOCK_BYTES + 1).cum_sum() // _CHUNK_ROWS_PER_BATCH
     batches = files.select("pair_index", "old_fid", "fid", batch_index=batch_index)

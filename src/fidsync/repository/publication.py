@@ -13,6 +13,7 @@ from fidsync.repository.format.catalog import Catalog, set_last_point
 from fidsync.repository.format.manifest import Manifest, Point, WindowStats, get_plan_prefix
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
+from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import hold_before_mass_deletion
 
@@ -69,6 +70,10 @@ def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
     check_source(manifest, plan.source_identity, plan.consumer)
     if manifest.plan == plan:
         return manifest
+    if plan.rollback and not manifest.accepts_rollback:
+        raise StalePlanError(
+            f"no failback has accepted the rollback of {plan.rollback.server_names}"
+        )
     base_name = manifest.position.cut.snapshot_name if manifest.position else None
     is_next_point = 0 < plan.point_id - manifest.last_point_id <= _MAX_ABANDONED_POINT_COUNT
     if plan.base_snapshot_name != base_name or not is_next_point:
@@ -102,6 +107,8 @@ def publish_window(
     manifest = add_runs(catalog, manifest, clock_ns, plan_id, plan.point_id, runs)
     if plan.starts_full_walk or ROOT_FID in plan.resync_requests.values():
         manifest = replace(manifest, unmatched_delete_count=0)
+    if plan.rollback:
+        manifest = _record_rollback(manifest, plan.rollback)
     manifest = replace(
         manifest,
         position=position,
@@ -145,6 +152,17 @@ def add_runs(
     return catalog.add_runs(manifest, runs, plan_id)
 
 
+def _record_rollback(manifest: Manifest, rollback: Rollback) -> Manifest:
+    """Drop the indexes of the pending changes: a clear up to them could pass the new position."""
+    pending = manifest.pending
+    job, later = (replace(files, start_indexes=None) for files in (pending.job, pending.later))
+    return replace(
+        manifest,
+        rollbacks=[*manifest.rollbacks, rollback],
+        pending=replace(pending, job=job, later=later),
+    )
+
+
 def _validate_position(
     base: ResumePosition | None, plan: Plan, position: ResumePosition, has_runs: bool
 ) -> None:
@@ -156,7 +174,7 @@ def _validate_position(
             f"is not the result of the plan of point {plan.point_id}"
         )
     base_indexes = base.cut.align_indexes(position.cut.shard_names) if base else []
-    if any(map(int.__lt__, position.cut.indexes, base_indexes)):
+    if any(map(int.__lt__, position.cut.indexes, base_indexes)) and not plan.rollback:
         raise CorruptDataError(
             f"index vector {position.cut.indexes} precedes the published {base_indexes}"
         )

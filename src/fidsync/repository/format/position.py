@@ -5,6 +5,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import default_to_empty
 from fidsync.changelog.shards import ShardVector
+from fidsync.repository.format.rollback import Rollback, RollbackProgress
 
 
 class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -83,6 +84,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     resync_request_ids: list[str] = []  # Accepted, but possibly still among the controls.
     # By the key of a damaged object: the next FID to rebuild, or None once all are rebuilt.
     rebuild_cursors: dict[str, int | None] = {}
+    rollback: RollbackProgress | None = None
     orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.
 
     @property
@@ -104,6 +106,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     lists_changed_inodes: bool = False
     starts_full_walk: bool
     walk_reason: str = ""
+    rollback: Rollback | None = None  # The window starts comparing the share of its servers.
+    is_adopting: bool = False  # Files can share the data of a point of an earlier epoch.
     unlogged_fids: BitMap64
     excluded_fids: BitMap64
     resync_requests: dict[str, int]  # Request ID to the FID of a subtree root.

@@ -53,7 +53,7 @@ class BackfillJob:
         self._executor = executor
         self._slot_count = sender_count * TASKS_PER_SERVER
         self._window = WindowId(
-            job.job_id, job.point_id, job.snapshot_name, job.unavailable_servers
+            job.job_id, job.point_id, job.snapshot_name, job.unavailable_servers, state.is_adopting
         )
         self._snapshot = source.open_snapshot(job.snapshot_name, job.unavailable_servers)
         self._rows = PENDING.schema.to_frame()  # Read, and still live.

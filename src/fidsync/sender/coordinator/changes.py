@@ -52,7 +52,9 @@ def find_changes(
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
     if plan.lists_changed_inodes and base:
-        if (changed_fids := snapshot.list_changed_inodes(base.cut.unlogged_cursor)) is None:
+        omitted_shards = plan.rollback.metadata_servers if plan.rollback else []
+        changed_fids = snapshot.list_changed_inodes(base.cut.unlogged_cursor, *omitted_shards)
+        if changed_fids is None:
             raise UnknownChangesError(
                 f"{plan.walk_reason or 'a metadata server has restarted'}, "
                 "and the source cannot list its changes"

@@ -78,7 +78,11 @@ class WindowSteps:
     def window(self) -> WindowId:
         cut = self.plan.cut
         return WindowId(
-            self.plan_id, self.plan.point_id, cut.snapshot_name, cut.unavailable_servers
+            self.plan_id,
+            self.plan.point_id,
+            cut.snapshot_name,
+            cut.unavailable_servers,
+            self.plan.is_adopting,
         )
 
     def scan_logs(self) -> ScanResult:

@@ -6,6 +6,7 @@ from fidsync.changelog.dirty import DirtySet
 from fidsync.changelog.fid import default_to_empty
 from fidsync.receiver.messages import EntryKey, Predecessor
 from fidsync.receiver.tasks import TaskResult, WindowId
+from fidsync.repository.format.rollback import RollbackProgress
 from fidsync.rpc.protocol import Request
 from fidsync.sender.backlog.summaries import IndexRange
 
@@ -77,6 +78,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     priority_patterns: list[str]
     walk_point_id: int | None  # The `start_point_id` of a full walk.
     max_data_seconds: float  # Further small files are reported as spans.
+    rollback: RollbackProgress | None = None  # Before this window.
 
 
 class ChunkResult(TaskResult, frozen=True):
