@@ -8,6 +8,7 @@ import random
 import signal
 import sys
 import time
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -25,6 +26,7 @@ RECOVERY_SECONDS = 4
 
 
 class Fault(enum.StrEnum):
+    NONE = "none"
     KILLED = "killed"
     PAUSED = "paused"
     HUNG = "hung"
@@ -82,15 +84,27 @@ def select_node(testbed, role):
     return random.choice([node for node in testbed.select_nodes(role) if node != coordinator])
 
 
+def list_reactions(testbed, start_time):
+    names = {node.address: node.name for node in testbed.config.list_nodes()}
+    reactions = []
+    for node in testbed.select_nodes("sender"):
+        for event in testbed.read_events(node, "lease taken over", "avoiding a slow server"):
+            seconds = round(datetime.fromisoformat(event["time"]).timestamp() - start_time, 1)
+            name = names.get(event.get("address"))
+            reactions.append((seconds, f"{name} avoided" if name else f"lease to {node.name}"))
+    return [f"{text} at {seconds} s" for seconds, text in sorted(set(reactions)) if seconds > 0]
+
+
 def measure_fault(testbed, fault, role, duration_seconds):
     time.sleep(random.random())  # The fault begins at any phase of a window.
-    node, start_text = select_node(testbed, role), time.strftime("%X")
+    node, start_time = select_node(testbed, role), time.time()
     with testbed.sample_point_ages() as ages:
         with inject_fault(testbed, fault, node):
             time.sleep(duration_seconds)
         testbed.wait_for_point(time.time() + RECOVERY_SECONDS)
     peaks = " ".join(f"{age:.1f}" for age, next_age in itertools.pairwise(ages) if next_age < age)
-    print(f"{start_text} {fault} {role} ({node.name}): max age {max(ages):.1f} s; peaks {peaks}")
+    print(f"{fault} {role} ({node.name}): max age {max(ages):.1f} s; peaks {peaks}")
+    print("  reactions:", ", ".join(list_reactions(testbed, start_time)))
 
 
 def run_benchmark(
@@ -111,7 +125,8 @@ def run_benchmark(
         with testbed.generate_load(WorkloadSettings(), rate) as load:
             testbed.wait_for_point(time.time() + RECOVERY_SECONDS)
             for fault, node_role in itertools.product(faults or Fault, role or Role):
-                measure_fault(testbed, fault, node_role, duration)
+                if fault != Fault.NONE or node_role == Role.COORDINATOR:
+                    measure_fault(testbed, fault, node_role, duration)
         print(f"load: {load.wait_for_report().changes_per_second:.0f} changes/s")
         testbed.verify_backup()
 

@@ -198,8 +198,8 @@ def test_suspected_server_is_used_only_if_there_is_no_other(start_server, hung_d
         start_server({Write: lambda _, name=name: name, Probe: hung_disk.write}) for name in "ab"
     ]
     pool = ServerPool(clients, Probe())
-    pool.suspect_server(0)
+    pool.avoid_server(0, is_slow=False)
     assert {pool.call(Write()) for _ in range(20)} == {"b"}
-    pool.suspect_server(1)
+    pool.avoid_server(1, is_slow=False)
     assert pool.get_outage_error() is None
     wait_until(lambda: pool.call(Write()) == "a", interval_seconds=0)

@@ -90,7 +90,7 @@ def test_renewal_during_probe_does_not_prevent_takeover(poll_leases):
 def test_blocked_holder_loses_lease_only_to_much_faster_peer(
     monkeypatch, peer_probe_seconds, expected_holders
 ):
-    clock, previous_holders = SimpleNamespace(now=0, monotonic=lambda: clock.now), []
+    clock, previous_claims = SimpleNamespace(now=0, monotonic=lambda: clock.now), []
     monkeypatch.setattr(lease_module, "time", clock)
 
     def probe_as_peer():
@@ -105,7 +105,15 @@ def test_blocked_holder_loses_lease_only_to_much_faster_peer(
 
     register = CasRegister(MemoryStateStore(), "lease/", LeaseClaim)
     first = Lease(register, "first", 4, lambda: True, block_probe)
-    second = Lease(register, "second", 4, lambda: True, probe_as_peer, previous_holders.append)
+    second = Lease(register, "second", 4, lambda: True, probe_as_peer, previous_claims.append)
     first.probe_as_holder()
-    assert previous_holders == expected_holders
+    assert [claim.holder for claim in previous_claims] == expected_holders
     assert second.is_held == bool(expected_holders) != first.is_held
+
+
+def test_slow_holder_loses_lease_at_once(poll_leases):
+    register = CasRegister(MemoryStateStore(), "lease/", LeaseClaim)
+    first = Lease(register, "first", 4, lambda: True, lambda: True, is_slow=lambda: True)
+    second = Lease(register, "second", 4, lambda: True, lambda: True)
+    assert poll_leases(100, first) == [True]
+    assert poll_leases(100, second, first) == [True, False]

@@ -1,10 +1,11 @@
 """Load balancing and failover over servers that can each execute any request."""
 
+import heapq
 import logging
 import random
 import threading
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -31,8 +32,8 @@ logger = logging.getLogger(__name__)
 
 _WATCHDOG_INTERVAL_SECONDS = 0.6  # Between rounds of probes, and the age of a call that causes one.
 _CHECKS_PER_WATCHDOG_INTERVAL = 3
-_SAMPLES_PER_SERVER = 16
-_SAMPLE_LIFETIME_SECONDS = 3.0
+_SAMPLES_PER_SERVER_AND_TYPE = 4
+_SAMPLE_LIFETIME_SECONDS = 60.0
 _MAX_MOVED_CALL_SECONDS = 10.0  # A slow server keeps an older call, which may be nearly finished.
 _MIN_PENALTY_SECONDS = 10.0
 _MAX_PENALTY_SECONDS = 160.0
@@ -84,7 +85,8 @@ class ServerPool:
         probe: Request[Any],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
     ) -> None:
-        self.on_late_reply: Callable[[int], None] = lambda _server_index: None  # Must not block.
+        # Receives the arguments for `avoid_server` of other pools. It must not block.
+        self.on_suspicion: Callable[[int, bool], None] = lambda _server_index, _is_slow: None
         self._clients = clients
         self._probe = probe
         self._server_errors = server_errors
@@ -92,8 +94,8 @@ class ServerPool:
         self._failures: dict[Client, FidsyncError] = {}
         self._suspected_clients: set[Client] = set()
         self._penalties = {client: _Penalty() for client in clients}
-        self._samples = deque[tuple[float, LatencySample[Client]]](
-            maxlen=_SAMPLES_PER_SERVER * len(clients)
+        self._samples = defaultdict[type, deque[tuple[float, LatencySample[Client]]]](
+            lambda: deque(maxlen=_SAMPLES_PER_SERVER_AND_TYPE * len(clients))
         )
         self._has_watchdog = False
         self._lock = threading.Lock()
@@ -104,11 +106,16 @@ class ServerPool:
     def has_idle_server(self) -> bool:
         return any(not self._attempts[client] for client in self._list_candidates())
 
-    def suspect_server(self, server_index: int) -> None:
-        """Avoid `clients[server_index]`, if there is one, until it answers a probe."""
+    def is_slow(self, server_index: int) -> bool:
+        return self._clients[server_index] in self._list_slow_clients()
+
+    def avoid_server(self, server_index: int, is_slow: bool) -> None:
+        """Avoid a server for a time if `is_slow`, or else until it answers a probe."""
         with self._lock:
             for client in self._clients[server_index : server_index + 1]:
-                if client not in self._suspected_clients:
+                if is_slow:
+                    self._penalize_client(client)
+                elif client not in self._suspected_clients:
                     self._suspected_clients.add(client)
                     _start_thread(self._clear_suspicion, client)
 
@@ -170,16 +177,18 @@ class ServerPool:
             return attempt
 
     def _record_sample(self, attempt: _Attempt, is_finished: bool) -> None:
+        sample = attempt.create_sample(is_finished)
         with self._lock:
-            self._samples.append((time.monotonic(), attempt.create_sample(is_finished)))
+            self._samples[attempt.request_type].append((time.monotonic(), sample))
 
     def _run_watchdog(self) -> None:
         probe_thread, probe_time = None, 0.0
         while True:
             time.sleep(_WATCHDOG_INTERVAL_SECONDS / _CHECKS_PER_WATCHDOG_INTERVAL)
+            if self._may_penalize_server() and (client := find_slow_server(self._list_samples())):
+                self._report_suspicion(client, is_slow=True)
             with self._lock:
                 attempts = set[_Attempt]().union(*self._attempts.values())
-                self._penalize_slow_server(attempts)
                 if not attempts:
                     self._has_watchdog = False
                     return
@@ -191,17 +200,32 @@ class ServerPool:
                 probe_time = time.monotonic()
                 probe_thread = _start_thread(self._suspend_unresponsive_servers, clients)
 
-    def _penalize_slow_server(self, attempts: set[_Attempt]) -> None:
-        now, slow_clients = time.monotonic(), self._list_slow_clients()
-        candidates = set(self._list_candidates())
+    def _list_samples(self) -> list[LatencySample[Client]]:
+        """Omit the calls that ended before the last penalty of their server."""
+        with self._lock:
+            now = time.monotonic()
+            running = [
+                (now, attempt.create_sample(is_finished=False))
+                for attempts in self._attempts.values()
+                for attempt in attempts
+            ]
+            items = list(heapq.merge(*self._samples.values(), running, key=lambda item: item[0]))
+        min_time = now - _SAMPLE_LIFETIME_SECONDS
+        return [s for end, s in items if end > max(min_time, self._penalties[s.server].end_time)]
+
+    def _may_penalize_server(self) -> bool:
         # The limit bounds the capacity that wrong verdicts can cost.
-        if len(slow_clients) >= max(len(self._clients) // 4, 1):
+        return len(self._list_slow_clients()) < max(len(self._clients) // 4, 1)
+
+    def _report_suspicion(self, client: Client, is_slow: bool = False) -> None:
+        self.avoid_server(server_index := self._clients.index(client), is_slow)
+        self.on_suspicion(server_index, is_slow)
+
+    def _penalize_client(self, client: Client) -> None:
+        has_others = bool(set(self._list_candidates()) - {client})
+        if client in self._list_slow_clients() or not (has_others and self._may_penalize_server()):
             return
-        samples = [s for end_time, s in self._samples if now - end_time < _SAMPLE_LIFETIME_SECONDS]
-        samples += [attempt.create_sample(is_finished=False) for attempt in attempts]
-        client = find_slow_server(s for s in samples if s.server not in slow_clients)
-        if not client or not candidates - {client}:
-            return
+        now = time.monotonic()
         penalty = self._penalties[client]
         is_repeated = now < penalty.end_time + penalty.seconds
         seconds = (
@@ -216,11 +240,7 @@ class ServerPool:
                 attempt.cancel_unless_exempt()
 
     def _suspend_unresponsive_servers(self, clients: list[Client]) -> None:
-        def report_late_reply(client: Client) -> None:
-            self.suspect_server(server_index := self._clients.index(client))
-            self.on_late_reply(server_index)
-
-        for client in find_unresponsive_servers(clients, self._probe, report_late_reply):
+        for client in find_unresponsive_servers(clients, self._probe, self._report_suspicion):
             message = f"{client.address} does not answer {type(self._probe).__name__}"
             self._suspend_client(client, UnreachableError(message))
             with self._lock:

@@ -30,9 +30,10 @@ class ProbeSites(Request[None]):
 
 
 class SuspectReceiver(Request[None]):
-    """A receiver is late to answer the caller. Otherwise each sender would wait for it in turn."""
+    """A receiver has delayed the caller. Otherwise each sender would wait for it in turn."""
 
     receiver_index: int
+    is_slow: bool  # Otherwise its reply to a probe is late.
 
 
 class ApplyControls(Request[None]):

@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+from msgspec.structs import asdict
+
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.receiver.messages import AddHold, FindExactPoint
@@ -23,7 +25,7 @@ from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
 from fidsync.sender.errors import log_error
-from fidsync.sender.state import SourceState
+from fidsync.sender.state import LeaseClaim, SourceState
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
 from fidsync.sender.uplink import Uplink
@@ -34,6 +36,8 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL_SECONDS = 0.5
 _STALLED_SNAPSHOT_SECONDS = 600.0  # A snapshot retains overwritten data, so its size grows.
 _ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
+# Coordinating can itself make a sender slow, and the lease must not move before each publication.
+_MIN_CYCLES_BEFORE_YIELD = 3
 
 
 class Sender:
@@ -48,18 +52,20 @@ class Sender:
             config.replication.lease_timeout_seconds,
             self._is_connected,
             self._can_reach_sites,
-            self._suspect_predecessor,
+            self._avoid_predecessor,
+            self._should_yield_lease,
         )
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
         self._senders = ServerPool(list(self._clients.values()), messages.ProbeSites())
         self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
-        self._uplink.receivers.on_late_reply = self._report_late_receiver
+        self._uplink.receivers.on_suspicion = self._report_receiver
         self._coordinator = Coordinator(config, source, self._uplink, self._create_dispatcher)
         self._progress = Progress()
         self._is_paused = False
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
         self._cycle_token = CancellationToken()
+        self._cycle_count = 0  # Since this node acquired the lease.
         self._cycle_start_time = 0.0
         self._probe_end_time = 0.0
         self._stall_seconds = _STALLED_SNAPSHOT_SECONDS
@@ -97,7 +103,7 @@ class Sender:
             self._start_loop(f"backlog cap of shard {shard.index}", limiter.enforce_cap, interval)
         while True:
             if not self._lease.is_held:
-                self._cycle_error = None
+                self._cycle_error, self._cycle_count = None, 0
                 self._lease.wait_until_held()
                 self._progress.completion_time = time.monotonic()
             self._coordinate_once()
@@ -130,6 +136,7 @@ class Sender:
                 self._check_coordinator()
                 if is_cut_due:
                     coordinator.run_cycle()
+                    self._cycle_count += 1
                 elif not coordinator.continue_work():
                     return  # The error of the last cycle remains.
         except (messages.NotCoordinatorError, messages.PausedError, StalePlanError, CancelledError):
@@ -167,18 +174,22 @@ class Sender:
             self._lease.probe_as_holder()
             self._probe_end_time = time.monotonic()
 
-    def _suspect_predecessor(self, name: str) -> None:
-        logger.warning("lease taken over", extra={"previous_holder": name})
-        if name in self._clients:
-            self._senders.suspect_server(list(self._clients).index(name))
+    def _should_yield_lease(self) -> bool:
+        own_index = self._config.senders.index(self._node)
+        return self._cycle_count >= _MIN_CYCLES_BEFORE_YIELD and self._senders.is_slow(own_index)
+
+    def _avoid_predecessor(self, claim: LeaseClaim) -> None:
+        logger.warning("lease taken over", extra={"previous_claim": asdict(claim)})
+        if claim.holder in self._clients:
+            self._senders.avoid_server(list(self._clients).index(claim.holder), claim.is_slow)
 
     def _suspect_receiver(self, request: messages.SuspectReceiver) -> None:
-        self._uplink.receivers.suspect_server(request.receiver_index)
+        self._uplink.receivers.avoid_server(request.receiver_index, request.is_slow)
 
-    def _report_late_receiver(self, receiver_index: int) -> None:
+    def _report_receiver(self, receiver_index: int, is_slow: bool) -> None:
         def notify_peer(name: str) -> None:
             with contextlib.suppress(FidsyncError):
-                self._clients[name].call(messages.SuspectReceiver(receiver_index))
+                self._clients[name].call(messages.SuspectReceiver(receiver_index, is_slow))
 
         for name in self._clients.keys() - {self._node.name}:
             threading.Thread(target=notify_peer, args=[name], daemon=True).start()

@@ -72,6 +72,7 @@ class Controls(msgspec.Struct, frozen=True, kw_only=True):
 class LeaseClaim(msgspec.Struct, frozen=True):
     holder: str
     is_connected: bool  # To both sites, as far as the holder knows.
+    is_slow: bool = False  # Its peers execute tasks much faster.
     blocked_seconds: float = 0.0  # For which its current probe of the sites has had no result.
 
 

@@ -13,8 +13,8 @@ class Lease:
     """The holder keeps writing new versions. The others take over when the version stalls.
 
     Each node measures the stall on its own monotonic clock, so clock skew has no effect. A node
-    that reaches both sites also takes over from a holder that reports that it does not, or
-    that its calls are blocked.
+    that reaches both sites also takes over from a holder that reports that it does not, that
+    its calls are blocked, or that it is slow.
     """
 
     def __init__(
@@ -24,7 +24,8 @@ class Lease:
         timeout_seconds: float,
         is_connected: Callable[[], bool],
         probe_sites: Callable[[], bool],
-        on_takeover: Callable[[str], None] = lambda _previous_holder: None,
+        on_takeover: Callable[[LeaseClaim], None] = lambda _previous_claim: None,
+        is_slow: Callable[[], bool] = lambda: False,
     ) -> None:
         self._held = threading.Event()
         self._register = register
@@ -32,6 +33,7 @@ class Lease:
         self._timeout_seconds = timeout_seconds
         self._is_connected = is_connected  # Must not block, or the lease would expire.
         self._probe_sites = probe_sites
+        self._is_slow = is_slow
         self._on_takeover = on_takeover
         self._probe_start_time = math.inf
         self._preemption_time = math.inf
@@ -70,17 +72,20 @@ class Lease:
             or may_preempt
         )
         blocked_seconds = max(time.monotonic() - self._probe_start_time, 0.0)
-        own_claim = LeaseClaim(self._node_name, self._is_connected(), blocked_seconds)
+        own_claim = LeaseClaim(
+            self._node_name, self._is_connected(), self._is_slow(), blocked_seconds
+        )
         if is_available and self._register.swap_value(version, own_claim):
             self._preemption_time = math.inf
             if claim and claim.holder != self._node_name:
-                self._on_takeover(claim.holder)
+                self._on_takeover(claim)
             self._held.set()
         else:
             self._held.clear()
 
     def _is_impaired(self, claim: LeaseClaim) -> bool:
-        return not claim.is_connected or claim.blocked_seconds > self._timeout_seconds / 8
+        is_blocked = claim.blocked_seconds > self._timeout_seconds / 8
+        return is_blocked or claim.is_slow or not claim.is_connected
 
     def _should_preempt(self, claim: LeaseClaim) -> bool:
         start_time = time.monotonic()
@@ -89,6 +94,8 @@ class Lease:
         ):
             self._preemption_time = math.inf
             return False
+        if claim.is_slow:
+            return True
         # Wait, because this node may only be the first to notice the end of an outage.
         now, delay_seconds = time.monotonic(), self._timeout_seconds / 2
         self._preemption_time = min(self._preemption_time, now + delay_seconds)
