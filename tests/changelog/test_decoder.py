@@ -33,6 +33,14 @@ def test_encoded_records_round_trip(records):
     assert decode_records(data).rows() == expected
 
 
+@pytest.mark.parametrize("second_time_ns", [10**18, 2 * 10**18])
+def test_bytes_that_resemble_a_header_start_no_record(second_time_ns):
+    header = encode_record(RecordType.CREATE, 2, 10**18, 9, ROOT_FID, b"a")
+    data = encode_record(RecordType.SETXATTR, 1, 10**18, 5, xattr_name=header)
+    data += encode_record(RecordType.SETATTR, 2, second_time_ns, 6)
+    assert decode_records(data)["fid"].to_list() == [5, 6]
+
+
 def test_job_id_extension_is_skipped():
     plain = encode_record(RecordType.CREATE, 1, 0, 5, ROOT_FID, b"a")
     extended = bytearray(plain[:HEADER_BYTES] + b"j" * 32 + plain[HEADER_BYTES:])

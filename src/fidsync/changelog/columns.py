@@ -32,8 +32,10 @@ INODE_SCHEMA = pl.Schema(
 
 
 def to_bitmap(fids: pl.Series) -> BitMap64:
+    values = fids.sort().to_numpy()
+    distinct_values = np.append(values[:1], values[1:][values[1:] != values[:-1]])
     # pyroaring copies an array.array in bulk, but iterates over any other sequence.
-    bitmap = BitMap64(array.array("Q", np.sort(fids.to_numpy()).tobytes()))
+    bitmap = BitMap64(array.array("Q", distinct_values.tobytes()))
     bitmap.run_optimize()  # Clients allocate consecutive FIDs.
     return bitmap
 

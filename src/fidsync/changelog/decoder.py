@@ -38,6 +38,8 @@ _HEADER = np.dtype(
         ("parent_fid", "<u8", 2),
     ]
 )
+_HEADER_PREFIX = np.dtype(_HEADER.descr[:4])
+_TIME_HIGH_BYTE_OFFSET = 31
 _RENAME_EXTENSION = np.dtype([("fid", "<u8", 2), ("parent_fid", "<u8", 2)])
 
 
@@ -50,9 +52,8 @@ _FIXED_BYTES = [HEADER_BYTES + _sum_extension_bytes(EXTENSION_BYTES, i << 8) for
 _EXTRA_BYTES = [_sum_extension_bytes(EXTRA_EXTENSION_BYTES, i) for i in range(256)]
 
 
-def decode_records(buffer: Buffer) -> pl.DataFrame:
+def decode_records(data: Buffer) -> pl.DataFrame:
     """Return one row per record. A FID that does not apply to the type is 0, and a name empty."""
-    data = bytes(buffer)
     bounds = find_record_bounds(data)
     starts, ends = bounds[:-1], bounds[1:]
     headers = _gather_structures(data, starts, _HEADER)
@@ -82,8 +83,35 @@ def decode_records(buffer: Buffer) -> pl.DataFrame:
     )
 
 
-def find_record_bounds(data: bytes) -> Offsets:
-    """Return each record's offset, and the end. No other Python code runs once per record."""
+def find_record_bounds(data: Buffer) -> Offsets:
+    """Return each record's offset, and the end."""
+    if len(data) >= HEADER_BYTES:
+        starts, ends = _guess_records(data)
+        bounds = np.append(0, ends)
+        # If each record ends where the next begins, the guess is right by induction.
+        if np.array_equal(bounds, np.append(starts, len(data))):
+            return bounds
+    return _follow_record_lengths(bytes(data))
+
+
+def _guess_records(data: Buffer) -> tuple[Offsets, Offsets]:
+    """Return the start and end of each header that resembles the first in time and index."""
+    values = np.frombuffer(data, np.uint8)
+    # The high byte of the time changes once in two years.
+    time_bytes = values[_TIME_HIGH_BYTE_OFFSET:][: len(data) - HEADER_BYTES + 1]
+    is_candidate = time_bytes == time_bytes[0]
+    is_selective = np.count_nonzero(is_candidate) <= 4 * len(data) // HEADER_BYTES
+    starts = np.flatnonzero(is_candidate if is_selective else is_candidate[:1])
+    prefixes = _gather_structures(data, starts, _HEADER_PREFIX)
+    ends = starts + np.take(_FIXED_BYTES, prefixes["flags"] >> 8)
+    extra_bytes = np.take(_EXTRA_BYTES, values.take(ends - 8, mode="clip"))
+    ends += extra_bytes * (prefixes["flags"] >= CLF_EXTRA_FLAGS) + prefixes["name_length"]
+    has_close_index = prefixes["index"] - prefixes["index"][0] < len(data)
+    is_record = has_close_index & (prefixes["type"] <= max(RecordType))
+    return starts[is_record], ends[is_record]
+
+
+def _follow_record_lengths(data: bytes) -> Offsets:
     bounds = array.array("q", [0])
     append, fixed_bytes, extra_bytes = bounds.append, _FIXED_BYTES, _EXTRA_BYTES
     extra_flags_bit = CLF_EXTRA_FLAGS >> 8
@@ -104,7 +132,7 @@ def find_record_bounds(data: bytes) -> Offsets:
 
 
 def _gather_structures(
-    data: bytes, offsets: Offsets, dtype: np.dtype[np.void]
+    data: Buffer, offsets: Offsets, dtype: np.dtype[np.void]
 ) -> npt.NDArray[np.void]:
     if not len(offsets):
         return np.empty(0, dtype)
@@ -121,7 +149,7 @@ def _pack_fids(
 
 
 def _extract_names(
-    data: bytes, starts: Offsets, ends: Offsets, has_source: Mask
+    data: Buffer, starts: Offsets, ends: Offsets, has_source: Mask
 ) -> tuple[pl.Series, pl.Series]:
     pair_starts, pair_ends = starts[has_source], ends[has_source]
     offsets_buffer, values_buffer = _gather_slices(data, pair_starts, pair_ends).buffers()[1:]
@@ -141,7 +169,7 @@ def _extract_names(
     )
 
 
-def _gather_slices(data: bytes, starts: Offsets, ends: Offsets) -> pa.LargeBinaryArray:
+def _gather_slices(data: Buffer, starts: Offsets, ends: Offsets) -> pa.LargeBinaryArray:
     """View `data` as alternating gaps and slices, and select the slices."""
     bounds = np.zeros(2 * len(starts) + 1, np.int64)
     bounds[1::2], bounds[2::2] = starts, ends

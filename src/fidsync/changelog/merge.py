@@ -6,6 +6,7 @@ the second cut minus its presence at the first. Addition is commutative, so the 
 records is irrelevant, within a shard and between shards.
 """
 
+import numpy as np
 import polars as pl
 
 from fidsync.changelog.columns import ENTRY_SCHEMA
@@ -58,19 +59,15 @@ def merge_weights(weights: pl.DataFrame) -> pl.DataFrame:
     The columns are `parent_fid`, `name`, `old_fid` and `new_fid`; a FID of 0 means no entry.
     """
     weight, fid = pl.col("weight"), pl.col("fid")
-    changes = (
-        _sum_weights(weights)
-        .select(
-            "parent_fid",
-            "name",
-            old_fid=fid * (weight < 0),
-            new_fid=fid * (weight > 0),
-            removed_count=-weight.clip(upper_bound=0),
-            added_count=weight.clip(lower_bound=0),
-        )
-        .group_by("parent_fid", "name")
-        .sum()
+    terms = _sum_weights(weights).select(
+        "parent_fid",
+        "name",
+        old_fid=fid * (weight < 0),
+        new_fid=fid * (weight > 0),
+        removed_count=-weight.clip(upper_bound=0),
+        added_count=weight.clip(lower_bound=0),
     )
+    changes = _sum_adjacent_rows(terms, ["parent_fid", "name"])
     invalid = changes.filter(pl.max_horizontal("removed_count", "added_count") > 1)
     if not invalid.is_empty():
         parent_fid, name, _, _, removed_count, added_count = invalid.row(0)
@@ -82,4 +79,21 @@ def merge_weights(weights: pl.DataFrame) -> pl.DataFrame:
 
 
 def _sum_weights(weights: pl.DataFrame) -> pl.DataFrame:
-    return weights.group_by(ENTRY_SCHEMA.names()).sum().filter(pl.col("weight") != 0)
+    # Sorting costs less than hashing here, and the result is stored in this order anyway.
+    entries = weights.rechunk().sort(pl.struct(ENTRY_SCHEMA.names()))
+    return _sum_adjacent_rows(entries, ENTRY_SCHEMA.names()).filter(pl.col("weight") != 0)
+
+
+def _sum_adjacent_rows(rows: pl.DataFrame, key_columns: list[str]) -> pl.DataFrame:
+    """Return one row per key of the sorted `rows`, with the sums of the other columns."""
+    if rows.is_empty():
+        return rows
+    keys = rows[key_columns]
+    is_first = np.any([(column[1:] != column[:-1]).to_numpy() for column in keys], axis=0)
+    starts = np.flatnonzero(np.append(True, is_first))
+    sums = [
+        pl.Series(column.name, np.add.reduceat(column.to_numpy(), starts)).cast(column.dtype)
+        for column in rows
+        if column.name not in key_columns
+    ]
+    return keys[starts].hstack(sums)

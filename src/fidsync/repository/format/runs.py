@@ -8,6 +8,7 @@ The descriptor also locates the sections: pack usage, and what makes lookups in 
 import array
 import base64
 import contextlib
+import functools
 import io
 from collections.abc import Iterator, Sequence
 from typing import Annotated, Any, cast
@@ -27,7 +28,7 @@ from fidsync.repository.format.arrays import split_by_size
 from fidsync.repository.format.lookup_blocks import BlockWriter
 from fidsync.repository.format.search_keys import encode_row_keys
 from fidsync.repository.format.sections import Section, read_sections
-from fidsync.repository.format.tables import CHUNKS, TABLES, Key, Table
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, TABLES, WEIGHTS, Key, Table
 from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
 from fidsync.repository.store.redundancy import read_redundant
 
@@ -145,7 +146,7 @@ class RunWriter:
         encodings["hash"] = "DELTA_LENGTH_BYTE_ARRAY"  # Hashes share no prefixes.
         self._writer = pq.ParquetWriter(
             self._buffer,
-            table.schema.to_frame().to_arrow().schema,
+            _get_arrow_schema(table),
             compression="zstd",
             compression_level=1,
             use_dictionary=False,
@@ -340,7 +341,9 @@ def encode_run(table: Table, rows: pl.DataFrame, key: str) -> tuple[Run, bytes]:
     The run has no lookup blocks, because it crosses the link and is compacted soon.
     """
     writer = RunWriter(table, adds_lookup_blocks=False)
-    writer.write_rows(table.conform_rows(rows).sort(table.key_columns))
+    # A struct is compared as one byte string, which is faster if many rows share their first key.
+    sort_key = pl.struct(table.key_columns) if table in (ENTRIES, WEIGHTS) else table.key_columns
+    writer.write_rows(table.conform_rows(rows).sort(sort_key))
     return writer.finish_run(key)
 
 
@@ -373,6 +376,11 @@ def read_run(
 
 def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
     return _sum_by_pack(pl.concat(frames).lazy()).collect()
+
+
+@functools.cache
+def _get_arrow_schema(table: Table) -> pa.Schema:
+    return table.schema.to_frame().to_arrow().schema
 
 
 def _extend_fid_set(fid_set: BitMap64, fids: NDArray[np.uint64]) -> BitMap64 | None:
