@@ -6,6 +6,7 @@ base have -1, so the same sum yields the difference.
 
 import functools
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
 from pyroaring import BitMap64
@@ -20,6 +21,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import put_redundant
 
 _MAX_BUFFERED_ROWS = 500_000
+_CONCURRENT_READ_COUNT = 4  # A catch-up has a run per log segment, and each costs two requests.
 
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
@@ -71,8 +73,9 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
 
     The task's range bounds the size of its runs, but not the number of entries in the base.
     """
-    frames = [read_run(repository.store, run, task.start, task.end) for run in task.weight_runs]
-    weights = WEIGHTS.concat_rows(frames)
+    read_weights = functools.partial(read_run, repository.store, start=task.start, end=task.end)
+    with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
+        weights = WEIGHTS.concat_rows(list(executor.map(read_weights, task.weight_runs)))
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
     weights = substitute_fids(weights, task.original_fids)
     if task.listed_directories:
