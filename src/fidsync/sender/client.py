@@ -7,6 +7,7 @@ import math
 import time
 import uuid
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from fidsync.config import Config
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
@@ -74,9 +75,14 @@ def hold_snapshot(config: Config, timeout_seconds: float | None = None) -> Itera
 
 def apply_controls(config: Config) -> None:
     """Put changed controls into effect on the reachable senders. The others poll for them."""
-    for node in config.senders:
+
+    def notify_sender(address: str) -> None:
         with contextlib.suppress(UnreachableError):
-            Client(node.address, config.primary_tls).call(ApplyControls())
+            Client(address, config.primary_tls).call(ApplyControls())
+
+    # A resumed coordinator would otherwise give tasks to senders that are still paused.
+    with ThreadPoolExecutor(len(config.senders) or 1) as executor:
+        list(executor.map(notify_sender, [node.address for node in config.senders]))
 
 
 class _CoordinatorClient:
