@@ -7,7 +7,9 @@ One thread moves all data, once per tick, so that each system call carries many 
 """
 
 import contextlib
+import math
 import mmap
+import select
 import selectors
 import socket
 import threading
@@ -28,6 +30,7 @@ _MAX_SEGMENT_BYTES = 4 << 20
 _SEGMENT_SECONDS = 0.002
 # Data that is queued ahead of the transmitter, so that a late tick does not leave it idle.
 _QUEUE_SECONDS = 0.02
+_BACKLOG_SECONDS = 0.1  # To accept the connections of an outage.
 
 
 class LinkSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -81,6 +84,7 @@ class _Stream:
 class LinkEmulator:
     def __init__(self, settings: LinkSettings) -> None:
         self._is_up = threading.Event()
+        self._outage_end_time = -math.inf
         self._to_backup = _Transmitter()
         self._to_primary = _Transmitter()
         self._selector = selectors.EpollSelector()
@@ -108,7 +112,9 @@ class LinkEmulator:
     def _forward_data(self) -> None:
         while True:
             events = self._selector.select(0 if self._busy_streams else None)
-            self._is_up.wait()
+            if not self._is_up.is_set():
+                self._is_up.wait()
+                self._outage_end_time = time.monotonic()
             now = time.monotonic()
             readable_streams = []
             for key, _ in events:
@@ -125,7 +131,13 @@ class LinkEmulator:
             time.sleep(max(0.0, now + _TICK_SECONDS - time.monotonic()))
 
     def _accept_connection(self, listener: socket.socket, backup_address: str) -> None:
-        primary, backup = listener.accept()[0], socket.socket()
+        primary = listener.accept()[0]
+        # The kernel completes handshakes during an outage, which a cut fiber would not. The backup
+        # site must not receive all the attempts that their callers have given up since.
+        while time.monotonic() < self._outage_end_time + _BACKLOG_SECONDS and _is_closed(primary):
+            primary.close()
+            primary = listener.accept()[0]
+        backup = socket.socket()
         for connection in (primary, backup):
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -186,3 +198,9 @@ class LinkEmulator:
             self._half_closed_sources.add(stream.source)
             with contextlib.suppress(OSError):
                 stream.destination.shutdown(socket.SHUT_WR)
+
+
+def _is_closed(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
