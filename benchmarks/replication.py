@@ -10,6 +10,7 @@ import sys
 import time
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -24,6 +25,7 @@ from fidsync.changelog.fid import union_bitmaps
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import DEFAULT_SENDER_COUNT, ClusterOptions
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
+from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool
 from fidsync.sim.load.generator import populate_files
 from fidsync.sim.load.workload import CHECKPOINT_PATH, WorkloadSettings
 from fidsync.sim.stats import read_stats
@@ -32,6 +34,7 @@ from tests.support.waiting import wait_until
 # The backlog accumulates at this multiple of the rate, or as fast as the simulator can.
 BACKLOG_RATE_FACTOR = 3
 LARGE_FILE_BYTES = 8 << 20
+SAMPLE_STRIDE = 1_000_003  # A prime.
 
 
 class Scenario(enum.StrEnum):
@@ -42,6 +45,7 @@ class Scenario(enum.StrEnum):
     IDLE_CATCH_UP = "idle-catch-up"
     FOLDED = "folded"
     LARGE_FILES = "large-files"
+    SAMPLE_FILES = "sample-files"
     FAULTS = "faults"
     RESTART = "restart"
     TIMELINE = "timeline"
@@ -55,6 +59,7 @@ class Benchmark:
     duration_seconds: float
     backlog_records: int
     replicator_cores: list[int]
+    sample_directory: Path | None = None
 
     def measure_unreplicated(self):
         print("unreplicated:")
@@ -156,23 +161,43 @@ class Benchmark:
         self.set_backlog_cap(default_cap)
 
     def measure_large_files(self):
-        """Time from `resume` to a point with new files that fill the link for the duration."""
-        testbed, link_rate = self.testbed, LinkSettings().bytes_per_second
+        """Copy incompressible files that fill the link for the duration."""
         workload = msgspec.structs.replace(
             self.workload, seed=time.time_ns(), mean_file_bytes=LARGE_FILE_BYTES
         )
-        file_count = round(self.duration_seconds * link_rate / LARGE_FILE_BYTES)
-        testbed.run("pause")
-        populate_files(testbed.config, workload, file_count)
+        self.testbed.run("pause")
+        populate_files(self.testbed.config, workload, self.count_large_files())
+        self.measure_paused_data("large files")
+
+    def measure_sample_files(self):
+        """Copy twice as much real data."""
+        self.testbed.run("pause")
+        with ClientPool(self.testbed.config, DEFAULT_PROCESS_LIMIT) as pool:
+            indexes, step = range(2 * self.count_large_files()), pool.process_count
+            for future in [
+                pool.submit(partial(write_sample_files, self.sample_directory, indexes[i::step]))
+                for i in range(step)
+            ]:
+                future.result()
+        self.measure_paused_data("sample files")
+
+    def count_large_files(self):
+        return round(self.duration_seconds * LinkSettings().bytes_per_second / LARGE_FILE_BYTES)
+
+    def measure_paused_data(self, label):
+        """Time from `resume` to a point with the files that were written during the pause."""
+        testbed, link_rate = self.testbed, LinkSettings().bytes_per_second
         base_point_id = testbed.read_newest_point().point_id
         with testbed.report_resources():
-            start_time = time.time()
+            start_link_bytes, start_time = testbed.get_link_counters().bytes_to_backup, time.time()
             testbed.run("resume")
             seconds = testbed.wait_for_point(start_time)
+            link_bytes = testbed.get_link_counters().bytes_to_backup - start_link_bytes
             data_bytes, _ = measure_new_chunks(testbed.repository, base_point_id)
             print(
-                f"large files: {data_bytes / 1e9:.1f} GB in {seconds:.1f} s, "
-                f"{data_bytes / seconds / link_rate:.1%} of the link"
+                f"{label}: {data_bytes / 1e9:.1f} GB in {seconds:.1f} s, "
+                f"{data_bytes * 8 / seconds / 1e9:.1f} Gb/s before compression, "
+                f"{min(data_bytes, link_bytes) / seconds / link_rate:.1%} of the link"
             )
 
     def measure_faults(self):
@@ -251,6 +276,15 @@ class Benchmark:
             )
 
 
+def write_sample_files(sample_directory, indexes, worker):
+    """Each file starts at another offset of the samples, so no two have a block in common."""
+    data = b"".join(path.read_bytes() for path in sorted(sample_directory.iterdir()))
+    start_count = (len(data) - LARGE_FILE_BYTES) // 8
+    for index in indexes:
+        offset = index * SAMPLE_STRIDE % start_count * 8
+        worker.client.write_file(f"/sample-{index}", data[offset : offset + LARGE_FILE_BYTES])
+
+
 def measure_new_chunks(repository, base_point_id):
     """Return the bytes of the chunks after `base_point_id`, and each point's checkpoint count."""
     is_checkpoint = pl.col("name") == os.path.basename(CHECKPOINT_PATH)
@@ -286,6 +320,7 @@ def run_benchmark(
     skewed: Annotated[bool, typer.Option(help="Half of the load on one shard; one idle.")] = False,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
     repository: Annotated[str | None, typer.Option(help="If not inside the cluster.")] = None,
+    samples: Annotated[Path | None, typer.Option(help="Real files, for sample-files.")] = None,
 ):
     """Measure the initial sync and SCENARIOS, then verify the backup against the source."""
     sys.stdout.reconfigure(line_buffering=True)
@@ -302,7 +337,9 @@ def run_benchmark(
     cores = sorted(os.sched_getaffinity(0))
     pinned_count = 2 * nodes if pinned else 0
     with restrict_cores(cores[pinned_count:]), create_testbed(directory, options) as testbed:
-        benchmark = Benchmark(testbed, workload, rate, duration, backlog, cores[:pinned_count])
+        benchmark = Benchmark(
+            testbed, workload, rate, duration, backlog, cores[:pinned_count], samples
+        )
         start_time = time.monotonic()
         population = msgspec.structs.replace(workload, mean_file_bytes=file_size)
         populate_files(testbed.config, population, files)

@@ -96,7 +96,7 @@ def time_drain(tool_name, workload):
     seconds = time.monotonic() - start_time
     core_count = psutil.cpu_percent() / 100 * psutil.cpu_count()
     rate = workload.change_count / seconds
-    print(f"{tool_name}: {seconds:.1f} s, {rate:.0f} changes/s, {core_count:.1f} cores", flush=True)
+    print(f"{tool_name}: {seconds:.2f} s, {rate:.0f} changes/s, {core_count:.1f} cores", flush=True)
 
 
 @contextlib.contextmanager
