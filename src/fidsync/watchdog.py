@@ -1,0 +1,112 @@
+"""Fencing by the kernel: a process that is past its deadline is killed, even while it is stopped.
+
+A file system cannot reject the writes of a host that has lost its lease, and a check before each
+write leaves a gap. A timer that delivers SIGKILL leaves none.
+"""
+
+import ctypes
+import functools
+import os
+import signal
+import threading
+import time
+from multiprocessing.sharedctypes import RawValue
+
+# A worker copies its parent's deadline periodically, so it may be killed this much later.
+WORKER_DELAY_SECONDS = 3.0
+
+_COPY_INTERVAL_SECONDS = 0.25
+_LIBC = ctypes.CDLL("librt.so.1", use_errno=True)
+_PR_SET_PDEATHSIG = 1
+
+
+class _SignalEvent(ctypes.Structure):
+    _fields_ = [("value", ctypes.c_void_p), ("signal", ctypes.c_int), ("rest", ctypes.c_int * 13)]
+
+
+class Watchdog:
+    """The deadline of a command and of its workers, which receive this object when they start."""
+
+    def __init__(self) -> None:
+        self.start_time_ns = time.time_ns()
+        self.restart_count = 0
+        self._deadline = RawValue(ctypes.c_double)
+
+    def set_deadline(self, deadline: float) -> None:
+        """`deadline` is a value of `read_clock`, or 0 for none."""
+        self._deadline.value = deadline
+        _set_timer(deadline)
+
+    def has_expired(self) -> bool:
+        return bool(0 < self._deadline.value <= read_clock())
+
+    def follow_parent(self) -> None:
+        """Apply the deadline to this worker too."""
+
+        def copy_deadline() -> None:
+            deadline = self._deadline.value
+            _set_timer(deadline and deadline + WORKER_DELAY_SECONDS)
+
+        def copy_periodically() -> None:
+            while True:
+                time.sleep(_COPY_INTERVAL_SECONDS)
+                copy_deadline()
+
+        copy_deadline()
+        threading.Thread(target=copy_periodically, daemon=True).start()
+
+
+_watchdog: Watchdog | None = None
+
+
+def get_watchdog() -> Watchdog | None:
+    """Return None unless `start_supervisor` started this process."""
+    return _watchdog
+
+
+def read_clock() -> float:
+    """Unlike `time.monotonic`, this clock includes the time for which the host was suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def start_supervisor() -> None:
+    """Return in a child process, and again in a new one whenever the watchdog has killed it.
+
+    Call it before any thread starts. The calling process ends as the last child does.
+    """
+    global _watchdog
+    _watchdog, supervisor_pid = Watchdog(), os.getpid()
+    # A terminal interrupts both processes, and `kill` only this one. Either must count once.
+    signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    while child_pid := os.fork():
+        signal.signal(signal.SIGINT, lambda *_: os.kill(child_pid, signal.SIGUSR1))
+        exit_code = os.waitstatus_to_exitcode(os.waitpid(child_pid, 0)[1])
+        if exit_code == -signal.SIGKILL and _watchdog.has_expired():
+            _watchdog.restart_count += 1
+            continue
+        if exit_code == -signal.SIGKILL:
+            signal.raise_signal(signal.SIGKILL)
+        os._exit(exit_code if exit_code >= 0 else 128 - exit_code)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    _check_result(_LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL))
+    if os.getppid() != supervisor_pid:
+        os._exit(1)
+    _watchdog.set_deadline(0)
+
+
+def _set_timer(deadline: float) -> None:
+    interval_and_value = (ctypes.c_long * 4)(0, 0, *divmod(int(deadline * 1e9), 10**9))
+    is_absolute = 1
+    _check_result(_LIBC.timer_settime(_create_timer(), is_absolute, interval_and_value, None))
+
+
+@functools.cache
+def _create_timer() -> ctypes.c_void_p:
+    timer, event = ctypes.c_void_p(), _SignalEvent(signal=signal.SIGKILL)
+    _check_result(_LIBC.timer_create(time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(timer)))
+    return timer
+
+
+def _check_result(result: int) -> None:
+    if result != 0:
+        raise OSError(ctypes.get_errno(), "cannot start the watchdog")
