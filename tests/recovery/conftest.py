@@ -10,8 +10,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fidsync.cli.main import create_app
-from fidsync.recovery import restore
-from fidsync.recovery.destination import steps, update
+from fidsync.recovery.destination import runner, selection, tasks, update
 from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import Model
@@ -62,8 +61,7 @@ def run_command(repository_arguments):
 @pytest.fixture(autouse=True)
 def skip_syncfs(monkeypatch):
     """It would write the dirty pages of all concurrent tests. Subprocesses still call it."""
-    for module in (update, restore):
-        monkeypatch.setattr(module, "sync_file_system", lambda _descriptor: None)
+    monkeypatch.setattr(update, "sync_file_system", lambda _descriptor: None)
 
 
 @pytest.fixture
@@ -88,13 +86,9 @@ def unprivileged_directory():
 @pytest.fixture
 def small_tasks(monkeypatch):
     """Split a step into tasks of a few entries, with a checkpoint after each."""
-    split_entries = steps.split_entries
-    monkeypatch.setattr(
-        steps,
-        "split_entries",
-        lambda update, rows: split_entries(update, ((fid, 16 << 20) for fid, _ in rows)),
-    )
-    monkeypatch.setattr(update, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(tasks, "MAX_TASK_COST", 4 * tasks.ENTRY_COST)
+    monkeypatch.setattr(runner, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(selection, "FIRST_ROUND_ROW_COUNT", 2)
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.destination import content
+from fidsync.recovery.destination import content, runner
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
 from fidsync.recovery.tree import PathNotFoundError
@@ -75,7 +75,8 @@ def test_random_history_with_crashes_and_pruning(
             assert_trees_equal(destination, trees[mirrored_id])
 
 
-def test_parallel_workers_apply_random_renames(model, tmp_path, small_tasks):
+def test_parallel_workers_apply_random_renames(model, tmp_path, small_tasks, monkeypatch):
+    monkeypatch.setattr(runner, "CHECKPOINT_INTERVAL_SECONDS", 30)
     with open_mirror(model.repository, tmp_path / "mirror", tmp_path / "index", b"/", 2) as mirror:
         for _ in range(8):
             model.mutate_randomly(150)
@@ -329,7 +330,10 @@ def test_command_follows_new_points(model, repository_arguments, tmp_path):
         model.unlink("sparse")
         point_id = model.publish()
         wait_until(lambda: read_point_id(destination) == point_id)
-        assert "another restore or mirror" in run_fidsync(*arguments, expected_exit_code=1).stderr
+        assert (
+            "another restore or mirror"
+            in run_fidsync(*arguments, "--once", expected_exit_code=1).stderr
+        )
         assert f"equals point {point_id}" in run_fidsync("mirror", "--status", destination).stdout
     assert_trees_equal(destination, model.describe_tree())
 

@@ -1,5 +1,6 @@
 """`fidsync mirror`."""
 
+import enum
 import functools
 import os
 import time
@@ -20,16 +21,22 @@ from fidsync.cli.recovery_options import (
     show_progress,
     warn_of_omissions,
 )
-from fidsync.errors import ConfigurationError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
     get_default_index_path,
-    open_mirror,
     read_mirror_status,
 )
+from fidsync.recovery.shared_mirror import SharedMirror
 
 _POLL_INTERVAL_SECONDS = 0.5
+
+
+class _Outcome(enum.Enum):
+    UPDATED = enum.auto()
+    DAMAGED = enum.auto()
+    RELEASED = enum.auto()
 
 
 def run_command(
@@ -57,7 +64,8 @@ def run_command(
 ) -> None:
     """Keep DESTINATION equal to the newest recovery point, by applying only the changes.
 
-    Nothing else may write to DESTINATION. After an interruption, repeat the command.
+    Nothing else may write to DESTINATION. After an interruption, repeat the command. Hosts that
+    run the same command share the work.
     """
     index_path = index_path or get_default_index_path(destination)
     if is_status:
@@ -67,21 +75,37 @@ def run_command(
         raise ConfigurationError("--json requires --once or --status")
     repository = open_repository(config_path, url)
     warn_once = functools.lru_cache(1)(print_warning)
-    with open_mirror(
+    shared = SharedMirror(
         repository, destination, index_path, os.fsencode(path), worker_count, warn_once
-    ) as mirror:
-        while True:
+    )
+
+    def follow_points(mirror: Mirror) -> _Outcome:
+        while not shared.is_release_requested():
             try:
                 if not mirror.is_current():
                     _update_mirror(mirror, as_json)
+                elif not is_once:
+                    time.sleep(_POLL_INTERVAL_SECONDS)
             except DamagedPointError as error:
                 warn_once(str(error))
                 if is_once:
-                    raise typer.Exit(ExitCode.PROBLEM_FOUND) from error
+                    return _Outcome.DAMAGED
+                time.sleep(_POLL_INTERVAL_SECONDS)
             if is_once:
-                break
-            time.sleep(_POLL_INTERVAL_SECONDS)
-    _print_status(index_path, as_json)
+                return _Outcome.UPDATED
+        return _Outcome.RELEASED
+
+    match shared.run_on_hosts("--once" if is_once else "", follow_points, _Outcome):
+        case _Outcome.DAMAGED:
+            raise typer.Exit(ExitCode.PROBLEM_FOUND)
+        case _Outcome.RELEASED if not is_once:
+            print_line("`fidsync promote` has stopped the mirror.")
+        case _Outcome.RELEASED:
+            raise FidsyncError(
+                "`fidsync promote` is releasing the mirror; let it finish, or repeat it"
+            )
+        case _Outcome.UPDATED:
+            _print_status(index_path, as_json)
 
 
 def _update_mirror(mirror: Mirror, as_json: bool) -> None:

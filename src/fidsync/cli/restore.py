@@ -29,6 +29,7 @@ from fidsync.recovery.destination.report import Report
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.shared_restore import SharedRestore
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.query.resolution import normalize_path
 
@@ -79,7 +80,8 @@ def run_command(
 
     DESTINATION becomes a copy of the directory --path; a file is restored into it under its own
     name. With several paths, each is restored at DESTINATION/PATH. To resume an interrupted
-    restore, repeat the command. The exit code is 3 if any content is missing.
+    restore, repeat the command. Hosts that run the same command share the work. The exit code is
+    3 if any content is missing.
     """
     paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
     compile_patterns(patterns := patterns or [])
@@ -93,23 +95,24 @@ def run_command(
     selector = PointSelector(point_id, time_text, allows_pending)
     repository = open_repository(config_path, url)
 
-    def run_restore(restore: Restore) -> Report:
+    def add_entries(restore: Restore) -> Report:
         if deletion_time is not None:
             return restore_deleted_files(restore, deletion_time, destination)
-        if skips_existing:
-            return restore.add_missing_entries(destination)
-        return restore.fill_directory(destination)
+        return restore.add_missing_entries(destination)
 
-    with (
-        repository.pin_manifest() as manifest,
-        WorkerPool(worker_count) as pool,
-        show_progress() as report_progress,
-    ):
+    with repository.pin_manifest() as manifest, show_progress() as report_progress:
         warn = functools.cache(print_warning)
         restore = Restore(
-            repository, manifest, pool, selector, selection, report_progress, warn, paths
+            repository, manifest, WorkerPool(1), selector, selection, report_progress, warn, paths
         )
-        report = restore.run_despite_losses(run_restore)
+        shared = SharedRestore(restore, destination, worker_count)
+        if skips_existing or deletion_time is not None:
+            report = shared.add_entries(f"--skip-existing {deletion_time}", add_entries)
+        else:
+            report = shared.fill_directory()
+    if report is None:
+        print_warning(f"other hosts have finished the restore to {destination}, and reported on it")
+        return
     warn_of_paths("open for writing at the cut", report.open_files)
     warn_of_omissions(report)
     if as_json:

@@ -18,6 +18,11 @@ class ViewHandle(NamedTuple):
     lost_keys: frozenset[str] = frozenset()
 
 
+def create_handle(repository: Repository, view: View) -> ViewHandle:
+    manifest = view.manifest
+    return ViewHandle(repository.store.url, manifest.sequence, view.point_id, manifest.lost_keys)
+
+
 @functools.lru_cache(maxsize=1)
 def open_cached_repository(url: str) -> Repository:
     return Repository.open(url)

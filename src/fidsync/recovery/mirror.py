@@ -17,6 +17,7 @@ from fidsync.changelog.columns import to_bitmap, to_series
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.attributes import restrict_access
+from fidsync.recovery.destination.batches import move_batches_to_pending
 from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.drift import Drift, compare_directories, find_modified_directories
 from fidsync.recovery.destination.index import (
@@ -26,19 +27,21 @@ from fidsync.recovery.destination.index import (
     Origin,
     ProblemKind,
     SubtreeVersion,
-    compute_signature,
     open_index,
     read_saved_state,
+    summarize_status,
 )
 from fidsync.recovery.destination.report import Report, create_report
-from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS, Step
+from fidsync.recovery.destination.runner import UpdateRunner
+from fidsync.recovery.destination.selection import CopyPlanner, Selection, create_listing
+from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS
 from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
     Destination,
     lock_destination,
     resolve_local_path,
 )
-from fidsync.recovery.handle import ViewHandle
+from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
@@ -94,6 +97,8 @@ class Mirror:
             return call_despite_losses(self._repository.catalog, manifest, update)
 
     def _update_from_manifest(self, manifest: Manifest, report_progress: ReportProgress) -> Report:
+        self._index.connection.rollback()  # An earlier call may have failed.
+        self._state = self._index.read_state() or self._state
         newest = PointTree(self._repository.open_view(manifest, None))
         self._check_rollback(manifest)
         self._retries_lost_files, target = False, self._state.target
@@ -124,7 +129,6 @@ class Mirror:
 
     def _plan_update(self, tree: PointTree) -> None:
         state, index, point = self._state, self._index, tree.point
-        index.connection.rollback()  # An earlier call may have failed.
         root = tree.resolve_path(state.path).get_inode()
         if not stat.S_ISDIR(root.mode):
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
@@ -134,7 +138,10 @@ class Mirror:
             self._repository, tree.view.manifest, state.hold_label, point.point_id, self._warn
         )
         if state.base is None:
-            plan.plan_copy(index, tree, target)
+            state.listing = create_listing(root.fid)
+            planner = CopyPlanner(index, tree, state.listing, Selection(state.path))
+            planner.plan_roots()
+            planner.plan_round(create_handle(self._repository, tree.view), self._pool)
         else:
             drift = self._plan_changes(tree, state.base, target, BitMap64())
             with self._open_directories(state.base) as directories:
@@ -191,14 +198,18 @@ class Mirror:
         index, state, descriptor = self._index, self._state, self._destination.descriptor
         root = tree.resolve_path(state.path).get_inode()
         has_work = "SELECT 1 FROM pending UNION ALL SELECT 1 FROM removed LIMIT 1"
-        if index.connection.execute(has_work).fetchall():
+        if state.listing or index.connection.execute(has_work).fetchall():
             restrict_access(descriptor, root)
             if state.base and state.step_index == 0:
                 self._restrict_directories(tree, state.base)
-            self._run_steps(STEPS, tree.view.manifest, report_progress)
+            runner = self._create_runner(tree.view.manifest, report_progress)
+            if state.listing:
+                runner.run_walk(CopyPlanner(index, tree, state.listing, Selection(state.path)))
+            runner.run_steps(STEPS)
+        self._destination.remove_staging()
         report = create_report(index, state, tree.point)
         self._destination.write_root_attributes(root, report)
-        index.set_signatures({root.fid: compute_signature(os.fstat(descriptor))})
+        index.set_signatures({root.fid: summarize_status(os.fstat(descriptor))})
         if is_resumed:  # Their listings may have changed during the interruption.
             index.connection.execute(
                 "DELETE FROM signatures WHERE fid IN "
@@ -224,18 +235,18 @@ class Mirror:
 
     def _abandon_update(self, manifest: Manifest, report_progress: ReportProgress) -> None:
         """The target was pruned. Bring the tree to a state that the index can describe."""
-        self._run_steps(NAMESPACE_STEPS, manifest, report_progress)
+        self._create_runner(manifest, report_progress).run_steps(NAMESPACE_STEPS)
+        self._destination.remove_staging()
+        move_batches_to_pending(self._index)
         plan.abandon_pending_files(self._index)
         self._commit_base(is_incomplete=True)
 
-    def _run_steps(
-        self, steps: list[Step], manifest: Manifest, report_progress: ReportProgress
-    ) -> None:
+    def _create_runner(self, manifest: Manifest, report_progress: ReportProgress) -> UpdateRunner:
         assert self._state.target is not None
         url, point_id = self._repository.store.url, self._state.target.point_id
         handle = ViewHandle(url, manifest.sequence, point_id, manifest.lost_keys)
-        self._destination.run_steps(
-            steps,
+        return UpdateRunner(
+            self._destination,
             self._index,
             self._state,
             handle,
@@ -243,7 +254,6 @@ class Mirror:
             report_progress,
             records_signatures=True,
         )
-        self._destination.remove_staging()
 
     def _commit_base(self, *, is_incomplete: bool = False, omitted_count: int = 0) -> None:
         self._state = DestinationState(
@@ -266,13 +276,16 @@ def open_mirror(
     path: bytes = b"/",
     worker_count: int | None = None,
     warn: ReportWarning = ignore_warning,
+    shared_pool: WorkerPool | None = None,
 ) -> Iterator[Mirror]:
     path = normalize_path(path)
     repository_id = repository.chain.read_newest().repository_id
-    if resolve_local_path(index_path).is_relative_to(resolve_local_path(destination_path)):
-        raise ConfigurationError(f"--index {index_path} is inside the destination")
+    check_index_path(index_path, destination_path)
     destination_path = resolve_local_path(destination_path)
-    with lock_destination(destination_path) as destination, WorkerPool(worker_count) as pool:
+    with (
+        lock_destination(destination_path, waits=bool(shared_pool)) as destination,
+        WorkerPool(worker_count) as pool,
+    ):
         state = read_saved_state(index_path)
         if state and (state.repository_id, state.path) != (repository_id, path):
             raise DestinationError(
@@ -293,23 +306,33 @@ def open_mirror(
                 f"{index_path} describes another directory than {destination.path}; if "
                 f"{index_path}.{destination.inode_number} exists, pass it with --index"
             )
+        if state.is_released:
+            raise DestinationError(
+                f"`fidsync promote` has released {destination.path} to jobs, and an update would "
+                "delete their files; it can be a mirror again after `fidsync failback`"
+            )
         with open_index(index_path) as index:
             index.create_tables()
-            yield Mirror(repository, destination, index, state, pool, warn)
+            yield Mirror(repository, destination, index, state, shared_pool or pool, warn)
 
 
 def get_default_index_path(destination_path: Path) -> Path:
     return Path(f"{resolve_local_path(destination_path)}.fidsync-index")
 
 
-def read_mirror_status(index_path: Path) -> MirrorStatus:
-    state = read_saved_state(index_path)
-    if state is None:
+def check_index_path(index_path: Path, destination_path: Path) -> None:
+    if resolve_local_path(index_path).is_relative_to(resolve_local_path(destination_path)):
+        raise ConfigurationError(f"--index {index_path} is inside the destination")
+
+
+def read_mirror_state(index_path: Path) -> DestinationState:
+    if (state := read_saved_state(index_path)) is None:
         raise DestinationError(f"no mirror has its index at {index_path}")
-    return _get_status(state)
+    return state
 
 
-def _get_status(state: DestinationState) -> MirrorStatus:
+def read_mirror_status(index_path: Path) -> MirrorStatus:
+    state = read_mirror_state(index_path)
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
     is_equal = not (state.target or state.is_base_incomplete or state.omitted_count)

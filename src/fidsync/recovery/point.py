@@ -32,6 +32,7 @@ from fidsync.recovery.tree import (
     iterate_inodes,
     read_valid_inodes,
     reject_entries,
+    reject_second_links,
 )
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
@@ -163,13 +164,9 @@ class PointTree:
             next_fids = BitMap64()
             for entries in batch_pages(self.view.list_entries(directory_fids)):
                 rows = self.read_entries(entries)
-                fids = get_directory_fids(rows)
-                is_repeated = pl.col("fid").is_duplicated() | is_in_bitmap(fids & visited_fids)
-                repeated = rows.filter(has_file_type(stat.S_IFDIR)).filter(is_repeated)
-                reject_entries(repeated, "is a second link to a directory")
-                visited_fids |= fids
+                reject_second_links(rows, visited_fids)
                 yield rows
-                next_fids |= select_directories(fids)
+                next_fids |= select_directories(get_directory_fids(rows))
             directory_fids = next_fids
 
     def _read_inodes(self, fids: BitMap64, unconfirmed_fids: BitMap64) -> pl.DataFrame:

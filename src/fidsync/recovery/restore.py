@@ -4,8 +4,8 @@ import dataclasses
 import os
 import posixpath
 import shutil
-from collections.abc import Callable
-from contextlib import closing, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -26,17 +26,23 @@ from fidsync.recovery.destination.index import (
 )
 from fidsync.recovery.destination.merge import merge_directory
 from fidsync.recovery.destination.report import PathProblem, Report, create_report
-from fidsync.recovery.destination.selection import Selection, get_root_fid, plan_selection
+from fidsync.recovery.destination.runner import UpdateRunner
+from fidsync.recovery.destination.selection import (
+    CopyPlanner,
+    Selection,
+    create_listing,
+    get_root_fid,
+)
 from fidsync.recovery.destination.steps import STEPS
 from fidsync.recovery.destination.update import Destination, lock_destination, resolve_local_path
-from fidsync.recovery.handle import ViewHandle
+from fidsync.recovery.handle import create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.paths import find_paths
 from fidsync.recovery.point import Entry, PointTree
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
-from fidsync.recovery.salvage import call_despite_losses
+from fidsync.recovery.salvage import T, call_despite_losses
 from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.syscalls import sync_file_system
+from fidsync.recovery.tree import Inode
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.pending import ExactPointFinder
@@ -44,6 +50,8 @@ from fidsync.repository.query.resolution import normalize_path
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum
 from fidsync.text import escape_text
+
+NOT_EMPTY_REMEDY = "choose a new or empty directory, or pass --skip-existing"
 
 _INDEX_NAME = "index.sqlite"
 
@@ -53,6 +61,14 @@ class _Marker(msgspec.Struct):
 
     state: DestinationState
     entry_count: int
+
+
+class WrittenTree(msgspec.Struct):
+    """A restore that lacks only its last step. Any host can take that step, and repeat it."""
+
+    report: Report
+    root: Inode | None  # None if the destination keeps its own attributes.
+    hold_label: str
 
 
 def restore_point(
@@ -83,7 +99,7 @@ class Restore:
     warn: ReportWarning = ignore_warning
     required_paths: tuple[bytes, ...] = ()  # Other absent paths of `selection` are only reported.
 
-    def run_despite_losses(self, run: Callable[["Restore"], Report]) -> Report:
+    def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
         return call_despite_losses(
             self.repository.catalog,
             self.manifest,
@@ -92,33 +108,57 @@ class Restore:
 
     def fill_directory(self, path: Path) -> Report:
         """Restore into the absent or empty directory `path`."""
-        tree = self._open_tree_for_new_directory(path)
-        with lock_destination(resolve_local_path(path)) as destination:
-            return self._restore_tree(destination, tree, None)
+        tree = self.check_selection(path)
+        with self._lock_destination(resolve_local_path(path)) as destination:
+            return self.finish_tree(destination, self._write_tree(destination, tree, None))
+
+    def write_directory(self, path: Path) -> WrittenTree:
+        """Like `fill_directory`, but keep the staging directory until `finish_tree`."""
+        with lock_destination(path, waits=True) as destination:
+            return self._write_tree(destination, None, None)
+
+    def finish_tree(self, destination: Destination, written: WrittenTree) -> Report:
+        destination.remove_staging()
+        if written.root:
+            destination.write_root_attributes(written.root, written.report)
+        else:
+            destination.remove_marker()
+        release_point(self.repository, written.hold_label, self.warn)
+        return written.report
 
     def add_missing_entries(self, path: Path, *, discards_other_restore: bool = False) -> Report:
         """Restore the names that the directory `path` lacks. Modify no inode that it has."""
-        tree = self._open_tree_for_new_directory(path)
-        with lock_destination(resolve_local_path(path)) as existing:
+        tree = self.check_selection(path)
+        with self._lock_destination(resolve_local_path(path)) as existing:
             if (existing.staging_path / _INDEX_NAME).exists():
                 raise DestinationError(
                     f"{path} has incomplete files of an interrupted restore; repeat that command"
                 )
             with (
                 existing.open_private_staging() as staging_path,
-                lock_destination(staging_path / "tree") as destination,
+                self._lock_destination(staging_path / "tree") as destination,
             ):
                 if discards_other_restore:
                     _remove_entries(destination)
-                report = self._restore_tree(destination, tree, existing)
+                written = self._write_tree(destination, tree, existing)
+                report = self.finish_tree(destination, written)
                 report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
-            sync_file_system(existing.descriptor)
-            existing.remove_staging()
+                existing.sync_writes()
+                shutil.rmtree(destination.path)
+            with suppress(OSError):  # It can have the mailbox of the hosts.
+                existing.staging_path.rmdir()
             return report
 
-    def _open_tree_for_new_directory(self, path: Path) -> PointTree | None:
+    def _lock_destination(self, path: Path) -> AbstractContextManager[Destination]:
+        return lock_destination(path, waits=self.pool.is_shared)
+
+    def check_selection(self, path: Path) -> PointTree | None:
         """A wrong selection must not create the destination."""
         return None if resolve_local_path(path).exists() else self._open_tree(self.selector)
+
+    def read_root_times(self) -> tuple[int, int] | None:
+        inode = self._open_tree(self.selector).resolve_path(self.selection.root).inode
+        return (inode.atime_ns, inode.mtime_ns) if inode else None
 
     def _open_tree(self, selector: PointSelector) -> PointTree:
         root_path, paths, patterns = self.selection
@@ -133,9 +173,9 @@ class Restore:
             )
         return tree
 
-    def _restore_tree(
+    def _write_tree(
         self, destination: Destination, tree: PointTree | None, existing: Destination | None
-    ) -> Report:
+    ) -> WrittenTree:
         index_path = destination.staging_path / _INDEX_NAME
         marker = _load_marker(destination)
         if state := marker.state if marker else read_saved_state(index_path):
@@ -145,7 +185,7 @@ class Restore:
         elif existing:
             _remove_entries(destination)  # Left by an interrupted merge.
         else:
-            destination.check_empty("choose a new or empty directory, or pass --skip-existing")
+            destination.check_empty(NOT_EMPTY_REMEDY)
         tree = tree or self._open_tree(self.selector)
         root = tree.resolve_path(self.selection.root)
         label = create_hold_label("restore", (existing or destination).path)
@@ -163,16 +203,12 @@ class Restore:
                 finally:
                     if state is None:  # Nothing can be resumed.
                         release_point(self.repository, label, self.warn)
-                report = self._run_steps(destination, index, state, tree)
+                self._run_update(destination, existing, index, state, tree)
+                report = self._create_report(index, state, tree)
             state.omitted_count = report.omitted_count
             destination.write_marker(encode_msgpack(_Marker(state, report.written_entry_count)))
-        destination.remove_staging()
-        if existing or get_root_fid(root) == SYNTHETIC_ROOT_FID:
-            destination.remove_marker()
-        else:
-            destination.write_root_attributes(root.get_inode(), report)
-        release_point(self.repository, label, self.warn)
-        return report
+        keeps_root = existing or get_root_fid(root) == SYNTHETIC_ROOT_FID
+        return WrittenTree(report, None if keeps_root else root.get_inode(), label)
 
     def _plan_restore(
         self,
@@ -185,36 +221,61 @@ class Restore:
     ) -> DestinationState:
         self.report_progress("Listing files", 0, None)
         index.create_tables()
-        target = SubtreeVersion(tree.point.point_id, tree.point.epoch, get_root_fid(root))
-        directories = Directories(index, target.root_fid, existing.descriptor) if existing else None
-        with closing(directories) if directories else nullcontext():
-            plan_selection(index, tree, root, self.selection, directories)
-        if target.root_fid != SYNTHETIC_ROOT_FID:
-            destination.remove_default_acl()
-            restrict_access(destination.descriptor, root.get_inode())
+        root_fid = get_root_fid(root)
         state = DestinationState(
             repository_id=self.manifest.repository_id,
             path=self.selection.root,
             inode_number=destination.inode_number,
-            target=target,
+            target=SubtreeVersion(tree.point.point_id, tree.point.epoch, root_fid),
+            listing=create_listing(root_fid),
             hold_label=hold_label,
             time_text=self.selector.time_text,
             selection_digest=self._digest_selection(),
         )
+        with self._open_planner(existing, index, state, tree) as planner:
+            planner.plan_roots()
+            planner.plan_round(create_handle(self.repository, tree.view), self.pool)
+        if root_fid != SYNTHETIC_ROOT_FID:
+            destination.remove_default_acl()
+            restrict_access(destination.descriptor, root.get_inode())
         index.commit_state(state)
         return state
 
-    def _run_steps(
+    @contextmanager
+    def _open_planner(
         self,
-        destination: Destination,
+        existing: Destination | None,
         index: DestinationIndex,
         state: DestinationState,
         tree: PointTree,
+    ) -> Iterator[CopyPlanner]:
+        assert state.target and state.listing
+        root_fid = state.target.root_fid
+        directories = Directories(index, root_fid, existing.descriptor) if existing else None
+        with closing(directories) if directories else nullcontext():
+            yield CopyPlanner(index, tree, state.listing, self.selection, directories)
+
+    def _run_update(
+        self,
+        destination: Destination,
+        existing: Destination | None,
+        index: DestinationIndex,
+        state: DestinationState,
+        tree: PointTree,
+    ) -> None:
+        handle = create_handle(self.repository, tree.view)
+        runner = UpdateRunner(
+            destination, index, state, handle, self.pool, self.report_progress, existing=existing
+        )
+        if state.listing:
+            with self._open_planner(existing, index, state, tree) as planner:
+                runner.run_walk(planner)
+        runner.run_steps(STEPS)
+
+    def _create_report(
+        self, index: DestinationIndex, state: DestinationState, tree: PointTree
     ) -> Report:
         assert state.target is not None
-        url, manifest = self.repository.store.url, self.manifest
-        handle = ViewHandle(url, manifest.sequence, tree.point.point_id, manifest.lost_keys)
-        destination.run_steps(STEPS, index, state, handle, self.pool, self.report_progress)
         report = create_report(index, state, tree.point)
         finder, points = ExactPointFinder(self.repository, self.manifest), {}
         is_single_entry = state.target.root_fid == SYNTHETIC_ROOT_FID
@@ -255,6 +316,15 @@ class Restore:
                 "repeat that command, or choose an empty directory"
             )
         return point_id
+
+
+def can_restore_into(destination: Destination) -> bool:
+    """The order of the checks is that in which a running restore makes them true."""
+    return (
+        destination.is_empty(destination.staging_path.name)
+        or (destination.staging_path / _INDEX_NAME).exists()
+        or destination.read_marker() is not None
+    )
 
 
 def _remove_entries(destination: Destination) -> None:

@@ -4,6 +4,7 @@ import functools
 import itertools
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import closing
@@ -24,6 +25,8 @@ _MAX_WAITING_RESULTS_PER_WORKER = 64
 
 class WorkerPool:
     """Starts its processes on first use, so that a small job starts none."""
+
+    is_shared = False  # Whether this process leads the hosts of a command.
 
     def __init__(
         self,
@@ -101,6 +104,12 @@ class WorkerPool:
             with self._condition:
                 self._running_count -= 1
                 self._condition.notify_all()
+
+
+def take_until(tasks: Iterator[TaskT], deadline: float) -> Iterator[TaskT]:
+    """Yield tasks until `time.monotonic` reaches `deadline`. The others remain in `tasks`."""
+    while time.monotonic() < deadline and (task := next(tasks, None)) is not None:
+        yield task
 
 
 class _ResultQueue(Generic[ResultT]):

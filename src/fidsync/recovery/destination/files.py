@@ -5,6 +5,7 @@ import itertools
 import os
 import stat
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 
 import polars as pl
@@ -26,7 +27,12 @@ from fidsync.recovery.destination.directories import (
     get_staged_name,
     make_writable,
 )
-from fidsync.recovery.destination.index import Origin, compute_signature
+from fidsync.recovery.destination.index import (
+    DestinationIndex,
+    Origin,
+    compute_signature,
+    summarize_status,
+)
 from fidsync.recovery.destination.result import TaskResult, describe_rejection
 from fidsync.recovery.destination.tasks import (
     TASK_BYTES,
@@ -45,51 +51,60 @@ _CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
 def write_files(task: EntryTask) -> TaskResult:
-    """Give each inode all its names, and unless it is a large file, its data and attributes."""
-    update, tree = task.update, open_cached_tree(task.update.view)
-    with open_destination(update, TargetDirectories) as (index, directories):
-        added_links: dict[int, list[Link]] = defaultdict(list)
-        kept_links: dict[int, list[Link]] = defaultdict(list)
-        existing_fids = BitMap64()
-        for fid, parent_fid, name, origin in index.connection.execute(
+    with open_destination(task.update, TargetDirectories) as (index, directories):
+        rows = index.connection.execute(
             "SELECT fid, parent_fid, name, origin FROM pending "
             "WHERE fid BETWEEN ? AND ? AND NOT is_directory",
             [task.first_fid, task.last_fid],
-        ):
-            links = kept_links if origin == Origin.SAME_NAME else added_links
-            links[fid].append(Link(parent_fid, name))
-            if origin != Origin.ABSENT:
-                existing_fids.add(fid)
-        intact_fids = BitMap64(
-            fid
-            for fid in existing_fids
-            if _has_signature(directories, fid, kept_links[fid], index.get_signature(fid))
         )
+        return write_links(task.update, index, directories, rows)
 
-        writer = FileWriter(update, directories)
-        inodes = tree.read_inodes(BitMap64(itertools.chain(added_links, kept_links)))
-        # Only `fidsync exclude` gives an empty file. Path rules leave no included link.
-        lacks_data = pl.col("data_version").is_null() & ~is_in_bitmap(tree.point.excluded_fids)
-        reason = pl.when(lacks_data).then(pl.lit("without data in the backup"))
-        inodes = inodes.with_columns(pl.col("omission").fill_null(reason))
-        for fid, omission in inodes.filter(~IS_AVAILABLE)["fid", "omission"].iter_rows():
-            writer.discard_links(added_links[fid] + kept_links[fid], omission)
-        inodes = inodes.filter(IS_AVAILABLE)
-        small_files = inodes.filter(has_file_type(stat.S_IFREG) & (pl.col("size") <= TASK_BYTES))
-        contents = load_contents(
-            open_cached_repository(update.view.url).store,
-            read_file_rows(tree.view, small_files),
-            is_in_bitmap(intact_fids) & is_in_base(update),
+
+def write_links(
+    update: UpdateContext,
+    index: DestinationIndex,
+    directories: Directories,
+    rows: Iterable[tuple[int, int, bytes, int]],
+) -> TaskResult:
+    """Give each inode all its names, and unless it is a large file, its data and attributes."""
+    tree, existing_fids = open_cached_tree(update.view), BitMap64()
+    added_links: dict[int, list[Link]] = defaultdict(list)
+    kept_links: dict[int, list[Link]] = defaultdict(list)
+    for fid, parent_fid, name, origin in rows:
+        links = kept_links if origin == Origin.SAME_NAME else added_links
+        links[fid].append(Link(parent_fid, name))
+        if origin != Origin.ABSENT:
+            existing_fids.add(fid)
+    intact_fids = BitMap64(
+        fid
+        for fid in existing_fids
+        if _has_signature(directories, fid, kept_links[fid], index.get_signature(fid))
+    )
+
+    writer = FileWriter(update, directories)
+    inodes = tree.read_inodes(BitMap64(itertools.chain(added_links, kept_links)))
+    # Only `fidsync exclude` gives an empty file. Path rules leave no included link.
+    lacks_data = pl.col("data_version").is_null() & ~is_in_bitmap(tree.point.excluded_fids)
+    reason = pl.when(lacks_data).then(pl.lit("without data in the backup"))
+    inodes = inodes.with_columns(pl.col("omission").fill_null(reason))
+    for fid, omission in inodes.filter(~IS_AVAILABLE)["fid", "omission"].iter_rows():
+        writer.discard_links(added_links[fid] + kept_links[fid], omission)
+    inodes = inodes.filter(IS_AVAILABLE)
+    small_files = inodes.filter(has_file_type(stat.S_IFREG) & (pl.col("size") <= TASK_BYTES))
+    contents = load_contents(
+        open_cached_repository(update.view.url).store,
+        read_file_rows(tree.view, small_files),
+        is_in_bitmap(intact_fids) & is_in_base(update),
+    )
+    # Grouped by directory, so that each one is opened once.
+    for inode in sorted(
+        iterate_inodes(inodes),
+        key=lambda row: (added_links[row.fid] or kept_links[row.fid])[0].parent_fid,
+    ):
+        fid = inode.fid
+        writer.write_inode(
+            inode, contents[fid], kept_links[fid], added_links[fid], fid in intact_fids
         )
-        # Grouped by directory, so that each one is opened once.
-        for inode in sorted(
-            iterate_inodes(inodes),
-            key=lambda row: (added_links[row.fid] or kept_links[row.fid])[0].parent_fid,
-        ):
-            fid = inode.fid
-            writer.write_inode(
-                inode, contents[fid], kept_links[fid], added_links[fid], fid in intact_fids
-            )
     return writer.result
 
 
@@ -149,7 +164,8 @@ class FileWriter:
     ) -> None:
         """`is_intact` means that the destination has the inode as it was in the base."""
         links, is_large = kept_links + added_links, inode.size > TASK_BYTES
-        self.result.signatures[inode.fid] = None
+        if self._records_signatures:
+            self.result.signatures[inode.fid] = None
         try:
             is_reusable = (
                 is_intact and not inode.is_excluded and (is_large or content.present_ranges)
@@ -164,7 +180,7 @@ class FileWriter:
             if self._records_signatures:
                 parent = self._directories.open_directory(links[0].parent_fid)
                 status = os.lstat(links[0].name, dir_fd=parent)
-                self.result.signatures[inode.fid] = compute_signature(status)
+                self.result.signatures[inode.fid] = summarize_status(status)
         except CorruptDataError:
             self.discard_links(links, Omission.DAMAGED)
         except OSError as error:

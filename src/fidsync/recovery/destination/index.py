@@ -5,9 +5,10 @@ That is the order of the inode table, the chunk table and the packs, and it grou
 """
 
 import enum
+import itertools
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -27,7 +28,9 @@ UNKNOWN_FID = -1
 
 ResumeKey = tuple[int, int]  # A FID and a file offset.
 FIRST_KEY = (UNKNOWN_FID, 0)
+InodeStatus = tuple[int, int]  # A signature and an inode number.
 
+_ROWS_PER_STATEMENT = 166  # SQLite before 3.32 allows 999 variables.
 _LOCK_TIMEOUT_SECONDS = 3600
 _SCHEMA = """
 -- Entries that the update leaves alone.
@@ -49,6 +52,9 @@ CREATE TABLE IF NOT EXISTS removed (
     PRIMARY KEY (fid, parent_fid, name)
 ) WITHOUT ROWID;
 
+-- Of a copy into an empty tree: the listed files that need no row, as one Arrow stream per task.
+CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, cost INTEGER, entries BLOB);
+
 CREATE VIEW IF NOT EXISTS target AS
     SELECT * FROM unchanged UNION ALL SELECT fid, parent_fid, name, is_directory FROM pending;
 
@@ -59,7 +65,9 @@ CREATE TABLE IF NOT EXISTS problems (
 ) WITHOUT ROWID;
 
 -- The status in which a mirror left each inode. Any other status means that it was modified.
-CREATE TABLE IF NOT EXISTS signatures (fid INTEGER PRIMARY KEY, signature INTEGER);
+CREATE TABLE IF NOT EXISTS signatures (
+    fid INTEGER PRIMARY KEY, signature INTEGER, inode_number INTEGER
+);
 
 CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, state BLOB);
 """
@@ -109,18 +117,33 @@ class SubtreeVersion(msgspec.Struct, frozen=True):
     exclude_patterns: list[str] = []
 
 
+class Listing(msgspec.Struct):
+    """The position of the walk that copies into an empty destination."""
+
+    levels: list[BitMap64]  # The directories that remain to be listed, by depth.
+    row_limit: int  # Of the next round.
+    start_names: dict[int, bytes] = {}  # Of the partly listed directories.
+    # Directories that are needed only as ancestors, and the parents of what is needed.
+    optional_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    used_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    existing_fids: BitMap64 = msgspec.field(default_factory=BitMap64)  # With --skip-existing.
+
+
 class DestinationState(msgspec.Struct, kw_only=True):
     repository_id: str
     path: bytes
     inode_number: int  # Of the destination. A device number can change on reboot.
     base: SubtreeVersion | None = None  # None for an empty destination.
     target: SubtreeVersion | None = None  # None unless an update is in progress.
+    listing: Listing | None = None  # The steps begin when it has ended.
+    batched_count: int = 0  # The files that were written from `batches`.
     step_index: int = 0
     resume_key: ResumeKey = FIRST_KEY  # The work of the step below this key is durable.
     is_base_incomplete: bool = False  # An update from `base` was abandoned.
     failure_counts: dict[str, int] = {}  # Attributes that the destination refused, by cause.
     omitted_count: int = 0  # The lost and pending entries of the last finished update.
     hold_label: str = ""
+    is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
     selection_digest: str = ""
@@ -138,6 +161,10 @@ class DestinationIndex:
         """Commit `state` together with all changes to the tables."""
         self.connection.execute("REPLACE INTO checkpoint VALUES (0, ?)", [encode_msgpack(state)])
         self.connection.commit()
+
+    def read_state(self) -> DestinationState | None:
+        row = self.connection.execute("SELECT state FROM checkpoint").fetchone()
+        return decode_msgpack(row[0], DestinationState, f"state in {self.path}") if row else None
 
     def list_links(self, table: str, fid: int) -> list[Link]:
         query = f"SELECT parent_fid, name FROM {table} WHERE fid = ?"
@@ -175,8 +202,22 @@ class DestinationIndex:
         signature: int | None = self.connection.execute(query, [fid]).fetchone()[0]
         return signature
 
-    def set_signatures(self, signatures: Mapping[int, int | None]) -> None:
-        self.connection.executemany("REPLACE INTO signatures VALUES (?, ?)", signatures.items())
+    def set_signatures(self, signatures: Mapping[int, InodeStatus | None]) -> None:
+        rows = [(fid, *(status or (None, None))) for fid, status in sorted(signatures.items())]
+        self.insert_rows("REPLACE INTO signatures", rows)
+
+    def insert_rows(self, statement: str, rows: Sequence[tuple[object, ...]]) -> None:
+        """Only one process can write, and `executemany` takes half as long again."""
+        for start in range(0, len(rows), _ROWS_PER_STATEMENT):
+            batch = rows[start : start + _ROWS_PER_STATEMENT]
+            placeholders = ",".join([f"({','.join('?' * len(batch[0]))})"] * len(batch))
+            self.connection.execute(
+                f"{statement} VALUES {placeholders}", list(itertools.chain(*batch))
+            )
+
+
+def summarize_status(status: os.stat_result) -> InodeStatus:
+    return compute_signature(status), status.st_ino % (1 << 63)  # SQLite's integers are signed.
 
 
 def compute_signature(status: os.stat_result) -> int:
@@ -204,5 +245,4 @@ def read_saved_state(path: Path) -> DestinationState | None:
         return None
     with open_index(path) as index:
         index.create_tables()
-        row = index.connection.execute("SELECT state FROM checkpoint").fetchone()
-    return decode_msgpack(row[0], DestinationState, f"state in {path}") if row else None
+        return index.read_state()

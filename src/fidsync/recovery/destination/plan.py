@@ -4,7 +4,6 @@ The planner reads the repository and the index, never the destination tree. The 
 """
 
 import functools
-import itertools
 import stat
 from collections.abc import Iterable
 
@@ -43,8 +42,6 @@ from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 
-_ROWS_PER_STATEMENT = 199  # SQLite before 3.32 allows 999 variables.
-
 
 def add_entries(index: DestinationIndex, rows: pl.DataFrame) -> None:
     """Plan the creation of `PointTree.read_entries` rows, and record those that are omitted."""
@@ -53,7 +50,10 @@ def add_entries(index: DestinationIndex, rows: pl.DataFrame) -> None:
         Problem(ProblemKind.PENDING if row[2] == Omission.PENDING else ProblemKind.LOST, *row)
         for row in omitted.iter_rows()
     )
-    _insert_pending(index, rows.filter(IS_AVAILABLE))
+    is_directory = has_file_type(stat.S_IFDIR).cast(int)
+    rows = rows.filter(IS_AVAILABLE).sort("fid")
+    rows = rows.select("fid", "parent_fid", "name", is_directory, "size", int(Origin.ABSENT))
+    index.insert_rows("INSERT OR IGNORE INTO pending", rows.rows())
 
 
 def record_damaged_listings(index: DestinationIndex, tree: PointTree, fids: BitMap64) -> None:
@@ -217,17 +217,6 @@ def abandon_pending_files(index: DestinationIndex) -> None:
         "INSERT INTO unchanged SELECT fid, parent_fid, name, TRUE FROM pending WHERE is_directory"
     )
     index.connection.execute("DELETE FROM pending")
-
-
-def _insert_pending(index: DestinationIndex, rows: pl.DataFrame) -> None:
-    rows = rows.select("fid", "parent_fid", "name", has_file_type(stat.S_IFDIR).cast(int), "size")
-    # This is the serial part of a restore, and `executemany` takes half as long again.
-    for batch in rows.sort("fid").iter_slices(_ROWS_PER_STATEMENT):
-        placeholders = ", ".join([f"(?, ?, ?, ?, ?, {Origin.ABSENT})"] * batch.height)
-        values = itertools.chain(*zip(*(column.to_list() for column in batch), strict=True))
-        index.connection.execute(
-            f"INSERT OR IGNORE INTO pending VALUES {placeholders}", list(values)
-        )
 
 
 def _move_to_removed(

@@ -4,7 +4,7 @@ import dataclasses
 import errno
 from collections.abc import Iterable
 
-from fidsync.recovery.destination.index import Problem, ProblemKind
+from fidsync.recovery.destination.index import InodeStatus, Problem, ProblemKind
 from fidsync.recovery.tree import Link
 
 # These concern one entry. Others, such as ENOSPC and EIO, stop the update so that it can resume.
@@ -18,7 +18,7 @@ _ENTRY_ERRORS = {
 @dataclasses.dataclass
 class TaskResult:
     problems: list[Problem] = dataclasses.field(default_factory=list)
-    signatures: dict[int, int | None] = dataclasses.field(default_factory=dict)  # By FID.
+    signatures: dict[int, InodeStatus | None] = dataclasses.field(default_factory=dict)  # By FID.
 
     def add_lost_links(self, links: Iterable[Link], reason: str) -> None:
         self.problems += [Problem(ProblemKind.LOST, *link, reason) for link in links]

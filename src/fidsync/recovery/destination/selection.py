@@ -1,28 +1,47 @@
-"""Planning a restore, which can be limited to some paths, to patterns, and to absent names."""
+"""Planning a copy, which can be limited to some paths, to patterns, and to absent names.
 
+The walk is depth first and proceeds in rounds. The files of one round are written before the next
+is listed, so the first file does not wait for the others.
+"""
+
+import itertools
 import os
 import posixpath
 import stat
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
+from fidsync.recovery.destination.batches import add_batches
 from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     DestinationIndex,
+    Listing,
     Problem,
     ProblemKind,
 )
 from fidsync.recovery.destination.plan import add_entries, record_damaged_listings
-from fidsync.recovery.point import Entry, PointTree
+from fidsync.recovery.destination.tasks import TASK_BYTES
+from fidsync.recovery.handle import ViewHandle, open_cached_tree
+from fidsync.recovery.partitions import ListingPartition, split_listing
+from fidsync.recovery.point import IS_AVAILABLE, Entry, PointTree
 from fidsync.recovery.rules import PathRules
-from fidsync.recovery.tree import get_directory_fids
+from fidsync.recovery.tree import get_directory_fids, reject_second_links
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_inodes
 from fidsync.repository.query.resolution import split_path
 
+FIRST_ROUND_ROW_COUNT = 16_000
+
+# Files are written in FID order within a round, so a large round reads each frame only once.
+_MAX_ROUND_ROW_COUNT = 2_000_000
+_ROUND_GROWTH_FACTOR = 12
+_MAX_TASK_ROW_COUNT = 250_000
 _IS_DIRECTORY = has_file_type(stat.S_IFDIR).fill_null(False)
 
 
@@ -34,32 +53,12 @@ class Selection(NamedTuple):
     include_patterns: tuple[str, ...] = ()  # If any, only what these match.
 
 
-def plan_selection(
-    index: DestinationIndex,
-    tree: PointTree,
-    root: Entry,
-    selection: Selection,
-    existing: Directories | None,
-) -> None:
-    """Plan the update of an empty destination. Omit the names that the tree `existing` has."""
-    planner = _SelectionPlanner(index, tree, get_root_fid(root), selection, existing)
-    if get_root_fid(root) == SYNTHETIC_ROOT_FID:
-        row = tree.read_inodes(BitMap64([root.fid])).with_columns(
-            parent_fid=pl.lit(SYNTHETIC_ROOT_FID, pl.UInt64),
-            name=pl.lit(posixpath.basename(selection.root)),
-            omission=pl.lit(root.omission and str(root.omission), pl.String),
-        )
-        planner.add_rows(row, BitMap64())
-        return
-    directory_fids = BitMap64([root.fid])
-    if selection.paths and selection.root not in selection.paths:
-        depth = len(split_path(selection.root))
-        directory_fids = planner.add_paths([split_path(path)[depth:] for path in selection.paths])
-    record_damaged_listings(index, tree, directory_fids)
-    added_fids = BitMap64()
-    for rows in tree.walk_directories(directory_fids, added_fids.intersection):
-        added_fids.update(planner.add_rows(rows, BitMap64()))
-    planner.remove_unused_directories()
+def list_entries(task: ListingPartition) -> pl.DataFrame:
+    handle, start, end, _ = task.partition
+    tree = open_cached_tree(handle)
+    entries = ENTRIES.concat_rows(list(tree.view.list_entries(task.directory_fids, start, end)))
+    columns = [*ENTRY_SCHEMA, "mode", "size", "link_count", "omission"]
+    return tree.read_entries(entries).select(columns)
 
 
 def get_root_fid(root: Entry) -> int:
@@ -68,28 +67,94 @@ def get_root_fid(root: Entry) -> int:
     return root.fid if is_directory else SYNTHETIC_ROOT_FID
 
 
-class _SelectionPlanner:
+def create_listing(root_fid: int) -> Listing:
+    return Listing([], FIRST_ROUND_ROW_COUNT, existing_fids=BitMap64([root_fid]))
+
+
+class CopyPlanner:
+    """Plans the update of an empty destination, and omits the names that `existing` has.
+
+    The caller commits `listing` together with the index.
+    """
+
     def __init__(
         self,
         index: DestinationIndex,
         tree: PointTree,
-        root_fid: int,
+        listing: Listing,
         selection: Selection,
-        existing: Directories | None,
+        existing: Directories | None = None,
     ) -> None:
         self._index = index
         self._tree = tree
-        self._root_fid = root_fid
+        self._listing = listing
+        self._selection = selection
         patterns = selection.include_patterns
         self._rules = PathRules.from_view(tree.view, patterns) if patterns else None
         self._existing = existing
-        self._existing_fids = BitMap64([root_fid])
-        self._optional_fids = BitMap64()  # Directories that are needed only as ancestors.
-        self._used_fids = BitMap64()
+        self._batched_files: list[pl.DataFrame] = []
+        self._root = tree.resolve_path(selection.root)
+        self._visited_fids = index.select_fids("SELECT fid FROM pending WHERE is_directory")
+        self._visited_fids.add(self._root.fid)
 
-    def add_paths(self, paths: list[list[bytes]]) -> BitMap64:
+    def plan_roots(self) -> None:
+        root, (root_path, paths, _) = self._root, self._selection
+        if get_root_fid(root) == SYNTHETIC_ROOT_FID:
+            row = self._tree.read_inodes(BitMap64([root.fid])).with_columns(
+                parent_fid=pl.lit(SYNTHETIC_ROOT_FID, pl.UInt64),
+                name=pl.lit(posixpath.basename(root_path)),
+                omission=pl.lit(root.omission and str(root.omission), pl.String),
+            )
+            self._add_rows(row, BitMap64())
+        elif paths and root_path not in paths:
+            depth = len(split_path(root_path))
+            self._push_level(self._add_paths([split_path(path)[depth:] for path in paths]))
+        else:
+            self._push_level(BitMap64([root.fid]))
+
+    def plan_round(self, handle: ViewHandle, pool: WorkerPool) -> None:
+        listing, row_count, file_count = self._listing, 0, 0
+        while listing.levels and row_count < listing.row_limit / 2:
+            for rows in self._list_deepest_level(handle, pool):
+                row_count += rows.height
+                file_count += rows.filter(~_IS_DIRECTORY).height
+        if self._batched_files:
+            add_batches(self._index, pl.concat(self._batched_files), pool.count_workers())
+            self._batched_files = []
+        if file_count:
+            listing.row_limit = min(listing.row_limit * _ROUND_GROWTH_FACTOR, _MAX_ROUND_ROW_COUNT)
+        if not listing.levels:
+            self._remove_unused_directories()
+
+    def _push_level(self, fids: BitMap64) -> None:
+        if fids:
+            self._listing.levels.append(fids)
+
+    def _list_deepest_level(self, handle: ViewHandle, pool: WorkerPool) -> Iterator[pl.DataFrame]:
+        """Add and yield about `row_limit` of its entries."""
+        listing, child_fids = self._listing, BitMap64()
+        fids = listing.levels.pop()
+        row_limit = min(listing.row_limit, max(self._tree.point.entry_count, 1))
+        task_row_count = max(row_limit // pool.count_workers(), FIRST_ROUND_ROW_COUNT)
+        task_row_count = min(task_row_count, _MAX_TASK_ROW_COUNT)
+        start_name = listing.start_names.pop(fids.min(), b"")
+        tasks = split_listing(handle, self._tree.view, fids, task_row_count, start_name)
+        task_count = listing.row_limit // task_row_count
+        for task, rows in pool.run_tasks(list_entries, itertools.islice(tasks, task_count)):
+            record_damaged_listings(self._index, self._tree, task.directory_fids)
+            reject_second_links(rows, self._visited_fids)
+            child_fids |= self._add_rows(rows, BitMap64())
+            yield rows
+        match task.partition.end:
+            case (int(fid), bytes(name)):
+                if fid in fids:
+                    listing.start_names[fid] = name
+                self._push_level(fids[fids.rank(fid) - (fid in fids) :])
+        self._push_level(child_fids)
+
+    def _add_paths(self, paths: list[list[bytes]]) -> BitMap64:
         """Add `paths` and their ancestors, with one query per level. Return the directories."""
-        directory_fids, level = BitMap64(), [(self._root_fid, names) for names in paths]
+        directory_fids, level = BitMap64(), [(self._root.fid, names) for names in paths]
         while level:
             # A lost entry of an ancestor matters only if it is selected, unlike lost attributes.
             parent_fids = find_damaged_inodes(self._tree.view, BitMap64(fid for fid, _ in level))
@@ -110,51 +175,62 @@ class _SelectionPlanner:
                     level += [(fid, names) for names in suffixes]
                     continue
                 reason = f"absent from point {self._tree.point.point_id}, or excluded"
-                self._used_fids.add(parent_fid)
+                self._listing.used_fids.add(parent_fid)
                 self._index.add_problems(
                     Problem(ProblemKind.LOST, parent_fid, b"/".join([name, *names]), reason)
                     for names in suffixes
                 )
-            added_fids = self.add_rows(rows, ancestor_fids)
+            added_fids = self._add_rows(rows, ancestor_fids)
             directory_fids |= added_fids - ancestor_fids
             level = [(fid, names) for fid, names in level if fid in added_fids]
         return directory_fids
 
-    def add_rows(self, rows: pl.DataFrame, ancestor_fids: BitMap64) -> BitMap64:
+    def _add_rows(self, rows: pl.DataFrame, ancestor_fids: BitMap64) -> BitMap64:
         """Add the selected `rows`. Return the directories that can have selected entries."""
-        self._optional_fids |= ancestor_fids
+        self._listing.optional_fids |= ancestor_fids
         if self._rules:
             is_matched = self._rules.match_entries(rows)
             unmatched_fids = get_directory_fids(rows.filter(~is_matched))
             matchers = self._rules.find_matchers(unmatched_fids)
             searched_fids = BitMap64(fid for fid in unmatched_fids if matchers[fid].may_match)
-            self._optional_fids |= searched_fids
+            self._listing.optional_fids |= searched_fids
             # An entry of unknown type may be a directory with matches, so it is reported.
             rows = rows.filter(is_in_bitmap(searched_fids) | pl.col("mode").is_null() | is_matched)
         if self._existing:
             rows = rows.filter(~self._find_conflicts(self._existing, rows))
-        add_entries(self._index, rows)
+        self._store_rows(rows)
         directory_fids = get_directory_fids(rows)
-        record_damaged_listings(self._index, self._tree, directory_fids - ancestor_fids)
-        is_optional = is_in_bitmap(self._optional_fids & directory_fids)
-        self._used_fids |= to_bitmap(rows.filter(~is_optional)["parent_fid"])
+        is_optional = is_in_bitmap(self._listing.optional_fids & directory_fids)
+        self._listing.used_fids |= to_bitmap(rows.filter(~is_optional)["parent_fid"])
         return directory_fids
 
-    def remove_unused_directories(self) -> None:
+    def _store_rows(self, rows: pl.DataFrame) -> None:
+        """A file needs a row only if several tasks concern it, or if the report names it."""
+        point = self._tree.point
+        reported_fids = to_bitmap(rows["fid"]) & (point.open_fids | point.excluded_fids)
+        is_simple = (pl.col("link_count") == 1) & (pl.col("size") <= TASK_BYTES)
+        is_batched = IS_AVAILABLE & ~_IS_DIRECTORY & is_simple & ~is_in_bitmap(reported_fids)
+        self._batched_files.append(rows.filter(is_batched).select(*ENTRY_SCHEMA, "size"))
+        add_entries(self._index, rows.remove(is_batched))
+
+    def _remove_unused_directories(self) -> None:
         incomplete = self._index.list_problems(ProblemKind.INCOMPLETE)
-        stack = [*self._used_fids & self._optional_fids, *(link[0] for link, _ in incomplete)]
+        stack = [
+            *self._listing.used_fids & self._listing.optional_fids,
+            *(link[0] for link, _ in incomplete),
+        ]
         while stack:
-            if (fid := stack.pop()) in self._optional_fids:
-                self._optional_fids.remove(fid)
+            if (fid := stack.pop()) in self._listing.optional_fids:
+                self._listing.optional_fids.remove(fid)
                 stack += [link.parent_fid for link in self._index.list_links("pending", fid)]
         statement = "DELETE FROM pending WHERE fid = ?"
-        self._index.connection.executemany(statement, zip(self._optional_fids))
+        self._index.connection.executemany(statement, zip(self._listing.optional_fids))
 
     def _find_conflicts(self, existing: Directories, rows: pl.DataFrame) -> pl.Series:
         """Return whether each name exists, except for directories that exist as directories."""
         has_conflict = [False] * rows.height
         rows = rows.select("parent_fid", "name", "fid", _IS_DIRECTORY).with_row_index()
-        parent_fids = self._existing_fids & to_bitmap(rows["parent_fid"])
+        parent_fids = self._listing.existing_fids & to_bitmap(rows["parent_fid"])
         for row in rows.filter(is_in_bitmap(parent_fids, "parent_fid")).iter_rows():
             row_index, parent_fid, name, fid, is_directory = row
             try:
@@ -162,8 +238,8 @@ class _SelectionPlanner:
             except OSError:  # Absent, or reported when the entry is moved there.
                 continue
             if is_directory and stat.S_ISDIR(mode):
-                self._existing_fids.add(fid)
-                self._optional_fids.add(fid)
+                self._listing.existing_fids.add(fid)
+                self._listing.optional_fids.add(fid)
             else:
                 has_conflict[row_index] = True
         return pl.Series(has_conflict, dtype=pl.Boolean)

@@ -25,9 +25,11 @@ from fidsync.recovery.destination.index import (
     UNKNOWN_FID,
     DestinationIndex,
     Disposal,
+    InodeStatus,
     Origin,
     ResumeKey,
     compute_signature,
+    summarize_status,
 )
 from fidsync.recovery.destination.result import TaskResult, describe_rejection
 from fidsync.recovery.destination.tasks import (
@@ -60,7 +62,7 @@ class Step(NamedTuple):
         return float(index.connection.execute(query).fetchone()[0])
 
     def list_tasks(
-        self, update: UpdateContext, index: DestinationIndex, start_key: ResumeKey
+        self, update: UpdateContext, index: DestinationIndex, start_key: ResumeKey, task_cost: int
     ) -> Iterator[EntryTask | RangeTask]:
         rows = f"{self.rows} AND fid >= {start_key[0]}"
         if self.run_task is write_range:
@@ -69,7 +71,7 @@ class Step(NamedTuple):
                 yield from (task for task in tasks if task.end_key > start_key)
         else:
             query = f"SELECT fid, {self.cost} FROM {rows} ORDER BY fid"
-            yield from split_entries(update, index.connection.execute(query))
+            yield from split_entries(update, index.connection.execute(query), task_cost)
 
 
 def detach_entries(task: EntryTask) -> TaskResult:
@@ -83,15 +85,16 @@ def detach_entries(task: EntryTask) -> TaskResult:
             with suppress(FileNotFoundError, NotADirectoryError):
                 parent = directories.open_writable(parent_fid)
                 old, new = _detach_entry(parent, name, fid, disposal, directories.staging)
-                if old == result.signatures.get(fid, index.get_signature(fid)):
+                status = result.signatures.get(fid)
+                if old == (status[0] if status else index.get_signature(fid)):
                     result.signatures[fid] = new
     return result
 
 
 def _detach_entry(
     parent: int, name: bytes, fid: int, disposal: int, staging: int
-) -> tuple[int, int]:
-    """Return the inode's signatures before and after."""
+) -> tuple[int, InodeStatus]:
+    """Return the inode's signature before, and its status after."""
     with closing_descriptor(os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as handle:
         status = os.fstat(handle)
         if is_directory := stat.S_ISDIR(status.st_mode):
@@ -104,7 +107,7 @@ def _detach_entry(
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=parent)
         is_linked = status.st_nlink > 1 or disposal == Disposal.STAGE
-        return compute_signature(status), compute_signature(
+        return compute_signature(status), summarize_status(
             os.fstat(handle) if is_linked else status
         )
 
@@ -148,7 +151,7 @@ def write_deferred_attributes(task: EntryTask) -> TaskResult:
                     else open_file(directories, links[0])
                 ) as descriptor:
                     writer.attributes.write_attributes(descriptor, inode)
-                    writer.result.signatures[inode.fid] = compute_signature(os.fstat(descriptor))
+                    writer.result.signatures[inode.fid] = summarize_status(os.fstat(descriptor))
             except OSError as error:
                 writer.discard_links(links, describe_rejection(error))
     return writer.result

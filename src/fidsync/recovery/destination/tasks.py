@@ -23,6 +23,7 @@ from fidsync.recovery.destination.index import (
     SubtreeVersion,
     open_index,
 )
+from fidsync.recovery.destination.staging import open_private_staging
 from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.repository.format.tables import CHUNKS
 
@@ -30,6 +31,10 @@ from fidsync.repository.format.tables import CHUNKS
 TASK_BYTES = 64 << 20
 # Creating an entry costs about as much as writing this many bytes.
 ENTRY_COST = 8 << 10
+
+MAX_TASK_COST = TASK_BYTES
+_MIN_TASK_COST = 500 * ENTRY_COST
+_TASKS_PER_WORKER = 4  # So that the workers finish a step at about the same time.
 
 DirectoriesT = TypeVar("DirectoriesT", bound=Directories)
 
@@ -42,6 +47,8 @@ class UpdateContext(NamedTuple):
     base: SubtreeVersion | None
     target: SubtreeVersion
     records_signatures: bool
+    # With --skip-existing. The other paths are then relative to its staging directory.
+    existing_directory: Path | None = None
 
     @property
     def inherits_xattrs(self) -> bool:
@@ -77,11 +84,18 @@ class RangeTask(NamedTuple):
         return self.fid, self.end
 
 
-def split_entries(update: UpdateContext, rows: Iterator[tuple[int, int]]) -> Iterator[EntryTask]:
+def compute_task_cost(total_cost: float, worker_count: int) -> int:
+    cost = int(total_cost) // (_TASKS_PER_WORKER * worker_count)
+    return min(max(cost, _MIN_TASK_COST), MAX_TASK_COST)
+
+
+def split_entries(
+    update: UpdateContext, rows: Iterator[tuple[int, int]], max_cost: int
+) -> Iterator[EntryTask]:
     """Group `rows` of FID and cost, in FID order. The links of an inode stay together."""
     first_fid = last_fid = task_cost = 0
     for fid, cost in rows:
-        if task_cost >= TASK_BYTES and fid != last_fid:
+        if task_cost >= max_cost and fid != last_fid:
             yield EntryTask(update, first_fid, last_fid, task_cost)
             task_cost = 0
         if task_cost == 0:
@@ -117,8 +131,17 @@ def open_destination(
     tree = update.base if directories_class is BaseDirectories else update.target
     assert tree is not None
     with ExitStack() as stack:
-        index = stack.enter_context(open_index(update.index_path))
-        root = stack.enter_context(closing_descriptor(os.open(update.destination, DIRECTORY_FLAGS)))
+
+        def open_directory(path: Path) -> int:
+            return stack.enter_context(closing_descriptor(os.open(path, DIRECTORY_FLAGS)))
+
+        parent = Path()
+        if update.existing_directory:
+            existing = open_directory(update.existing_directory)
+            parent = stack.enter_context(open_private_staging(existing))
+        index = stack.enter_context(open_index(parent / update.index_path))
+        index.connection.execute("BEGIN")  # Otherwise each query locks and validates the file.
+        root = open_directory(parent / update.destination)
         staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
         stack.callback(os.close, staging)
         directories = directories_class(index, tree.root_fid, root, staging)
@@ -126,7 +149,9 @@ def open_destination(
         try:
             yield index, directories
         except OSError as error:
-            path = update.destination / os.fsdecode(directories.get_last_path())
+            path = (update.existing_directory or update.destination) / os.fsdecode(
+                directories.get_last_path()
+            )
             raise DestinationError(f"cannot update directory {path}: {error}") from error
 
 

@@ -44,7 +44,7 @@ class _Outcome(msgspec.Struct):
 
 def digest_command(*arguments: object) -> str:
     """Hosts share their work only if this is equal."""
-    return compute_checksum(encode_message([PROTOCOL_NAME, *arguments]))
+    return compute_checksum(ascii([PROTOCOL_NAME, *arguments]).encode())
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -146,7 +146,7 @@ class _Host(Generic[OutcomeT]):
     def _run_task(self, leader_id: str, name: str, data: bytes) -> None:
         if (function := self._functions.get(name.rpartition(".")[2])) is None:
             raise CorruptDataError(f"message {name} names no task of this command")
-        task = decode_message(data, get_task_types(function).task)
+        task: object = decode_message(data, get_task_types(function).task)
         try:
             reply = encode_message(self._pool.submit_task(function, task).result())
         except LOSS_ERRORS:

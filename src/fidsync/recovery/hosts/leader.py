@@ -26,6 +26,8 @@ _MEMBER_CHECK_INTERVAL_SECONDS = 0.2
 class SharedPool(WorkerPool):
     """Repeats the tasks of a follower once it has left or is dead."""
 
+    is_shared = True
+
     def __init__(self, membership: Membership, local_pool: WorkerPool, warn: ReportWarning) -> None:
         super().__init__(local_pool.local_worker_count)
         self._membership = membership

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 from fidsync.encoding import Buffer
@@ -44,7 +45,7 @@ class Mailbox:
         return [key.removeprefix(self._prefix) for key in self._store.scan_keys(self._prefix)]
 
 
-class MailboxDirectory(DirectoryStore):
+class _MailboxDirectory(DirectoryStore):
     """Its writes are not durable: `fsync` would delay a lease renewal behind the restored data."""
 
     def put(self, key: str, data: Buffer) -> None:
@@ -52,7 +53,7 @@ class MailboxDirectory(DirectoryStore):
         temporary_path = Path(f"{path}{TEMPORARY_SUFFIX}")  # Each key has one writer.
         for attempt in itertools.count(1):
             try:
-                for directory in reversed(path.parents[: key.count("/")]):
+                for directory in reversed(path.parents[: key.count("/") + 1]):
                     with contextlib.suppress(FileExistsError):
                         os.mkdir(directory, 0o700)
                 temporary_path.write_bytes(data)
@@ -60,12 +61,20 @@ class MailboxDirectory(DirectoryStore):
                 return
             except FileNotFoundError as error:  # Another host removed an empty directory.
                 if attempt == _MAX_WRITE_ATTEMPTS:
-                    raise MailboxRemovedError(f"{self.url} was removed") from error
+                    raise MailboxRemovedError(
+                        f"directory {self._root.parent} does not exist"
+                    ) from error
             except OSError as error:
                 raise StoreError(f"cannot write {path}: {error.strerror}") from error
 
-    def remove_if_empty(self) -> None:
+
+@contextlib.contextmanager
+def open_mailbox_directory(path: Path) -> Iterator[Mailbox]:
+    """The first host creates the directory `path`, but not its parent. The last one removes it."""
+    try:
+        yield Mailbox(_MailboxDirectory(path))
+    finally:
         with contextlib.suppress(OSError):
-            for path in [*self._root.iterdir(), self._root]:
+            for directory in [*path.iterdir(), path]:
                 with contextlib.suppress(FileNotFoundError):
-                    path.rmdir()
+                    directory.rmdir()

@@ -1,0 +1,107 @@
+"""A mirror whose hosts find each other beside its index, and its release to jobs."""
+
+import dataclasses
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from fidsync.files import write_file_atomically
+from fidsync.recovery.destination.index import DestinationError, open_index
+from fidsync.recovery.destination.sharing import update_on_hosts
+from fidsync.recovery.destination.update import open_root, resolve_local_path
+from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
+from fidsync.recovery.mirror import (
+    DamagedPointError,
+    Mirror,
+    check_index_path,
+    open_mirror,
+    read_mirror_state,
+)
+from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.repository import Repository
+
+
+@dataclasses.dataclass(frozen=True)
+class SharedMirror:
+    repository: Repository
+    destination_path: Path
+    index_path: Path
+    path: bytes
+    worker_count: int | None
+    warn: ReportWarning
+
+    def run_on_hosts(
+        self, description: str, run: Callable[[Mirror], OutcomeT], outcome_type: type[OutcomeT]
+    ) -> OutcomeT:
+        """Share the updates of `run` among the hosts with this `description`."""
+
+        def lead(pool: WorkerPool) -> OutcomeT:
+            arguments = self.repository, self.destination_path, self.index_path, self.path
+            with open_mirror(*arguments, warn=self.warn, shared_pool=pool) as mirror:
+                return run(mirror)
+
+        check_index_path(self.index_path, self.destination_path)
+        digest = digest_command(description, self.repository.store.url, self.path)
+        mailbox_path = Path(f"{self.index_path}.hosts").absolute()
+        with open_root(resolve_local_path(self.destination_path)) as destination:
+            if not destination.is_empty() and not self.index_path.exists():
+                destination.check_empty()
+            return update_on_hosts(
+                destination, mailbox_path, digest, lead, outcome_type, self.worker_count, self.warn
+            )
+
+    def is_release_requested(self) -> bool:
+        return _get_request_path(self.index_path).exists()
+
+
+def release_mirror(
+    repository: Repository,
+    destination_path: Path,
+    index_path: Path,
+    worker_count: int | None = None,
+    warn: ReportWarning = ignore_warning,
+    report_progress: ReportProgress = ignore_progress,
+) -> int:
+    """Stop the mirror's hosts, apply the newest point, and forbid updates. Return the point ID."""
+
+    def finish_mirror(mirror: Mirror) -> bool:
+        try:
+            if not mirror.is_current():
+                for problem in mirror.update_tree(report_progress).lost_files:
+                    warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
+        except DamagedPointError as error:
+            warn(str(error))
+        _set_released(index_path, True)
+        return True
+
+    state = read_mirror_state(index_path)
+    if state.inode_number != destination_path.stat().st_ino:
+        raise DestinationError(f"{index_path} describes another directory than {destination_path}")
+    shared = SharedMirror(repository, destination_path, index_path, state.path, worker_count, warn)
+    while not (state := read_mirror_state(index_path)).is_released:
+        write_file_atomically(_get_request_path(index_path), b"")
+        with suppress(OtherCommandError):  # The running mirror first finishes its update.
+            shared.run_on_hosts("release", finish_mirror, bool)
+    _get_request_path(index_path).unlink(missing_ok=True)
+    assert state.base is not None
+    return state.base.point_id
+
+
+def resume_mirror(index_path: Path) -> None:
+    """Permit updates again, once the repository has all that jobs have written to the mirror."""
+    _get_request_path(index_path).unlink(missing_ok=True)
+    _set_released(index_path, False)
+
+
+def _set_released(index_path: Path, is_released: bool) -> None:
+    state = read_mirror_state(index_path)
+    if state.is_released != is_released:
+        state.is_released = is_released
+        with open_index(index_path) as index:
+            index.commit_state(state)
+
+
+def _get_request_path(index_path: Path) -> Path:
+    return Path(f"{index_path}.release")

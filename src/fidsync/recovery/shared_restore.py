@@ -1,0 +1,108 @@
+"""A restore whose hosts find each other in its staging directory."""
+
+import dataclasses
+import functools
+import os
+from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+
+from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.destination.report import Report
+from fidsync.recovery.destination.sharing import update_on_hosts
+from fidsync.recovery.destination.update import Destination, open_root, resolve_local_path
+from fidsync.recovery.hosts.command import OutcomeT, digest_command
+from fidsync.recovery.hosts.mailbox import MailboxRemovedError
+from fidsync.recovery.restore import NOT_EMPTY_REMEDY, Restore, WrittenTree, can_restore_into
+from fidsync.recovery.workers import WorkerPool
+from fidsync.watchdog import get_watchdog
+
+
+@dataclasses.dataclass(frozen=True)
+class SharedRestore:
+    """Its methods return None if the other hosts have finished without this one."""
+
+    restore: Restore
+    path: Path
+    worker_count: int | None
+
+    def fill_directory(self) -> Report | None:
+        with self._open_destination() as destination:
+            has_joined = False
+            while can_restore_into(destination):
+                has_joined = True
+                try:
+                    return self.restore.finish_tree(destination, self._write_tree(destination))
+                except MailboxRemovedError:
+                    continue
+                except DestinationError:
+                    if can_restore_into(destination):
+                        raise
+                finally:
+                    self._remove_empty_staging(destination)
+            if not has_joined and not self._has_missed_restore(destination):
+                destination.check_empty(NOT_EMPTY_REMEDY)
+            return None
+
+    def add_entries(self, description: str, run: Callable[[Restore], Report]) -> Report | None:
+        """Share `run`, which calls `add_missing_entries`, among hosts with this `description`."""
+        with self._open_destination() as existing:
+            try:
+                with suppress(MailboxRemovedError), existing.open_private_staging() as staging_path:
+                    return self._run_on_hosts(existing, staging_path, description, run, Report)
+                return None
+            finally:
+                with suppress(OSError):  # It has the state of the restore, or other hosts.
+                    existing.staging_path.rmdir()
+
+    def _open_destination(self) -> AbstractContextManager[Destination]:
+        self.restore.run_despite_losses(lambda restore: restore.check_selection(self.path))
+        return open_root(resolve_local_path(self.path))
+
+    def _write_tree(self, destination: Destination) -> WrittenTree:
+        write = functools.partial(Restore.write_directory, path=destination.path)
+        if destination.is_empty():
+            destination.remove_marker()  # The restored files may have been deleted.
+            destination.create_staging()
+        if destination.has_staging():
+            return self._run_on_hosts(destination, destination.staging_path, "", write, WrittenTree)
+        return self.restore.run_despite_losses(write)  # Only the last step remains.
+
+    def _run_on_hosts(
+        self,
+        destination: Destination,
+        staging_path: Path,
+        description: str,
+        run: Callable[[Restore], OutcomeT],
+        outcome_type: type[OutcomeT],
+    ) -> OutcomeT:
+        restore = self.restore
+
+        def lead(pool: WorkerPool) -> OutcomeT:
+            # An earlier leader may have chosen a point that is newer than `restore.manifest`.
+            with restore.repository.pin_manifest() as manifest:
+                attempt = dataclasses.replace(restore, manifest=manifest, pool=pool)
+                return attempt.run_despite_losses(run)
+
+        arguments = restore.manifest.repository_id, restore.selector, restore.selection
+        digest, mailbox_path = digest_command(description, *arguments), staging_path / "hosts"
+        return update_on_hosts(
+            destination, mailbox_path, digest, lead, outcome_type, self.worker_count, restore.warn
+        )
+
+    def _remove_empty_staging(self, destination: Destination) -> None:
+        """A host that was paused just before it created the directory finds a finished tree."""
+        with suppress(OSError):
+            destination.staging_path.rmdir()
+            if not destination.is_empty() and (times := self.restore.read_root_times()):
+                os.utime(destination.descriptor, ns=times)
+
+    def _has_missed_restore(self, destination: Destination) -> bool:
+        """Return whether the restore ended while this command was paused or was starting."""
+        if (watchdog := get_watchdog()) is None:
+            return False
+        status = os.fstat(destination.descriptor)
+        return watchdog.restart_count > 0 or (
+            status.st_ctime_ns >= watchdog.start_time_ns
+            and status.st_mtime_ns == (self.restore.read_root_times() or (0, None))[1]
+        )
