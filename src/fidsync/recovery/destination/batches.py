@@ -17,8 +17,8 @@ from fidsync.recovery.destination.tasks import (
     compute_task_cost,
     open_destination,
 )
-from fidsync.recovery.tree import Link
 from fidsync.recovery.hosts.messages import decode_frame, encode_frame
+from fidsync.recovery.tree import Link
 
 
 class BatchTask(NamedTuple):

@@ -13,7 +13,11 @@ from fidsync.recovery.hosts.messages import TaskFunction
 from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.workers import WorkerPool
 
-_TASK_FUNCTIONS: list[TaskFunction] = [list_entries, write_batch, *(step.run_task for step in STEPS)]
+_TASK_FUNCTIONS: list[TaskFunction] = [
+    list_entries,
+    write_batch,
+    *(step.run_task for step in STEPS),
+]
 
 
 def update_on_hosts(

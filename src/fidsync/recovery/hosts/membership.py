@@ -27,6 +27,7 @@ from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.hosts.mailbox import Mailbox
 from fidsync.repository.liveness import AgeTracker, renew_periodically
+from fidsync.repository.store.base import StoreError
 from fidsync.watchdog import WORKER_DELAY_SECONDS, Watchdog, get_watchdog, read_clock
 
 LEASE_SECONDS = 10.0
@@ -136,12 +137,13 @@ class Membership:
 
     def _remove_member(self, member_id: str) -> None:
         """Also deletes what remains of members that were removed before."""
-        self.mailbox.delete(f"members/{member_id}")
         read_record = functools.cache(self._read_record)
-        for key in self.mailbox.scan_keys():
-            owner_id = key.partition("/")[2][: len(member_id)]
-            if owner_id and not read_record(owner_id):
-                self.mailbox.delete(key)
+        with contextlib.suppress(StoreError):  # A record that remains expires.
+            self.mailbox.delete(f"members/{member_id}")
+            for key in self.mailbox.scan_keys():
+                owner_id = key.partition("/")[2][: len(member_id)]
+                if owner_id and not read_record(owner_id):
+                    self.mailbox.delete(key)
 
 
 def _initialize_worker(watchdog: Watchdog | None, member_socket: socket.socket) -> None:

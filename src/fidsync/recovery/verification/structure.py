@@ -46,7 +46,8 @@ def start_structure_check(handle: ViewHandle, pool: WorkerPool) -> Callable[[], 
     if open_cached_view(handle).point.entry_count < _MIN_BACKGROUND_ENTRY_COUNT:
         pool = WorkerPool(1)
     results = [
-        pool.submit_task(check, handle).result for check in (_check_tree, _check_chunks, _check_index)
+        pool.submit_task(check, handle).result
+        for check in (_check_tree, _check_chunks, _check_index)
     ]
     return lambda: {key: fids for get_result in results for key, fids in get_result().items()}
 
