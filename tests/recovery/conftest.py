@@ -89,6 +89,7 @@ def small_tasks(monkeypatch):
     monkeypatch.setattr(tasks, "MAX_TASK_COST", 4 * tasks.ENTRY_COST)
     monkeypatch.setattr(runner, "CHECKPOINT_INTERVAL_SECONDS", 0)
     monkeypatch.setattr(selection, "FIRST_ROUND_ROW_COUNT", 2)
+    monkeypatch.setattr("fidsync.repository.format.runs.ROW_GROUP_ROWS", 8)
 
 
 @pytest.fixture

@@ -2,16 +2,17 @@
 
 import os
 import random
-from contextlib import closing
+from contextlib import closing, nullcontext
+from types import SimpleNamespace
 
 import polars as pl
 import pytest
 from msgspec.structs import replace
 
-from fidsync.recovery.handle import ViewHandle
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
-from fidsync.recovery.verification.compare import compare_with_snapshot
+from fidsync.recovery.verification import compare
+from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointWriter, Comparison
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import encode_run
@@ -32,9 +33,14 @@ def cluster(create_module_cluster):
 
 
 def compare_point(repository, point_id, snapshot):
-    with repository.pin_manifest() as manifest:
-        handle = ViewHandle(repository.store.url, manifest.sequence, point_id)
-        return compare_with_snapshot(handle, lambda: snapshot, WorkerPool(1), ignore_progress)
+    writer = CheckpointWriter(
+        None, Checkpoint(repository_id="", point_id=None, comparison=Comparison())
+    )
+    held = nullcontext((point_id, SimpleNamespace(open_snapshot=lambda: snapshot)))
+    compare.SourceComparer(writer, WorkerPool(1), ignore_progress).compare_backup(
+        repository, lambda: held
+    )
+    return writer.checkpoint.comparison.problems
 
 
 def test_comparison_finds_each_kind_of_difference(cluster, client, monkeypatch):

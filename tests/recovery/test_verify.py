@@ -7,7 +7,8 @@ import pytest
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.tree import read_inode
-from fidsync.recovery.verification import scrub
+from fidsync.recovery.verification import checkpoint as checkpoints
+from fidsync.recovery.verification import scrub, structure
 from fidsync.recovery.verification.verify import Verifier
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format import catalog
@@ -20,7 +21,10 @@ from tests.support.cli import run_fidsync
 
 
 def verify_backup(model, point_id=None, checkpoint=None, rate=None, progress=ignore_progress):
-    scrubber = scrub.Scrubber(model.repository, point_id, checkpoint, rate, progress)
+    initial = checkpoints.Checkpoint(repository_id="", point_id=point_id)
+    location = checkpoint and checkpoints.CheckpointFile(checkpoint)
+    writer = checkpoints.CheckpointWriter(location, initial)
+    scrubber = scrub.Scrubber(model.repository, writer, rate, progress)
     return Verifier(model.repository, scrubber, WorkerPool(1), progress).check_backup()
 
 
@@ -129,7 +133,7 @@ def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
     # Other threads of this process use the `time` module too.
     clock = SimpleNamespace(sleep=delays.append, monotonic=lambda: sum(delays))
     monkeypatch.setattr(scrub, "time", clock)
-    monkeypatch.setattr(scrub, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
 
     def interrupt_once(step, completed, _total):
         if step == "Checking data":
@@ -162,7 +166,9 @@ def test_scrub_is_rate_limited_and_resumes(model, tmp_path, monkeypatch):
         (lambda model: model["run"].write_chunk(0, b"data"), "chunk is outside"),
     ],
 )
-def test_structure_check_finds(model, corrupt_model, description):
+def test_structure_check_finds(model, corrupt_model, description, monkeypatch):
+    monkeypatch.setattr("fidsync.repository.format.runs.ROW_GROUP_ROWS", 3)
+    monkeypatch.setattr(structure, "TASK_ROW_COUNT", 1)
     model.add_sample_tree()
     point_id = model.publish()
     corrupt_model(model)
@@ -208,6 +214,7 @@ def test_scrub_resumes_between_two_versions_of_one_chunk(model, tmp_path, monkey
         point_id = model.publish()
     corrupt_packs(tmp_path, model["file"].chunks[0])
     monkeypatch.setattr(scrub, "BATCH_BYTES", 100)
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
 
     def interrupt_scrub(step, _completed, _total):
         if step == "Checking data":

@@ -1,7 +1,7 @@
 """`fidsync verify`."""
 
-from contextlib import ExitStack
-from functools import cache, partial
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
 
@@ -23,15 +23,21 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.verification.compare import OpenSnapshot
+from fidsync.recovery.hosts.command import digest_command
+from fidsync.recovery.verification.checkpoint import (
+    Checkpoint,
+    CheckpointLocation,
+    CheckpointWriter,
+    Comparison,
+)
+from fidsync.recovery.verification.compare import SnapshotHandle, SourceComparer
 from fidsync.recovery.verification.scrub import Scrubber
+from fidsync.recovery.verification.sharing import verify_on_hosts
 from fidsync.recovery.verification.verify import Verification, Verifier
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import open_store
 from fidsync.sender.client import hold_snapshot
-from fidsync.source.factory import open_source
-from fidsync.source.interface import Snapshot
 from fidsync.text import parse_rate
 
 
@@ -64,50 +70,64 @@ def run_command(
 ) -> None:
     """Check the checksums of all retained data, and the tree of the newest recovery point.
 
-    The exit code is 3 if there is damage or a difference.
+    Hosts that run the same command share the work. The exit code is 3 if there is damage or a
+    difference.
     """
     if is_against_source and config_path is None:
         raise ConfigurationError("--against-source reads the source; use -c FILE")
-    if is_against_source and (point_id, time_text, checkpoint_path) != (None, None, None):
+    if is_against_source and (point_id, time_text) != (None, None):
         raise ConfigurationError(
-            "--against-source creates its own point, so it excludes --point, --at and --checkpoint"
+            "--against-source creates its own points, so it excludes --point and --at"
         )
     bytes_per_second = None if rate_text is None else parse_rate(rate_text)
     if is_repair and (location := url or (config_path and load_config(config_path).repository)):
         _supersede_lost_manifest(location)
     repository = open_repository(config_path, url)
     point_id = select_point(repository, point_id, time_text)
-    with ExitStack() as stack:
-        report_progress = stack.enter_context(show_progress())
+    repository_id = repository.chain.read_newest().repository_id
 
-        def hold_new_snapshot() -> tuple[int, OpenSnapshot]:
-            assert config_path is not None
-            report_progress("Waiting for a new point", 0, None)
-            reply = stack.enter_context(hold_snapshot(load_config(config_path), timeout_seconds))
-            return reply.point_id, partial(_open_snapshot, config_path, reply.snapshot_name)
+    @contextmanager
+    def hold_new_snapshot() -> Iterator[tuple[int, SnapshotHandle]]:
+        assert config_path is not None
+        report_progress("Waiting for a new point", 0, None)
+        with hold_snapshot(load_config(config_path), timeout_seconds) as reply:
+            yield reply.point_id, SnapshotHandle(config_path, reply.snapshot_name)
 
-        open_snapshot = None
+    def verify_backup(pool: WorkerPool, location: CheckpointLocation | None) -> Verification:
+        comparison = Comparison() if is_against_source else None
+        initial = Checkpoint(repository_id=repository_id, point_id=point_id, comparison=comparison)
+        writer = CheckpointWriter(location, initial)
+        if writer.is_resumed:
+            print_warning("continuing an interrupted verify; what it has checked is not read again")
         if is_against_source:
-            point_id, open_snapshot = hold_new_snapshot()
-        scrubber = Scrubber(
-            repository, point_id, checkpoint_path, bytes_per_second, report_progress
-        )
-        pool = stack.enter_context(WorkerPool(worker_count))
+            SourceComparer(writer, pool, report_progress).compare_backup(
+                repository, hold_new_snapshot
+            )
+        scrubber = Scrubber(repository, writer, bytes_per_second, report_progress)
         verifier = Verifier(repository, scrubber, pool, report_progress)
-        verification = verifier.check_backup(open_snapshot)
+        verification = verifier.check_backup()
         if is_repair:
             verifier.repair_metadata()
         if is_repair and config_path and scrubber.checkpoint.damaged_fids:
-            open_snapshot = open_snapshot or hold_new_snapshot()[1]
-            verifier.repair_chunks(verification, open_snapshot())
+            with hold_new_snapshot() as (_, snapshot):
+                verifier.repair_chunks(verification, snapshot.open_snapshot())
+        return verification
+
+    digest = digest_command(
+        repository_id, point_id, is_against_source, is_repair, bool(config_path)
+    )
+    with show_progress() as report_progress:
+        verification = verify_on_hosts(
+            repository, checkpoint_path, digest, verify_backup, worker_count, print_warning
+        )
     warn_of_paths("excluded from replication, so without data", verification.excluded_files)
     (print_json if as_json else _print_verification)(verification)
-    if checkpoint_path:
-        checkpoint_path.unlink(missing_ok=True)
     if not verification.is_intact:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
     if not as_json:
         result = "equals the source" if is_against_source else "is a valid tree"
+        if earlier_ids := set(verification.compared_point_ids) - {verification.point_id}:
+            result += f" (compared in parts, from point {min(earlier_ids)} on)"
         if is_against_source and verification.excluded_files:
             result += ", except for the data of excluded files"
         print_line(f"No damage found. Point {verification.point_id} {result}.")
@@ -119,11 +139,6 @@ def _supersede_lost_manifest(url: str) -> None:
             "both copies of the newest manifest were lost, so its commit was undone; "
             "if it was a `promote`, `hold`, `release` or `failback`, repeat that command"
         )
-
-
-@cache
-def _open_snapshot(config_path: Path, name: str) -> Snapshot:
-    return open_source(load_config(config_path)).open_snapshot(name)
 
 
 def _print_verification(verification: Verification) -> None:

@@ -26,6 +26,7 @@ from fidsync.recovery.workers import TASKS_PER_WORKER, WorkerPool
 from fidsync.repository.store.base import compute_checksum
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.rpc.protocol import PROTOCOL_NAME
+from fidsync.source.errors import SnapshotMissingError
 
 OutcomeT = TypeVar("OutcomeT")
 
@@ -149,7 +150,7 @@ class _Host(Generic[OutcomeT]):
         task: object = decode_message(data, get_task_types(function).task)
         try:
             reply = encode_message(self._pool.submit_task(function, task).result())
-        except LOSS_ERRORS:
+        except (*LOSS_ERRORS, SnapshotMissingError):
             reply = RUN_ON_LEADER
         self._command.sync_writes()
         self._membership.send_message(leader_id, name, reply)

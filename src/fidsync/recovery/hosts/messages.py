@@ -20,7 +20,7 @@ from fidsync.encoding import translate_decoding_errors
 T = TypeVar("T")
 TaskFunction = Callable[[Any], Any]
 
-# In place of a result: the task found damage, which only the leader can work around.
+# In place of a result: the task lacks an object or a snapshot, which the leader must handle.
 RUN_ON_LEADER = b""
 
 _DECODERS: dict[type, Callable[[bytes], object]] = {

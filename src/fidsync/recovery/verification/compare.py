@@ -2,12 +2,20 @@
 
 If each inode and each directory of the point equals the source's, and the point is a tree, then
 the source has nothing else. The comparison trusts neither records nor data versions.
+
+Reading 4 PB takes days, and a snapshot of that age would fill the source. So the comparison
+proceeds in FID order, and continues with a new point and its snapshot every few minutes.
 """
 
 import functools
+import itertools
 import stat
-from collections import defaultdict
+import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import polars as pl
@@ -20,22 +28,34 @@ from fidsync.changelog.columns import (
     is_in_bitmap,
     to_bitmap,
 )
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.ranges import END, split_ranges, subtract_ranges
-from fidsync.recovery.handle import ViewHandle, open_cached_repository, open_cached_view
+from fidsync.config import load_config
+from fidsync.recovery.handle import (
+    ViewHandle,
+    create_handle,
+    open_cached_repository,
+    open_cached_view,
+)
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.reader import read_extents
 from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
-from fidsync.recovery.verification.structure import Problems
-from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES
+from fidsync.recovery.verification.checkpoint import CheckpointWriter
+from fidsync.recovery.verification.structure import Problems, add_problems
+from fidsync.recovery.workers import WorkerPool, take_until
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES, Table
+from fidsync.repository.query.damage import list_damage
 from fidsync.repository.query.damaged_chunks import split_by_length
 from fidsync.repository.query.view import View
-from fidsync.source.errors import UnreadableFileError
-from fidsync.source.interface import Snapshot
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.source.errors import SnapshotMissingError, UnreadableFileError
+from fidsync.source.factory import open_source
+from fidsync.source.interface import Snapshot, Source
 
-# Called for each batch in worker processes, so it must be picklable and should cache its result.
-OpenSnapshot = Callable[[], Snapshot]
+SNAPSHOT_SECONDS = 300.0
 
+_MAX_SNAPSHOT_LOSS_COUNT = 3  # In a row.
 _BATCH_INODE_COUNT = 20_000
 _EXTENT_BATCH_BYTES = 64 << 30
 # A read changes the access time without a record.
@@ -44,36 +64,110 @@ _COMPARED_COLUMNS = [
 ]
 
 
-def compare_with_snapshot(
-    handle: ViewHandle,
-    open_snapshot: OpenSnapshot,
-    pool: WorkerPool,
-    report_progress: ReportProgress,
-) -> Problems:
-    """Data is read as a restore reads it."""
-    view = open_cached_view(handle)
-    problems: Problems = defaultdict(BitMap64)
-    inodes = (
-        rows for page in view.scan_table(INODES) for rows in page.iter_slices(_BATCH_INODE_COUNT)
-    )
-    chunks = (rows for page in view.scan_table(CHUNKS) for rows in _split_chunks(page))
-    for table, compare, batches in [
-        (INODES, functools.partial(_compare_inodes, handle, open_snapshot), inodes),
-        (CHUNKS, functools.partial(_compare_chunks, handle, open_snapshot), chunks),
-    ]:
-        row_count, total_count = 0, sum(run.row_count for run in view.list_runs(table))
-        for batch, differences in pool.run_tasks(compare, batches):
+class SnapshotHandle(NamedTuple):
+    config_path: Path
+    name: str
+
+    def open_snapshot(self) -> Snapshot:
+        return _open_cached_snapshot(self)
+
+
+# Waits for a new point, and yields its ID while it keeps its snapshot.
+HoldSnapshot = Callable[[], AbstractContextManager[tuple[int, SnapshotHandle]]]
+
+
+class _CompareTask(NamedTuple):
+    view: ViewHandle
+    snapshot: SnapshotHandle
+    rows: pl.DataFrame
+
+
+class SourceComparer:
+    """Continues the `comparison` of a checkpoint. Data is read as a restore reads it."""
+
+    def __init__(
+        self, writer: CheckpointWriter, pool: WorkerPool, report_progress: ReportProgress
+    ) -> None:
+        assert writer.checkpoint.comparison is not None
+        self._comparison = writer.checkpoint.comparison
+        self._writer = writer
+        self._pool = pool
+        self._report_progress = report_progress
+
+    def compare_backup(self, repository: Repository, hold_snapshot: HoldSnapshot) -> None:
+        comparison, losses = self._comparison, Counter[object]()
+        while comparison.table_index < len(_TABLES):
+            try:
+                with hold_snapshot() as (point_id, snapshot), repository.pin_manifest() as manifest:
+                    view = repository.open_view(manifest, point_id)
+                    comparison.point_ids.append(point_id)
+                    if not self._compare_point(create_handle(repository, view), snapshot):
+                        description = "metadata is damaged, so the comparison with the source ended"
+                        comparison.problems[description] = BitMap64([ROOT_FID])
+                        comparison.table_index = len(_TABLES)
+            except SnapshotMissingError:  # Another sender has become the coordinator.
+                losses[position := (comparison.table_index, comparison.next_key)] += 1
+                if losses[position] > _MAX_SNAPSHOT_LOSS_COUNT:
+                    raise
+
+    def _compare_point(self, handle: ViewHandle, snapshot: SnapshotHandle) -> bool:
+        """Advance for `SNAPSHOT_SECONDS`. Return False if the point has lost rows."""
+        deadline = time.monotonic() + SNAPSHOT_SECONDS
+        with suppress(*LOSS_ERRORS):
+            if not list_damage(open_cached_view(handle)):
+                for table, compare in _TABLES[self._comparison.table_index :]:
+                    tasks = self._list_tasks(handle, snapshot, table)
+                    if not self._run_tasks(table, compare, tasks, deadline):
+                        break
+                return True
+        return False
+
+    def _list_tasks(
+        self, handle: ViewHandle, snapshot: SnapshotHandle, table: Table
+    ) -> Iterator[_CompareTask]:
+        start = self._comparison.next_key[: len(table.key_columns)]
+        for page in open_cached_view(handle).scan_table(table, start):
+            for part in page.iter_slices(_BATCH_INODE_COUNT):
+                for rows in split_by_length(part) if table is CHUNKS else [part]:
+                    yield _CompareTask(handle, snapshot, rows)
+
+    def _run_tasks(
+        self,
+        table: Table,
+        compare: Callable[[_CompareTask], Problems],
+        tasks: Iterator[_CompareTask],
+        deadline: float,
+    ) -> bool:
+        """Return whether all `tasks` have run. At least one does."""
+        comparison = self._comparison
+        first_tasks = itertools.chain(itertools.islice(tasks, 1), take_until(tasks, deadline))
+        for (handle, _, rows), differences in self._pool.run_tasks(compare, first_tasks):
             for subject, fids in differences.items():
-                problems[f"{subject} differs from the source"] |= fids
-            row_count += batch.height
-            report_progress(f"Comparing {table.name}", row_count, total_count)
-    return {description: fids for description, fids in problems.items() if fids}
+                add_problems(comparison.problems, {f"{subject} differs from the source": fids})
+            fid = rows["fid"][-1]
+            comparison.next_key = (fid, rows["offset"][-1] + 1) if table is CHUNKS else (fid + 1, 0)
+            comparison.row_count += rows.height
+            self._writer.save_periodically()
+            total_count = sum(run.row_count for run in open_cached_view(handle).list_runs(table))
+            self._report_progress(f"Comparing {table.name}", comparison.row_count, total_count)
+        if is_finished := next(tasks, None) is None:
+            comparison.table_index += 1
+            comparison.next_key, comparison.row_count = (0, 0), 0
+        return is_finished
 
 
-def _compare_inodes(
-    handle: ViewHandle, open_snapshot: OpenSnapshot, inodes: pl.DataFrame
-) -> Problems:
-    view, snapshot = open_cached_view(handle), open_snapshot()
+@functools.lru_cache(maxsize=1)
+def _open_cached_source(config_path: Path) -> Source:
+    return open_source(load_config(config_path))
+
+
+@functools.lru_cache(maxsize=1)
+def _open_cached_snapshot(handle: SnapshotHandle) -> Snapshot:
+    return _open_cached_source(handle.config_path).open_snapshot(handle.name)
+
+
+def compare_inodes(task: _CompareTask) -> Problems:
+    view, snapshot, inodes = open_cached_view(task.view), task.snapshot.open_snapshot(), task.rows
     fids = to_bitmap(inodes["fid"])
     for fid in fids & view.point.excluded_fids:
         try:
@@ -103,15 +197,8 @@ def _compare_inodes(
     return differences
 
 
-def _split_chunks(page: pl.DataFrame) -> list[pl.DataFrame]:
-    """The row limit gives every worker a share of small files."""
-    return [rows for part in page.iter_slices(_BATCH_INODE_COUNT) for rows in split_by_length(part)]
-
-
-def _compare_chunks(
-    handle: ViewHandle, open_snapshot: OpenSnapshot, chunks: pl.DataFrame
-) -> Problems:
-    snapshot = open_snapshot()
+def compare_chunks(task: _CompareTask) -> Problems:
+    handle, snapshot, chunks = task.view, task.snapshot.open_snapshot(), task.rows
     # The inode comparison reports the files that are absent or shorter at the source.
     inodes = snapshot.read_inodes(to_bitmap(chunks["fid"])).filter(has_file_type(stat.S_IFREG))
     chunks = chunks.join(inodes.select("fid", "size"), on="fid", maintain_order="left")
@@ -125,6 +212,9 @@ def _compare_chunks(
         if data is None or not expected.startswith(data, position_by_key[fid, offset])
     )
     return {"data": fids}
+
+
+_TABLES = [(INODES, compare_inodes), (CHUNKS, compare_chunks)]
 
 
 def _digest_listings(pages: Iterable[pl.DataFrame]) -> dict[int, int]:

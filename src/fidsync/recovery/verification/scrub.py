@@ -4,21 +4,17 @@ Chunks are read in key order. Unlike the names of runs and packs, a key survives
 it can be the checkpoint of a scrub that takes weeks.
 """
 
-import functools
 import time
 from collections.abc import Iterator
-from pathlib import Path
+from typing import NamedTuple
 
-import msgspec
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.encoding import decode_json, encode_json
-from fidsync.errors import ConfigurationError
-from fidsync.files import write_file_atomically
 from fidsync.recovery.handle import open_cached_repository
 from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.verification.checkpoint import CheckpointWriter
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS
@@ -32,35 +28,31 @@ from fidsync.repository.query.damaged_chunks import (
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
-CHECKPOINT_INTERVAL_SECONDS = 10.0
+
+class _ObjectTask(NamedTuple):
+    url: str
+    checksums: dict[str, str]  # By key.
 
 
-class Checkpoint(msgspec.Struct, kw_only=True):
-    repository_id: str
-    point_id: int | None  # None for all retained points.
-    # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
-    next_key: tuple[int, int, int, int] = (0, 0, 0, 0)
-    chunk_count: int = 0
-    data_bytes: int = 0
-    damaged_fids: dict[str, BitMap64] = {}  # By pack key.
+class _ChunkTask(NamedTuple):
+    url: str
+    chunks: pl.DataFrame
 
 
 class Scrubber:
     def __init__(
         self,
         repository: Repository,
-        point_id: int | None,
-        checkpoint_path: Path | None,
+        writer: CheckpointWriter,
         bytes_per_second: float | None,
         report_progress: ReportProgress,
     ) -> None:
-        repository_id = repository.chain.read_newest().repository_id
-        self.checkpoint = _load_checkpoint(checkpoint_path, repository_id, point_id)
+        self.checkpoint = writer.checkpoint
         self._repository = repository
-        self._checkpoint_path = checkpoint_path
+        self._writer = writer
         self._bytes_per_second = bytes_per_second
         self._report_progress = report_progress
-        self._next_read_time = self._next_checkpoint_time = time.monotonic()
+        self._next_read_time = time.monotonic()
 
     def check_objects(
         self, checksums: dict[str, str], runs: list[Run], pool: WorkerPool
@@ -80,8 +72,8 @@ class Scrubber:
                     batch, batch_bytes = {}, 0
             yield batch
 
-        check_batch = functools.partial(_check_objects, self._repository.store.url)
-        results = pool.run_tasks(check_batch, list_batches())
+        tasks = (_ObjectTask(self._repository.store.url, batch) for batch in list_batches())
+        results = pool.run_tasks(check_object_batch, tasks)
         return {key: error for _, errors in results for key, error in errors.items()}
 
     def check_chunks(self, runs: list[Run], view: View | None, pool: WorkerPool) -> None:
@@ -89,11 +81,11 @@ class Scrubber:
         checkpoint = self.checkpoint
         runs = [run for run in runs if run.table == CHUNKS.name]
         total_count = sum(run.row_count for run in runs)
-        check_batch = functools.partial(_check_batch, self._repository.store.url)
         for epoch in sorted({run.epoch for run in runs if run.epoch >= checkpoint.next_key[0]}):
             start = max(checkpoint.next_key, (epoch, 0, 0, 0))[1:]
             batches = self._list_batches([run for run in runs if run.epoch == epoch], view, start)
-            for batch, damaged in pool.run_tasks(check_batch, batches):
+            tasks = (_ChunkTask(self._repository.store.url, batch) for batch in batches)
+            for (_, batch), damaged in pool.run_tasks(check_chunk_batch, tasks):
                 for (pack_key,), rows in damaged.group_by("pack_key"):
                     fids = checkpoint.damaged_fids.setdefault(str(pack_key), BitMap64())
                     fids |= to_bitmap(rows["fid"])
@@ -101,7 +93,7 @@ class Scrubber:
                 checkpoint.next_key = epoch, fid, offset, point_id + 1
                 checkpoint.chunk_count += batch.height
                 checkpoint.data_bytes += int(batch["length"].sum())
-                self._save_checkpoint()
+                self._writer.save_periodically()
                 self._report_progress("Checking data", checkpoint.chunk_count, total_count)
 
     def _list_batches(
@@ -125,29 +117,15 @@ class Scrubber:
             time.sleep(max(0, self._next_read_time - time.monotonic()))
             self._next_read_time = time.monotonic() + byte_count / self._bytes_per_second
 
-    def _save_checkpoint(self) -> None:
-        if self._checkpoint_path and time.monotonic() >= self._next_checkpoint_time:
-            write_file_atomically(self._checkpoint_path, encode_json(self.checkpoint))
-            self._next_checkpoint_time = time.monotonic() + CHECKPOINT_INTERVAL_SECONDS
 
-
-def _check_objects(url: str, checksums: dict[str, str]) -> dict[str, str]:
-    store = open_cached_repository(url).store
+def check_object_batch(task: _ObjectTask) -> dict[str, str]:
+    store = open_cached_repository(task.url).store
     return {
         copy_key: str(error)
-        for key, checksum in checksums.items()
+        for key, checksum in task.checksums.items()
         for copy_key, error in read_copies(store, key, checksum).errors.items()
     }
 
 
-def _check_batch(url: str, chunks: pl.DataFrame) -> pl.DataFrame:
-    return find_damaged_chunks(open_cached_repository(url).store, chunks)
-
-
-def _load_checkpoint(path: Path | None, repository_id: str, point_id: int | None) -> Checkpoint:
-    if path is None or not path.exists():
-        return Checkpoint(repository_id=repository_id, point_id=point_id)
-    checkpoint = decode_json(path.read_bytes(), Checkpoint, f"checkpoint {path}")
-    if (checkpoint.repository_id, checkpoint.point_id) != (repository_id, point_id):
-        raise ConfigurationError(f"checkpoint {path} belongs to another repository or --point")
-    return checkpoint
+def check_chunk_batch(task: _ChunkTask) -> pl.DataFrame:
+    return find_damaged_chunks(open_cached_repository(task.url).store, task.chunks)

@@ -3,19 +3,20 @@
 import functools
 import stat
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
+from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.changelog.matching import LinkedPaths
 from fidsync.changelog.ranges import END
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.handle import ViewHandle, open_cached_view
+from fidsync.recovery.partitions import ListingPartition, Partition, split_listing, split_table
 from fidsync.recovery.tree import (
-    batch_pages,
     get_directory_fids,
     get_excluded_fids,
     is_invalid_entry,
@@ -23,12 +24,20 @@ from fidsync.recovery.tree import (
     iterate_inodes,
 )
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS
+from fidsync.repository.format.tables import (
+    BLOCK_BYTES,
+    CHUNKS,
+    ENTRIES,
+    INODES,
+    PARENTS,
+    Key,
+    Table,
+)
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
-from fidsync.repository.query.view import View
 
-_MIN_BACKGROUND_ENTRY_COUNT = 100_000  # A smaller tree is checked before a worker has started.
+TASK_ROW_COUNT = 100_000
+
 _FILE_TYPES = (
     stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK,
     stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR, stat.S_IFBLK,
@@ -41,48 +50,100 @@ ORPHAN_DESCRIPTION = "inode has no entry"
 Problems = dict[str, BitMap64]
 
 
-def start_structure_check(handle: ViewHandle, pool: WorkerPool) -> Callable[[], Problems]:
-    """Return a function that waits for the result, so that a scrub can run in the meantime."""
-    if open_cached_view(handle).point.entry_count < _MIN_BACKGROUND_ENTRY_COUNT:
-        pool = WorkerPool(1)
-    results = [
-        pool.submit_task(check, handle).result
-        for check in (_check_tree, _check_chunks, _check_index)
-    ]
-    return lambda: {key: fids for get_result in results for key, fids in get_result().items()}
+class _InodeSummary(NamedTuple):
+    fids: BitMap64
+    directory_fids: BitMap64
+    dataless_fids: BitMap64
+    invalid_fids: BitMap64
+    extra_links: pl.DataFrame  # `fid` and `count`, which is one less than its link count.
 
 
-def _check_tree(handle: ViewHandle) -> Problems:
+class _EntrySummary(NamedTuple):
+    fids: BitMap64
+    parent_fids: BitMap64
+    extra_links: pl.DataFrame
+    problems: Problems
+
+
+def check_structure(handle: ViewHandle, pool: WorkerPool) -> Problems:
+    problems = _check_tree(handle, pool)
+    for _, found in pool.run_tasks(check_extents, _split_table(handle, CHUNKS)):
+        add_problems(problems, found)
+    return problems
+
+
+def add_problems(problems: Problems, found: Problems) -> None:
+    for description, fids in found.items():
+        if fids:
+            problems.setdefault(description, BitMap64()).update(fids)
+
+
+def summarize_inodes(task: Partition) -> _InodeSummary:
+    view, inodes = open_cached_view(task.view), _read_partition(task, INODES)
+    dataless_fids = get_excluded_fids(inodes) - view.point.excluded_fids - PendingTree(view).fids
+    if dataless_fids:
+        paths = LinkedPaths(functools.partial(read_links, view), dataless_fids)
+        dataless_fids -= paths.select_excluded(view.point.exclude_patterns)
+    linked = inodes.filter(~has_file_type(stat.S_IFDIR) & (pl.col("link_count") != 1))
+    return _InodeSummary(
+        to_bitmap(inodes["fid"]),
+        get_directory_fids(inodes),
+        dataless_fids,
+        _find_invalid_inodes(inodes),
+        linked.select("fid", count=pl.col("link_count").cast(pl.Int64) - 1),
+    )
+
+
+def summarize_entries(task: Partition) -> _EntrySummary:
+    view, rows = open_cached_view(task.view), _read_partition(task, ENTRIES)
+    entries, invalid = rows.drop_nulls("fid"), rows.filter(is_invalid_entry())
+    fids = to_bitmap(entries["fid"])
+    problems = {"directory has an invalid entry": to_bitmap(invalid["parent_fid"])}
+    if view.manifest.has_parent_index:
+        unindexed = entries.join(view.read_rows(PARENTS, fids), PARENTS.key_columns, "anti")
+        problems["parent index lacks a link"] = to_bitmap(unindexed["fid"])
+    counts = entries.group_by("fid").agg(count=pl.len().cast(pl.Int64) - 1)
+    return _EntrySummary(fids, to_bitmap(rows["parent_fid"]), counts.remove(count=0), problems)
+
+
+def list_children(task: ListingPartition) -> BitMap64:
+    handle, start, end, _ = task.partition
+    pages = open_cached_view(handle).list_entries(task.directory_fids, start, end)
+    return union_bitmaps(to_bitmap(entries["fid"].drop_nulls()) for entries in pages)
+
+
+def _split_table(handle: ViewHandle, table: Table) -> Iterator[Partition]:
+    return split_table(handle, open_cached_view(handle), table, TASK_ROW_COUNT)
+
+
+def _read_partition(partition: Partition, table: Table) -> pl.DataFrame:
+    pages = open_cached_view(partition.view).scan_table(table, partition.start, partition.end)
+    return table.concat_rows(list(pages))
+
+
+def _check_tree(handle: ViewHandle, pool: WorkerPool) -> Problems:
     """Memory use is a few FID bitmaps, and one row for each file with several links."""
     view = open_cached_view(handle)
     problems: Problems = defaultdict(BitMap64)
     pending = PendingTree(view)
     inode_fids, directory_fids, dataless_fids = BitMap64(), BitMap64(), BitMap64()
     # The rows of each file sum to its links in the inode table minus those in the entry table.
-    link_balances = [pl.DataFrame(schema={"fid": pl.UInt64, "count": pl.Int64})]
-    for inodes in view.scan_table(INODES):
-        problems["inode has invalid attributes"] |= _find_invalid_inodes(inodes)
-        unversioned_fids = get_excluded_fids(inodes) - view.point.excluded_fids - pending.fids
-        if unversioned_fids:
-            paths = LinkedPaths(functools.partial(read_links, view), unversioned_fids)
-            unversioned_fids -= paths.select_excluded(view.point.exclude_patterns)
-        dataless_fids |= unversioned_fids
-        inode_fids |= to_bitmap(inodes["fid"])
-        directory_fids |= get_directory_fids(inodes)
-        linked = inodes.filter(~has_file_type(stat.S_IFDIR) & (pl.col("link_count") != 1))
-        link_balances.append(linked.select("fid", count=pl.col("link_count").cast(pl.Int64) - 1))
+    link_balances = []
+    for _, inodes in pool.run_tasks(summarize_inodes, _split_table(handle, INODES)):
+        problems["inode has invalid attributes"] |= inodes.invalid_fids
+        dataless_fids |= inodes.dataless_fids
+        inode_fids |= inodes.fids
+        directory_fids |= inodes.directory_fids
+        link_balances.append(inodes.extra_links)
 
     named_fids, parent_fids = BitMap64([ROOT_FID]), BitMap64([ROOT_FID])
-    for entries in batch_pages(view.scan_table(ENTRIES)):
-        invalid = entries.filter(is_invalid_entry())
-        problems["directory has an invalid entry"] |= to_bitmap(invalid["parent_fid"])
-        parent_fids |= to_bitmap(entries["parent_fid"])
-        counts = entries["fid"].drop_nulls().value_counts()
-        fids = to_bitmap(counts["fid"])
-        is_first = (~is_in_bitmap(fids & named_fids)).cast(pl.Int64)
-        counts = counts.with_columns(count=is_first - pl.col("count"))
-        link_balances.append(counts.filter(pl.col("count") != 0))
-        named_fids |= fids
+    for _, entries in pool.run_tasks(summarize_entries, _split_table(handle, ENTRIES)):
+        add_problems(problems, entries.problems)
+        parent_fids |= entries.parent_fids
+        repeated = to_series(entries.fids & named_fids).to_frame()
+        link_balances.append(repeated.with_columns(count=pl.lit(-1, pl.Int64)))
+        link_balances.append(entries.extra_links.with_columns(-pl.col("count")))
+        named_fids |= entries.fids
 
     balances = pl.concat(link_balances).group_by("fid").sum().filter(pl.col("count") != 0)
     # No rule applies to an inode without a name.
@@ -91,7 +152,7 @@ def _check_tree(handle: ViewHandle) -> Problems:
     if view.point.is_complete:  # Otherwise a pending directory can hold further entries.
         problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
         problems[ORPHAN_DESCRIPTION] = inode_fids - named_fids
-        unreachable_fids = parent_fids - _find_reachable_directories(view, directory_fids)
+        unreachable_fids = parent_fids - _find_reachable_directories(handle, directory_fids, pool)
         problems["parent of an entry is not a reachable directory"] = unreachable_fids
     return {description: fids for description, fids in problems.items() if fids}
 
@@ -108,19 +169,21 @@ def _find_invalid_inodes(inodes: pl.DataFrame) -> BitMap64:
     return fids
 
 
-def _find_reachable_directories(view: View, directory_fids: BitMap64) -> BitMap64:
+def _find_reachable_directories(
+    handle: ViewHandle, directory_fids: BitMap64, pool: WorkerPool
+) -> BitMap64:
     reachable_fids, level_fids = BitMap64(), directory_fids & BitMap64([ROOT_FID])
     while level_fids:
         reachable_fids |= level_fids
-        child_fids = BitMap64()
-        for entries in view.list_entries(level_fids):
-            child_fids |= to_bitmap(entries["fid"].drop_nulls()) & directory_fids
+        tasks = split_listing(handle, open_cached_view(handle), level_fids, TASK_ROW_COUNT)
+        results = pool.run_tasks(list_children, tasks)
+        child_fids = union_bitmaps(fids & directory_fids for _, fids in results)
         level_fids = child_fids - reachable_fids
     return reachable_fids
 
 
-def _check_chunks(handle: ViewHandle) -> Problems:
-    view = open_cached_view(handle)
+def check_extents(task: Partition) -> Problems:
+    view = open_cached_view(task.view)
     is_in_file = has_file_type(stat.S_IFREG) & pl.col("offset").is_between(
         0, pl.col("size") - pl.col("length")
     )
@@ -131,21 +194,17 @@ def _check_chunks(handle: ViewHandle) -> Problems:
         "chunk crosses a block boundary": is_in_block,
         "chunks overlap": starts_file | (pl.col("offset") >= END.shift()),
     }
-    problems: Problems = defaultdict(BitMap64)
-    chunks, pending_fids = CHUNKS.schema.to_frame(), PendingTree(view).fids
-    for page in view.scan_table(CHUNKS):
-        chunks = chunks.tail(1).vstack(page)
-        inodes = view.read_inodes(to_bitmap(chunks["fid"])).select("fid", "mode", "size")
-        rows = chunks.join(inodes, on="fid", how="left", maintain_order="left")
-        for description, is_valid in requirements.items():
-            problems[description] |= to_bitmap(rows.filter(~is_valid.fill_null(False))["fid"])
-    return {key: fids - pending_fids for key, fids in problems.items() if fids - pending_fids}
+    task = task._replace(start=_align_to_block(task.start), end=_align_to_block(task.end))
+    chunks = _read_partition(task, CHUNKS)
+    inodes = view.read_inodes(to_bitmap(chunks["fid"])).select("fid", "mode", "size")
+    rows = chunks.join(inodes, on="fid", how="left", maintain_order="left")
+    pending_fids = PendingTree(view).fids
+    return {
+        description: to_bitmap(rows.filter(~is_valid.fill_null(False))["fid"]) - pending_fids
+        for description, is_valid in requirements.items()
+    }
 
 
-def _check_index(handle: ViewHandle) -> Problems:
-    view, fids = open_cached_view(handle), BitMap64()
-    for page in batch_pages(view.scan_table(ENTRIES)) if view.manifest.has_parent_index else ():
-        entries = page.drop_nulls("fid")
-        hints = view.read_rows(PARENTS, to_bitmap(entries["fid"]))
-        fids |= to_bitmap(entries.join(hints, on=PARENTS.key_columns, how="anti")["fid"])
-    return {"parent index lacks a link": fids} if fids else {}
+def _align_to_block(key: Key | None) -> Key | None:
+    """Chunks can overlap only within a block, so one task must have all of it."""
+    return key and (key[0], int(key[1]) // BLOCK_BYTES * BLOCK_BYTES)

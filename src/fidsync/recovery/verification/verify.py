@@ -1,4 +1,4 @@
-"""Verification from start to finish: scrub, repair, structure and comparison with the source."""
+"""Verification from start to finish: scrub, structure and repair."""
 
 import stat
 import threading
@@ -12,10 +12,10 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import has_file_type, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.ranges import END
-from fidsync.recovery.handle import ViewHandle
+from fidsync.recovery.handle import create_handle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import get_excluded_fids
-from fidsync.recovery.verification.compare import OpenSnapshot, compare_with_snapshot
+from fidsync.recovery.verification.checkpoint import Comparison
 from fidsync.recovery.verification.damage import (
     Damage,
     describe_damaged_packs,
@@ -26,9 +26,10 @@ from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.structure import (
     ORPHAN_DESCRIPTION,
     Problems,
-    start_structure_check,
+    check_structure,
 )
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, get_manifest_key
 from fidsync.repository.format.packs import expand_slices
 from fidsync.repository.format.runs import Run
@@ -64,6 +65,7 @@ class Verification(msgspec.Struct, kw_only=True):
     repaired_chunk_count: int = 0
     damaged_copies: list[str] = []  # Of objects whose other copy is intact.
     orphan_inode_count: int = 0
+    compared_point_ids: list[int] = []  # Each inode and chunk was compared with the source in one.
 
     @property
     def is_intact(self) -> bool:
@@ -80,33 +82,28 @@ class Verifier:
     ) -> None:
         self._repository = repository
         self._scrubber = scrubber
+        self._point_id = scrubber.checkpoint.point_id
         self._pool = pool
         self._report_progress = report_progress
         self._errors: dict[str, str] = {}  # By the key of each damaged copy.
 
-    def check_backup(self, open_snapshot: OpenSnapshot | None = None) -> Verification:
-        """Check the scrubber's point, or the objects of all points and the tree of the newest.
-
-        `open_snapshot` returns the source at the cut of that point.
-        """
+    def check_backup(self) -> Verification:
+        """Check the checkpoint's point, or the objects of all points and the tree of the newest."""
         checkpoint = self._scrubber.checkpoint
-        is_single_point = checkpoint.point_id is not None
+        comparison = checkpoint.comparison or Comparison()
         with self._repository.pin_manifest() as stored_manifest:
+            if comparison.point_ids:  # A resumed scrub can outlive the point of the comparison.
+                point_ids = get_point_ids(stored_manifest) & BitMap64(comparison.point_ids[-1:])
+                point_id = max(point_ids, default=None)
+                self._point_id = self._repository.open_view(stored_manifest, point_id).point_id
             manifest, runs = self._check_metadata(stored_manifest)
             view = self._open_view(manifest)
             is_readable = not list_damage(view)
-            handle = ViewHandle(
-                self._repository.store.url, manifest.sequence, view.point_id, manifest.lost_keys
-            )
-            get_problems = start_structure_check(handle, self._pool) if is_readable else Problems
-            self._scrubber.check_chunks(runs, view if is_single_point else None, self._pool)
-            problems: Problems = {}
-            if open_snapshot and is_readable:
-                problems = compare_with_snapshot(
-                    handle, open_snapshot, self._pool, self._report_progress
-                )
+            self._scrubber.check_chunks(runs, None if self._point_id is None else view, self._pool)
             self._report_progress("Checking the tree", 0, None)
-            problems |= get_problems()
+            problems = dict(comparison.problems)
+            if is_readable:
+                problems |= check_structure(create_handle(self._repository, view), self._pool)
             orphan_fids = problems.pop(ORPHAN_DESCRIPTION, ())
             lost_keys = self._list_lost_keys()
             return Verification(
@@ -121,6 +118,7 @@ class Verifier:
                     key for key in self._errors if key.removeprefix(COPY_PREFIX) not in lost_keys
                 ),
                 orphan_inode_count=len(orphan_fids),
+                compared_point_ids=comparison.point_ids,
             )
 
     def repair_metadata(self) -> None:
@@ -156,7 +154,7 @@ class Verifier:
         verification.repaired_chunk_count = repaired.height
 
     def _open_view(self, manifest: Manifest) -> View:
-        point_id = self._scrubber.checkpoint.point_id
+        point_id = self._point_id
         if point_id is None and manifest.last_point and not manifest.newest_point:
             point_id = manifest.last_point.point_id
         return self._repository.open_view(manifest, point_id)
@@ -171,7 +169,7 @@ class Verifier:
         manifest = omit_lost_objects(catalog, manifest, self._list_lost_keys())
 
         runs = all_runs = catalog.list_runs(manifest)
-        if self._scrubber.checkpoint.point_id is not None:
+        if self._point_id is not None:
             view = self._open_view(manifest)
             runs = [run for table in TABLES.values() for run in view.list_runs(table)]
         skipped_keys = {run.object_key for run in set(all_runs) - set(runs)} | roots.keys()
@@ -194,7 +192,7 @@ class Verifier:
         return read_damaged_rows(self._repository, manifest, runs, pack_keys)
 
     def _describe_damage(self, manifest: Manifest, damaged_rows: pl.DataFrame) -> list[Damage]:
-        point_id = self._scrubber.checkpoint.point_id
+        point_id = self._point_id
         damages = describe_lost_rows(self._repository, manifest, point_id)
         for key in sorted(manifest.lost_keys - {damage.key for damage in damages}):
             error = f"both copies of {key} are lost"

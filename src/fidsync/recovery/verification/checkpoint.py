@@ -1,0 +1,97 @@
+"""The progress of a verification, from which a later command or another host continues."""
+
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.encoding import decode_json, encode_json
+from fidsync.errors import ConfigurationError
+from fidsync.files import write_file_atomically
+from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
+
+CHECKPOINT_INTERVAL_SECONDS = 10.0
+
+# Nobody has asked to resume from a checkpoint in the repository, so it must not hide new damage.
+_MAX_STORED_AGE_SECONDS = 3600
+
+
+class Comparison(msgspec.Struct):
+    """The position of the comparison with the source."""
+
+    table_index: int = 0
+    next_key: tuple[int, int] = (0, 0)  # A FID and an offset.
+    row_count: int = 0
+    point_ids: list[int] = []  # Of each snapshot that was used.
+    problems: dict[str, BitMap64] = {}
+
+
+class Checkpoint(msgspec.Struct, kw_only=True):
+    repository_id: str
+    point_id: int | None  # None for all retained points, or with `comparison`.
+    comparison: Comparison | None = None
+    # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
+    next_key: tuple[int, int, int, int] = (0, 0, 0, 0)
+    chunk_count: int = 0
+    data_bytes: int = 0
+    damaged_fids: dict[str, BitMap64] = {}  # By pack key.
+    save_time: float = 0
+
+
+class CheckpointFile(NamedTuple):
+    path: Path
+
+    def read_checkpoint(self) -> Checkpoint | None:
+        with suppress(FileNotFoundError):
+            return decode_json(self.path.read_bytes(), Checkpoint, f"checkpoint {self.path}")
+        return None
+
+    def write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        write_file_atomically(self.path, encode_json(checkpoint))
+
+    def delete_checkpoint(self) -> None:
+        self.path.unlink(missing_ok=True)
+
+
+class CheckpointObject(NamedTuple):
+    store: Store
+    key: str
+
+    def read_checkpoint(self) -> Checkpoint | None:
+        with suppress(ObjectMissingError):
+            checkpoint = decode_json(self.store.get(self.key), Checkpoint, f"object {self.key}")
+            if time.time() - checkpoint.save_time < _MAX_STORED_AGE_SECONDS:
+                return checkpoint
+        return None
+
+    def write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        with suppress(StoreError):  # A full repository must stay verifiable.
+            self.store.put(self.key, encode_json(checkpoint))
+
+    def delete_checkpoint(self) -> None:
+        self.store.delete(self.key)
+
+
+CheckpointLocation = CheckpointFile | CheckpointObject
+
+
+class CheckpointWriter:
+    def __init__(self, location: CheckpointLocation | None, initial: Checkpoint) -> None:
+        self.checkpoint = saved = (location.read_checkpoint() if location else None) or initial
+        self.is_resumed = saved is not initial
+        self._location = location
+        self._save_time = time.monotonic()
+        scopes = {(c.repository_id, c.point_id, c.comparison is None) for c in (saved, initial)}
+        if len(scopes) > 1:
+            raise ConfigurationError(
+                "--checkpoint belongs to another repository, --point or use of --against-source"
+            )
+
+    def save_periodically(self) -> None:
+        if self._location and time.monotonic() - self._save_time >= CHECKPOINT_INTERVAL_SECONDS:
+            self.checkpoint.save_time = time.time()
+            self._location.write_checkpoint(self.checkpoint)
+            self._save_time = time.monotonic()
