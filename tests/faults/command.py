@@ -43,6 +43,7 @@ class KillPlan(msgspec.Struct):
     probability: float  # Of a kill at the first occurrence of each step.
     skipped_steps: list[str]
     report_path: str  # Receives the step of the kill.
+    signal_number: int = signal.SIGKILL
 
 
 def find_call_site():
@@ -62,9 +63,10 @@ def install_probes(plan):
         occurrence_counts[step] += 1
         count = occurrence_counts[step]
         is_chosen = random.Random(f"{plan.seed} {step} {count}").random() < plan.probability / count
-        if is_chosen and step not in plan.skipped_steps:
+        # A command that is resumed after a pause would stop at the same step again.
+        if is_chosen and step not in plan.skipped_steps and not os.fstat(report_descriptor).st_size:
             os.write(report_descriptor, f"{step}\n".encode())
-            os.killpg(0, signal.SIGKILL)
+            os.killpg(0, plan.signal_number)
 
     def audit_call(event, arguments):
         if event in AUDIT_EVENTS or (event == "open" and arguments[2] & os.O_ACCMODE):

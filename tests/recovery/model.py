@@ -11,13 +11,16 @@ import struct
 from collections import Counter
 
 import msgspec
+import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS, PENDING
-from fidsync.repository.store.redundancy import get_copy_key
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
+from fidsync.repository.format.manifest import generate_key
+from fidsync.repository.format.runs import encode_run
 from tests.repository.model import Window
 from tests.support.trees import add_first_links
 
@@ -319,6 +322,19 @@ def corrupt_packs(directory, data):
     assert paths
     for path in paths:
         path.write_bytes(path.read_bytes().replace(data, bytes(len(data))))
+
+
+def drop_file_data(repository, fid):
+    """Delete the first chunk of a file from the newest point on, as a bug in a sender could."""
+
+    def add_tombstone(manifest):
+        row = {"fid": fid, "offset": 0, "point_id": manifest.last_point_id, "deleted": True}
+        key = generate_key(manifest.sequence + 1, "parquet")
+        run, data = encode_run(CHUNKS, pl.DataFrame([row]), key)
+        put_redundant(repository.store, key, data)
+        return repository.catalog.add_runs(manifest, [replace(run, epoch=1)], manifest.sequence + 1)
+
+    repository.chain.commit(add_tombstone)
 
 
 def delete_run(repository, table, point_id):

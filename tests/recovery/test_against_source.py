@@ -21,7 +21,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import put_redundant
 from fidsync.sender.client import hold_snapshot, request_sync
 from fidsync.source.factory import open_source
-from tests.recovery.model import corrupt_packs
+from tests.recovery.model import corrupt_packs, drop_file_data
 from tests.support.waiting import wait_until
 
 
@@ -109,16 +109,7 @@ def test_command_reports_missing_data_and_an_excluded_file(cluster, client):
     for name in ("first", "second"):  # The second window reads what the first one carried over.
         client.mknod(name)
         request_sync(cluster.config, 120)
-    repository = Repository.open(cluster.config.repository)
-
-    def drop_file_data(manifest):
-        row = {"fid": fid, "offset": 0, "point_id": manifest.last_point_id, "deleted": True}
-        key = generate_key(manifest.sequence + 1, "parquet")
-        run, data = encode_run(CHUNKS, pl.DataFrame([row]), key)
-        put_redundant(repository.store, key, data)
-        return repository.catalog.add_runs(manifest, [replace(run, epoch=1)], manifest.sequence + 1)
-
-    repository.chain.commit(drop_file_data)
+    drop_file_data(Repository.open(cluster.config.repository), fid)
     problems = cluster.run_json("verify", "--against-source", expected_exit_code=3)["problems"]
     paths = {problem["description"]: problem["paths"] for problem in problems}
     assert paths["data differs from the source"] == ["/different"]

@@ -119,6 +119,10 @@ def main() -> None:
     # Tasks already run in parallel, and the libraries' own thread pools would compete with them.
     for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    if sys.argv[1:2] in (["restore"], ["mirror"], ["verify"], ["promote"]):  # These hold leases.
+        from fidsync.watchdog import start_supervisor
+
+        start_supervisor()
     # Modules are never garbage. Searching them would add a third to the time of a short command.
     gc.disable()
     app = create_app(sys.argv[1:])
