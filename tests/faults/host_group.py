@@ -41,7 +41,10 @@ class Host:
             KERNEL_VARIABLE: choose("aab"),
         }
         launcher = [*KILL_WITH_PARENT, sys.executable, "-B", "-m", "tests.faults.host_command"]
-        with (self.directory / "stdout").open("w") as out, (self.directory / "stderr").open("w") as err:
+        with (
+            (self.directory / "stdout").open("w") as out,
+            (self.directory / "stderr").open("w") as err,
+        ):
             self.process = subprocess.Popen(
                 [*launcher, *map(str, arguments), "--workers", choose("12")],
                 cwd=PROJECT_DIRECTORY,
@@ -82,7 +85,9 @@ class HostGroup:
             active_count = sum(host.resume_time != math.inf for host in self.hosts)
             if not self.results and active_count < HOST_COUNT:
                 self.faulty_start_count -= 1
-                self.hosts.append(Host(self.procedure, self.arguments, self.faulty_start_count >= 0))
+                self.hosts.append(
+                    Host(self.procedure, self.arguments, self.faulty_start_count >= 0)
+                )
             time.sleep(0.02)
 
     def run_to_end(self):

@@ -17,10 +17,10 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.patterns import Matcher, compile_patterns
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS, PENDING
-from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import encode_run
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, PARENTS, PENDING
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.repository.model import Window
 from tests.support.trees import add_first_links
 

@@ -7,18 +7,14 @@ from types import SimpleNamespace
 
 import polars as pl
 import pytest
-from msgspec.structs import replace
 
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.verification import compare
 from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointWriter, Comparison
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.manifest import generate_key
-from fidsync.repository.format.runs import encode_run
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.redundancy import put_redundant
 from fidsync.sender.client import hold_snapshot, request_sync
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs, drop_file_data

@@ -31,6 +31,7 @@ from fidsync.recovery.destination.index import (
     read_saved_state,
     summarize_status,
 )
+from fidsync.recovery.destination.renumber import plan_by_path
 from fidsync.recovery.destination.report import Report, create_report
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import CopyPlanner, Selection, create_listing
@@ -43,6 +44,7 @@ from fidsync.recovery.destination.update import (
 )
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point
+from fidsync.recovery.pairing import have_same_fids
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
@@ -142,6 +144,12 @@ class Mirror:
             planner = CopyPlanner(index, tree, state.listing, Selection(state.path))
             planner.plan_roots()
             planner.plan_round(create_handle(self._repository, tree.view), self._pool)
+        elif not have_same_fids(tree.view.manifest, state.base.point_id, state.base.epoch, point):
+            # The update touches every directory, so all are compared with the index.
+            fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
+            drift = self._find_drift(state.base, fids | BitMap64([state.base.root_fid]))
+            plan_by_path(self._repository, index, tree, state.base, target, drift)
+            state.base = target
         else:
             drift = self._plan_changes(tree, state.base, target, BitMap64())
             with self._open_directories(state.base) as directories:
@@ -156,7 +164,7 @@ class Mirror:
         self, tree: PointTree, base: SubtreeVersion, target: SubtreeVersion, listed_fids: BitMap64
     ) -> Drift:
         """Plan the update, with the repair of lost entries and of the directories `listed_fids`."""
-        index, manifest, drift = self._index, tree.view.manifest, Drift()
+        index, manifest = self._index, tree.view.manifest
         has_all_changes = (
             (base.epoch, base.root_fid) == (target.epoch, target.root_fid)
             and base.point_id in get_point_ids(manifest)
@@ -169,6 +177,15 @@ class Mirror:
                 for damage in manifest.damage
             )
         )
+        drift = self._find_drift(base, listed_fids)
+        if has_all_changes:
+            plan.plan_difference(index, tree, base, self._state.path, drift)
+        else:
+            plan.plan_comparison(index, tree, base, target, drift)
+        return drift
+
+    def _find_drift(self, base: SubtreeVersion, listed_fids: BitMap64) -> Drift:
+        index, drift = self._index, Drift()
         for link, _ in index.list_problems(ProblemKind.LOST):
             drift.add_missing_link(index, link)
         index.connection.execute("DELETE FROM problems")
@@ -186,10 +203,6 @@ class Mirror:
             "AND NOT EXISTS (SELECT 1 FROM unchanged WHERE fid = removed.parent_fid)",
             [base.root_fid],
         )
-        if has_all_changes:
-            plan.plan_difference(index, tree, base, self._state.path, drift)
-        else:
-            plan.plan_comparison(index, tree, base, target, drift)
         return drift
 
     def _run_update(

@@ -25,7 +25,9 @@ def run_scenario(procedure):
     repository = Repository.open(str(procedure.directory / "repository"), create=True)
     model = Model(repository, procedure.random.random())
     model.mutate_randomly(300)
-    check = procedure.random.choice([check_restore, check_mirror] * 2 + [check_verify, check_source])
+    check = procedure.random.choice(
+        [check_restore, check_mirror] * 2 + [check_verify, check_source]
+    )
     check(procedure, model, ["--repository", repository.store.url])
 
 

@@ -55,7 +55,8 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
         point_id=point.point_id,
         is_complete=point.is_complete,
         unavailable_servers=point.unavailable_servers,
-        written_entry_count=count_rows("pending")
+        written_entry_count=state.batched_count
+        + count_rows("pending")
         - count_rows(f"pending WHERE (parent_fid, name) IN ({lost_links})"),
         removed_entry_count=count_rows("removed"),
         open_files=list_paths(point.open_fids),
