@@ -1,8 +1,9 @@
 """verify --against-source and --repair, on a running cluster."""
 
+import itertools
 import os
 import random
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 from types import SimpleNamespace
 
 import polars as pl
@@ -10,7 +11,7 @@ import pytest
 
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
-from fidsync.recovery.verification import compare
+from fidsync.recovery.verification import checkpoint, compare
 from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointWriter, Comparison
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import BLOCK_BYTES
@@ -28,10 +29,13 @@ def cluster(create_module_cluster):
     )
 
 
+def create_writer(location=None):
+    initial = Checkpoint(repository_id="", point_id=None, comparison=Comparison())
+    return CheckpointWriter(location, initial)
+
+
 def compare_point(repository, point_id, snapshot):
-    writer = CheckpointWriter(
-        None, Checkpoint(repository_id="", point_id=None, comparison=Comparison())
-    )
+    writer = create_writer()
     held = nullcontext((point_id, SimpleNamespace(open_snapshot=lambda: snapshot)))
     compare.SourceComparer(writer, WorkerPool(1), ignore_progress).compare_backup(
         repository, lambda: held
@@ -98,6 +102,35 @@ def test_comparison_finds_each_kind_of_difference(cluster, client, monkeypatch):
         "gid": ["owner"],
         "link_count": ["link"],
     }
+
+
+def test_comparison_resumes_and_continues_in_newer_snapshots(
+    cluster, client, tmp_path, monkeypatch
+):
+    fids = [client.write_file(f"part-{index}", b"old") for index in range(3)]
+    old_id = request_sync(cluster.config, 120)
+    for index in range(3):
+        client.write_file(f"part-{index}", b"new")
+    monkeypatch.setattr(compare, "SNAPSHOT_SECONDS", 0)
+    monkeypatch.setattr(compare, "_BATCH_INODE_COUNT", 2)
+    monkeypatch.setattr(checkpoint, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    repository, hold_counts = Repository.open(cluster.config.repository), itertools.count()
+
+    def hold_old_point():
+        if (count := next(hold_counts)) % 3 == 2:
+            raise KeyboardInterrupt
+        name = "destroyed" if count == 0 else reply.snapshot_name
+        return nullcontext((old_id, compare.SnapshotHandle(cluster.config_path, name)))
+
+    with hold_snapshot(cluster.config, 120) as reply:
+        for _ in range(50):
+            writer = create_writer(checkpoint.CheckpointFile(tmp_path / "checkpoint"))
+            comparer = compare.SourceComparer(writer, WorkerPool(1), ignore_progress)
+            with suppress(KeyboardInterrupt):
+                comparer.compare_backup(repository, hold_old_point)
+                break
+    assert writer.is_resumed
+    assert list(writer.checkpoint.comparison.problems["data differs from the source"]) == fids
 
 
 def test_command_reports_missing_data_and_an_excluded_file(cluster, client):

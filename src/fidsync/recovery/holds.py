@@ -26,7 +26,8 @@ def hold_point(
     if manifest.format_version == 1:  # A commit would upgrade it under running 0.1 receivers.
         return
     try:
-        repository.add_hold(label, point_id, move=True)
+        if repository.chain.read_newest().holds.get(label) != point_id:
+            repository.add_hold(label, point_id, move=True)
     except FidsyncError as error:
         warn(f"continuing without a hold on point {point_id}: {error}")
 

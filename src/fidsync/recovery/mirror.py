@@ -43,7 +43,7 @@ from fidsync.recovery.destination.update import (
     resolve_local_path,
 )
 from fidsync.recovery.handle import ViewHandle, create_handle
-from fidsync.recovery.holds import create_hold_label, hold_point
+from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.pairing import have_same_fids
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
@@ -55,6 +55,8 @@ from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
+
+_TARGET_LABEL_SUFFIX = ":next"
 
 
 class DamagedPointError(FidsyncError):
@@ -136,21 +138,20 @@ class Mirror:
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
         target = SubtreeVersion(point.point_id, point.epoch, root.fid, point.exclude_patterns)
         state.hold_label = state.hold_label or create_hold_label("mirror", self._destination.path)
-        hold_point(
-            self._repository, tree.view.manifest, state.hold_label, point.point_id, self._warn
-        )
         if state.base is None:
             state.listing = create_listing(root.fid)
             planner = CopyPlanner(index, tree, state.listing, Selection(state.path))
             planner.plan_roots()
             planner.plan_round(create_handle(self._repository, tree.view), self._pool)
         elif not have_same_fids(tree.view.manifest, state.base.point_id, state.base.epoch, point):
+            self._hold_point(tree, state.hold_label + _TARGET_LABEL_SUFFIX)  # Pairing reads both.
             # The update touches every directory, so all are compared with the index.
             fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
             drift = self._find_drift(state.base, fids | BitMap64([state.base.root_fid]))
             plan_by_path(self._repository, index, tree, state.base, target, drift)
             state.base = target
         else:
+            self._hold_point(tree, state.hold_label)
             drift = self._plan_changes(tree, state.base, target, BitMap64())
             with self._open_directories(state.base) as directories:
                 fids = find_modified_directories(index, directories, state.base.root_fid)
@@ -210,6 +211,8 @@ class Mirror:
     ) -> Report:
         index, state, descriptor = self._index, self._state, self._destination.descriptor
         root = tree.resolve_path(state.path).get_inode()
+        self._hold_point(tree, state.hold_label)
+        release_point(self._repository, state.hold_label + _TARGET_LABEL_SUFFIX, self._warn)
         has_work = "SELECT 1 FROM pending UNION ALL SELECT 1 FROM removed LIMIT 1"
         if state.listing or index.connection.execute(has_work).fetchall():
             restrict_access(descriptor, root)
@@ -232,6 +235,9 @@ class Mirror:
         plan.complete_plan(index)
         self._commit_base(omitted_count=report.omitted_count)
         return report
+
+    def _hold_point(self, tree: PointTree, label: str) -> None:
+        hold_point(self._repository, tree.view.manifest, label, tree.point.point_id, self._warn)
 
     def _restrict_directories(self, tree: PointTree, base: SubtreeVersion) -> None:
         query = f"SELECT fid FROM pending WHERE is_directory AND origin != {Origin.ABSENT}"

@@ -195,14 +195,9 @@ class Restore:
         else:
             destination.create_staging()
             with open_index(index_path) as index:
+                state = state or self._plan_restore(destination, existing, index, tree, root, label)
+                # Only now can another host find the label.
                 hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
-                try:
-                    state = state or self._plan_restore(
-                        destination, existing, index, tree, root, label
-                    )
-                finally:
-                    if state is None:  # Nothing can be resumed.
-                        release_point(self.repository, label, self.warn)
                 self._run_update(destination, existing, index, state, tree)
                 report = self._create_report(index, state, tree)
             state.omitted_count = report.omitted_count

@@ -1,0 +1,26 @@
+import os
+import signal
+import subprocess
+import sys
+
+PROGRAM = """
+import os, signal, sys, time
+from fidsync import watchdog
+watchdog.start_supervisor()
+if watchdog.get_watchdog().restart_count == 0:
+    watchdog.get_watchdog().set_deadline(watchdog.read_clock() + 0.1)
+    os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    print(watchdog.get_watchdog().restart_count, flush=True)
+    while True:
+        time.sleep(0.01)
+except KeyboardInterrupt:
+    sys.exit(7)
+"""
+
+
+def test_stopped_command_is_killed_at_its_deadline_and_restarted():
+    with subprocess.Popen([sys.executable, "-c", PROGRAM], stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"1\n"
+        os.kill(process.pid, signal.SIGINT)
+    assert process.returncode == 7
