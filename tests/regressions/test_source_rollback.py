@@ -45,9 +45,11 @@ def lose_published_changes(cluster, restored_names):
 
 
 @pytest.mark.parametrize(
-    ("restored_names", "subject"), [(SERVER_NAMES, "shard 0"), (["oss0"], "oss0")]
+    ("restored_names", "subject"), [(SERVER_NAMES, "MDT0000, oss0"), (["oss0"], "oss0")]
 )
-def test_rolled_back_source_publishes_only_in_a_new_epoch(create_cluster, restored_names, subject):
+def test_rolled_back_source_publishes_only_after_a_failback(
+    create_cluster, restored_names, subject
+):
     # Only `sync` takes a cut, so that the data versions do not depend on timing.
     settings = {"replication": {"min_interval_seconds": 3600}}
     cluster = create_cluster(settings, shards=1, storage_nodes=1)

@@ -5,9 +5,6 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
-import pytest
-
-from fidsync.errors import FidsyncError
 from fidsync.sender.client import request_sync
 from fidsync.sender.coordinator.rollback import record_cut
 from fidsync.sim.client import SimulatorClient
@@ -33,11 +30,11 @@ def test_window_is_repeated_if_its_pack_disappears(cluster):
 
 def test_rollback_of_the_log_alone_stays_detected_after_its_index_recovers():
     shard = SimpleNamespace(state_store=MemoryStateStore())
-    previous = SimpleNamespace(indexes=[5], cut_counts={0: record_cut("test", None, [5], 0, shard)})
-    assert record_cut("test", previous, [5], 0, shard) == 2
-    for index in (4, 6):
-        with pytest.raises(FidsyncError, match="shard 0 was rolled back"):
-            record_cut("test", previous, [index], 0, shard)
+    cut_count, _ = record_cut("test", None, [5], 0, shard)
+    previous = SimpleNamespace(indexes=[5], cut_counts={0: cut_count}, time_ns=0)
+    assert record_cut("test", previous, [5], 0, shard) == (2, False)
+    for index in (4, 6, 7):
+        assert record_cut("test", previous, [index], 0, shard).is_rolled_back
 
 
 def test_rolled_back_metadata_server_reuses_no_data_version(create_cluster, tmp_path):
@@ -60,7 +57,7 @@ def test_rolled_back_metadata_server_reuses_no_data_version(create_cluster, tmp_
     shutil.rmtree(data_directory)
     shutil.copytree(tmp_path / "older", data_directory)
     cluster.start_nodes()
-    wait_until(lambda: "shard 0 was rolled back" in str(cluster.get_status()))
+    wait_until(lambda: "MDT0000 was rolled back" in str(cluster.get_status()))
     cluster.run("promote", "--yes")
     cluster.run("failback", "--no-copy")
     publish_large_file(b"b")

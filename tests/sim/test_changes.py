@@ -6,7 +6,7 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.errors import UnreachableError
 from fidsync.sim import database, versions
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
@@ -27,6 +27,7 @@ class Cut:
         self.snapshot = source.open_snapshot(self.name, self.omitted_names)
         changes = source.list_unlogged_changes(previous and previous.cursor, self.name)
         self.cursor, self.written_fids = changes.cursor, set(changes.fids)
+        self.rolled_back_servers = changes.rolled_back_servers
 
 
 def create_file(client, home_index, storage_count):
@@ -174,15 +175,14 @@ def test_cuts_omit_a_storage_server_whose_disk_hangs(file_system, monkeypatch):
     wait_until(lambda: not Cut(file_system.source).omitted_names)
 
 
-def test_rollback_of_an_omitted_server_is_an_error(file_system, tmp_path):
+def test_rollback_of_an_omitted_server_is_reported(file_system, tmp_path):
     first = Cut(file_system.source)
     restore_disk = copy_disk(file_system, "oss1", tmp_path / "copy")
     cut = Cut(file_system.source, first)
     stop_storage_server(file_system, "oss1")
     cut = Cut(file_system.source, cut)
     restore_disk()
-    with pytest.raises(FidsyncError, match="rolled back"):
-        Cut(file_system.source, cut)
+    assert Cut(file_system.source, cut).rolled_back_servers == ["oss1"]
 
 
 @pytest.mark.parametrize("name", ["mds0", "mds1"])

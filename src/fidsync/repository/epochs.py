@@ -14,6 +14,13 @@ def accept_source(
     if not manifest.promoted:
         check_source(manifest, source_identity, consumer)
         return manifest
+    if (manifest.source_identity, manifest.consumer) == (source_identity, consumer):
+        return replace(
+            manifest,
+            promoted=False,
+            resumption_count=manifest.resumption_count + 1,
+            accepts_rollback=True,
+        )
     point = manifest.newest_point or manifest.last_point
     if point_id is not None:
         point = catalog.find_point(manifest, point_id)

@@ -74,8 +74,8 @@ class ListSnapshots(CrossSiteRequest[list[str]]):
     pass
 
 
-class CheckGeneration(Request[None]):
-    """Fail unless the server created a snapshot under this barrier."""
+class CheckGeneration(Request[bool]):
+    """Return whether the server created a snapshot under this barrier."""
 
     generation: int
 

@@ -19,7 +19,6 @@ from fidsync.sim.messages import ClientEvictedError, ExecuteBatch, FrozenState, 
 from fidsync.sim.operations import Query, Row
 from fidsync.sim.peers import Peers
 from fidsync.sim.tables import Table
-from fidsync.source.errors import create_rollback_error
 
 # One per operation of a batch. None for a query, or for a modification that has not run.
 Outcomes = list[int | None]
@@ -59,7 +58,7 @@ class Service(abc.ABC):
             messages.CreateSnapshot: self._create_snapshot,
             messages.ListSnapshots: lambda _: list(self.database.snapshots),
             messages.DestroySnapshot: lambda request: self.database.destroy_snapshot(request.name),
-            messages.CheckGeneration: self._check_generation,
+            messages.CheckGeneration: lambda request: self.has_generation(request.generation),
             messages.DrainServer: lambda _: self.peers.report_state(MemberState.DRAINING),
             messages.CheckEmpty: lambda _: self._wait_until_empty(),
             messages.RetireServer: self._retire_server,
@@ -183,10 +182,6 @@ class Service(abc.ABC):
         """Return whether this disk has had a snapshot under the barrier `generation`."""
         ranges = self._generation_ranges.rows.items()
         return any(first <= generation <= last for last, first in reversed(ranges))
-
-    def _check_generation(self, request: messages.CheckGeneration) -> None:
-        if not self.has_generation(request.generation):
-            raise create_rollback_error(f"data directory {self.database.directory}")
 
     async def _thaw(self, request: messages.Thaw) -> float | None:
         """Make the cut durable only after the thaw, so that clients do not wait for the disk."""

@@ -6,7 +6,7 @@ reports a failure as an absent file or an empty result.
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
 import msgspec
@@ -46,6 +46,8 @@ class Barrier(_BarrierScope, frozen=True):
 class UnloggedChanges(msgspec.Struct, frozen=True):
     fids: BitMap64 | None  # None if unknown, which forces a full comparison.
     cursor: bytes
+    # They were restored to a state before the cursor's snapshot, and `fids` omits their changes.
+    rolled_back_servers: list[str] = []
 
 
 class StateStore(Protocol):
@@ -121,13 +123,24 @@ class Snapshot(Protocol):
         the other FIDs do not depend on it. No server is called while all are available.
         """
 
+    def select_stored_fids(self, fids: BitMap64, server_names: Collection[str]) -> BitMap64:
+        """Return at least those of `fids` that have their inode or an object on these servers.
+
+        An absent FID belongs to the shard that has, or had, its sequence.
+        """
+
+    def select_stored_ranges(
+        self, ranges: pl.DataFrame, server_names: Collection[str]
+    ) -> pl.DataFrame:
+        """Return at least those parts of the `RANGE_SCHEMA` rows that are on these servers."""
+
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         """Map the old or new FID of each partly migrated directory in `fids` to its new FID.
 
         An absent FID maps to 0 if it could be the old FID of a directory.
         """
 
-    def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
+    def list_changed_inodes(self, cursor: bytes, *omitted_shards: str) -> BitMap64 | None:
         """Return at least the inodes that are new, or have other entries or attributes.
 
         `cursor` is that of `Source.list_unlogged_changes` for an earlier snapshot. The result does

@@ -3,6 +3,7 @@
 import logging
 import math
 import statistics
+import sys
 import time
 import uuid
 from collections import deque
@@ -18,7 +19,7 @@ from fidsync.repository.format.position import Cut
 from fidsync.sender.backlog.segments import require_consumer
 from fidsync.sender.backlog.summaries import SummaryStore
 from fidsync.sender.coordinator.rollback import record_cut
-from fidsync.source.errors import BarrierError, ConsumerMissingError
+from fidsync.source.errors import BarrierError, ConsumerMissingError, create_rollback_error
 from fidsync.source.interface import Barrier, Consumer, Shard, Source
 
 logger = logging.getLogger(__name__)
@@ -72,6 +73,7 @@ class CutResult(NamedTuple):
     cut: Cut
     cleared_indexes: list[int]
     unlogged_fids: BitMap64 | None  # Changed without a record since the previous cut, if known.
+    rolled_back_servers: frozenset[str] = frozenset()
 
 
 class SourceController:
@@ -100,7 +102,9 @@ class SourceController:
         self._slots = [*(other for other in self._slots if other != slot), slot]
         return f"{self._snapshot_prefix}{uuid.uuid4().hex[-16:]}_{slot}"
 
-    def take_cut(self, snapshot_name: str, previous: Cut | None) -> CutResult:
+    def take_cut(
+        self, snapshot_name: str, previous: Cut | None, accepts_rollback: bool = False
+    ) -> CutResult:
         self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
 
         previous = previous.align_shards(self.shard_names) if previous else None
@@ -131,10 +135,18 @@ class SourceController:
             raise BarrierError("a metadata server restarted during a cut")
         if registration_ids != [point.consumer.registration_id for point in recheck_marks]:
             raise ConsumerMissingError(f"consumer {self._consumer!r} was deregistered during a cut")
-        cut_counts = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
+        marks = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
         unlogged = self._source.list_unlogged_changes(
             previous.unlogged_cursor if previous else None, snapshot_name
         )
+        rolled_back = frozenset(unlogged.rolled_back_servers).union(
+            name for name, mark in zip(self.shard_names, marks, strict=True) if mark.is_rolled_back
+        )
+        if rolled_back and not accepts_rollback:
+            raise create_rollback_error(", ".join(sorted(rolled_back)))
+        for shard in self._source.shards:
+            if shard.name in rolled_back:  # Its flags can describe the records that it lost.
+                SummaryStore(shard, self._consumer).delete_summaries(sys.maxsize)
         unlogged_fids = unlogged.fids
         if previous and unlogged_fids is not None:
             # A server that has stopped cannot say which open files it has received writes for.
@@ -154,13 +166,15 @@ class SourceController:
             indexes=indexes,
             recheck_indexes=[point.recheck_index for point in recheck_marks],
             registration_ids=registration_ids,
-            cut_counts=dict(enumerate(cut_counts)),
+            cut_counts=dict(enumerate(mark.cut_count for mark in marks)),
             boot_ids=[log.boot_id for log in logs],
             unavailable_servers=unavailable_servers,
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
         )
-        return CutResult(cut, [point.consumer.position for point in recheck_marks], unlogged_fids)
+        return CutResult(
+            cut, [point.consumer.position for point in recheck_marks], unlogged_fids, rolled_back
+        )
 
     def clear_logs(self, published: Cut, end_indexes: dict[str, int]) -> None:
         """Clear the records up to `end_indexes`, and what else a published cut makes obsolete."""

@@ -147,7 +147,7 @@ class Coordinator:
         previous_cut = state.position.cut if state.position else None
         plan = create_plan(
             state,
-            self.controller.take_cut(snapshot_name, previous_cut),
+            self.controller.take_cut(snapshot_name, previous_cut, state.accepts_rollback),
             self._state.read_controls(),
             self._config,
             self._source.get_identity(),

@@ -9,6 +9,7 @@ from fidsync.receiver.messages import ReplicationState
 from fidsync.repository.format.position import Plan
 from fidsync.sender.coordinator.changes import UnknownChangesError
 from fidsync.sender.coordinator.cut import CutResult
+from fidsync.sender.coordinator.rollback import create_rollback
 from fidsync.sender.state import Controls, Publication, RecordLoss, summarize_walk
 
 
@@ -44,6 +45,7 @@ def create_plan(
     """`earlier_error` is that of an earlier plan that had the same base."""
     base, consumer = state.position, config.replication.consumer
     last_point_id = max(state.last_point_id, controls.abandoned_point_id or 0)
+    rolled_back_shards = [n for n in result.cut.shard_names if n in result.rolled_back_servers]
     needs_walk, lacks_records, loss = False, False, ""
     if base is None:
         needs_walk, loss = True, "initial sync"
@@ -53,6 +55,8 @@ def create_plan(
         needs_walk, loss = True, "the source has lost track of writes that leave no record"
     elif earlier_error:
         needs_walk, loss = isinstance(earlier_error, UnknownChangesError), str(earlier_error)
+    elif rolled_back_shards:
+        loss = f"{', '.join(rolled_back_shards)} was rolled back"
     elif result.cut.shard_names != base.cut.shard_names:
         # A new shard logs nothing until the consumer registers, and a retired one's log is gone.
         lacks_records = True
@@ -65,7 +69,12 @@ def create_plan(
         base.cut.align_indexes(result.cut.shard_names) if base else result.cleared_indexes
     )
     if loss or lacks_records:
-        start_indexes = list(map(max, start_indexes, result.cleared_indexes))
+        start_indexes = [
+            cleared_index if name in rolled_back_shards else max(index, cleared_index)
+            for name, index, cleared_index in zip(
+                result.cut.shard_names, start_indexes, result.cleared_indexes, strict=True
+            )
+        ]
     accepted_ids = base.resync_request_ids if base else []
     return Plan(
         source_identity=source_identity,
@@ -77,6 +86,8 @@ def create_plan(
         starts_full_walk=needs_walk,
         lists_changed_inodes=bool(loss or lacks_records) and not needs_walk,
         walk_reason=loss,
+        rollback=create_rollback(base, result.cut, result.rolled_back_servers, last_point_id + 1),
+        is_adopting=state.is_adopting,
         unlogged_fids=result.unlogged_fids or BitMap64(),
         excluded_fids=controls.excluded_fids,
         resync_requests={

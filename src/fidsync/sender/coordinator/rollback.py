@@ -1,26 +1,52 @@
 """Detects a shard that was restored from an older copy.
 
-Such a shard reuses indexes, FIDs and data versions, so neither records nor a comparison can bring
-the backup up to date; only a new epoch can. Its index soon passes the published one again, so each
-shard also keeps a count of cuts, which advances only while this check passes.
+Such a shard reuses indexes and FIDs, so its records cannot bring the backup up to date. Its index
+soon passes the published one again, so each shard also keeps a count of cuts.
 """
 
-from fidsync.repository.format.position import Cut
+from collections.abc import Set
+from typing import NamedTuple
+
+from fidsync.repository.format.position import Cut, ResumePosition
+from fidsync.repository.format.rollback import Rollback
 from fidsync.sender.state import CasRegister
-from fidsync.source.errors import create_rollback_error
 from fidsync.source.interface import Shard
 
 
+class CutMark(NamedTuple):
+    cut_count: int
+    is_rolled_back: bool  # To a state before the previous cut.
+
+
 def record_cut(
-    consumer: str, previous: Cut | None, indexes: list[int], shard_index: int, shard: Shard
-) -> int:
-    """Return the shard's new count. Call after the snapshot, so that no older copy has it."""
+    consumer: str, previous: Cut | None, indexes: list[int], position: int, shard: Shard
+) -> CutMark:
+    """Advance the shard's count. Call after the snapshot, so that no older copy has that count."""
     counter = CasRegister(shard.state_store, f"{consumer}/cuts/", int)
-    cut_count, _ = counter.read_version()
-    if previous:
-        if has_lost_records := indexes[shard_index] < previous.indexes[shard_index]:
-            counter.delete_value()  # The state store may not have been rolled back with the log.
-        if has_lost_records or cut_count < previous.cut_counts.get(shard_index, 0):
-            raise create_rollback_error(f"shard {shard_index}")
-    counter.swap_value(cut_count, indexes[shard_index])  # It fails only if the count has advanced.
-    return cut_count + 1
+    cut_count, old_value = counter.read_version()
+    value = 0
+    # The index and the count recover, so the negated time of the lost cut preserves the finding.
+    if previous and (
+        old_value == ~previous.time_ns
+        or indexes[position] < previous.indexes[position]
+        or cut_count < previous.cut_counts.get(position, 0)
+    ):
+        value = ~previous.time_ns
+    counter.swap_value(cut_count, value)  # It fails only if the count has advanced.
+    return CutMark(cut_count + 1, is_rolled_back=value < 0)
+
+
+def create_rollback(
+    base: ResumePosition | None, cut: Cut, server_names: Set[str], point_id: int
+) -> Rollback | None:
+    """An unfinished comparison starts again, together with the new one."""
+    if not server_names:
+        return None
+    names = set(server_names)
+    if base and base.rollback:
+        names.update(base.rollback.rollback.server_names)
+    return Rollback(
+        point_id=point_id,
+        metadata_servers=sorted(names.intersection(cut.shard_names)),
+        storage_servers=sorted(names.difference(cut.shard_names)),
+    )

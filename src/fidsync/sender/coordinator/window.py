@@ -5,6 +5,7 @@ from typing import NamedTuple
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.receiver.messages import (
     ListWindowRanges,
     Publish,
@@ -17,6 +18,7 @@ from fidsync.repository.format.position import Plan, ResumePosition, Walk
 from fidsync.repository.format.tables import PENDING, PendingReason
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.changes import Changes, find_changes
+from fidsync.sender.coordinator.comparison import add_comparison, advance_comparison
 from fidsync.sender.coordinator.data import copy_data
 from fidsync.sender.coordinator.moves import find_excluded_pending, find_moved_subtrees
 from fidsync.sender.coordinator.pending import create_inode_rows
@@ -41,6 +43,7 @@ def replicate_window(
     plan, base = steps.plan, state.position
     snapshot = source.open_snapshot(plan.cut.snapshot_name, plan.cut.unavailable_servers)
     changes = find_changes(steps, state, snapshot, budget)
+    changes, rollback = add_comparison(steps, state, snapshot, budget, changes)
     walk, metadata = _copy_metadata(steps, state, snapshot, changes, budget)
     page = None
     if state.pending_file_count > state.job_file_count:
@@ -50,12 +53,14 @@ def replicate_window(
     data = copy_data(steps, snapshot, metadata, budget, page)
 
     inodes = metadata.inodes
+    rollback = advance_comparison(rollback, changes, walk, inodes)
+    unlisted_fids = walk.missing_fids | BitMap64([ROOT_FID] if rollback else [])
     reasons = {
         PendingReason.UNREADABLE: inodes.unreadable_fids,
         PendingReason.UNAVAILABLE: inodes.unread_fids,
-        PendingReason.UNLISTED: walk.missing_fids,
+        PendingReason.UNLISTED: unlisted_fids,
     }
-    unread_fids = inodes.unread_fids | walk.missing_fids
+    unread_fids = inodes.unread_fids | unlisted_fids
     marked_fids = (unread_fids ^ (base.unread_fids if base else BitMap64())) | inodes.obsolete_fids
     marked_fids |= changes.rebuild.unverified_fids
     output = TaskOutput(steps.window, steps.executor.put_object)
@@ -83,6 +88,7 @@ def replicate_window(
         inclusion=changes.included.inclusion,
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
+        rollback=rollback,
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
     )
     return WindowResult(

@@ -71,6 +71,8 @@ def choose_actions(
     )
     # The data of these is partly stored, or belongs to the backfill job.
     needs_ranges = is_in_bitmap(pending_fids | (task.damaged_fids - task.created_fids))
+    if task.window.is_adopting:  # Chunk tasks compare these with the adopted point.
+        needs_ranges |= is_in_bitmap(new_fids - task.created_fids)
     action = (
         pl.when(~has_other_data & is_equal & ~is_in_bitmap(found_directories))
         .then(int(Action.SKIP))

@@ -26,14 +26,12 @@ from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
-from fidsync.sender.tasks.digests import MIN_INDEXED_FILE_BYTES, read_fingerprints
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
-from fidsync.sender.tasks.spans import select_large_changes
+from fidsync.sender.tasks.originals import find_originals
 
 # Below these, sending the data costs less than asking whether the backup has it.
 _MIN_COMPARED_PREFIX_BYTES = 512  # Of an append, which has probably left them unchanged.
 _MIN_COMPARED_BYTES = 16 << 10
-_MIN_SHARED_BYTES = 64 << 10
 
 
 class _StoredRange(NamedTuple):
@@ -54,7 +52,7 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     chunks = all_chunks.filter(~is_in_bitmap(unavailable_fids))
     lookup = context.start_call(
         lambda: _hash_stored_ranges(
-            context, chunks, task.predecessors | _find_originals(context, chunks)
+            context, chunks, task.predecessors | find_originals(context, chunks)
         )
     )
     unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
@@ -94,15 +92,6 @@ def _read_chunks(
 ) -> tuple[pl.DataFrame, memoryview]:
     chunks = chunks.filter(is_in_bitmap(fids))
     return chunks, context.read_data(chunks) if fids else memoryview(b"")
-
-
-def _find_originals(context: TaskContext, chunks: pl.DataFrame) -> dict[int, Predecessor]:
-    chunks = chunks.filter(pl.col("file_size") >= MIN_INDEXED_FILE_BYTES)
-    if not (fids := select_large_changes(chunks, _MIN_SHARED_BYTES)):
-        return {}
-    files = chunks.filter(is_in_bitmap(fids)).select("fid", size="file_size").unique()
-    files = files.join(read_fingerprints(context, files["fid"].sort()), on="fid")
-    return context.backup.call(messages.FindOriginals(context.window.plan_id, encode_frame(files)))
 
 
 def _hash_stored_ranges(

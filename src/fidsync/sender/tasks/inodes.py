@@ -24,6 +24,7 @@ from fidsync.sender.tasks.actions import (
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
 from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
+from fidsync.sender.tasks.rollback import mark_suspects, restrict_spans
 from fidsync.sender.tasks.spans import list_spans, subtract_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
@@ -73,7 +74,8 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
     reply = context.backup.call(LookupInodes(task.window.plan_id, lookup_fids, optional_fids))
-    base = decode_frame(reply.rows)
+    suspects = mark_suspects(context, task, inodes, decode_frame(reply.rows), reply.pending_fids)
+    task, base = suspects.task, suspects.base
     new_fids = task.created_fids | (lookup_fids - to_bitmap(base["fid"]))
     directories |= select_fids(base, IS_DIRECTORY)
     found_directories = BitMap64()
@@ -95,7 +97,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     files, spans = changed.filter(copies_ranges), []
     if len(files):
         files, file_spans = _inspect_files(context, task, files, reply.pending_fids)
-        spans.append(file_spans)
+        spans.append(restrict_spans(context, suspects, file_spans))
     others = changed.filter(~copies_ranges).with_columns(
         tail_hash=pl.when(keeps_data).then("tail_hash_base"), fingerprint="fingerprint_base"
     )

@@ -200,8 +200,11 @@ class LustreSource:
         next_cursor = self._changes.create_cursor(
             snapshot_name, cursor, barrier.targets, barrier.unavailable_servers
         )
-        fids = self._changes.list_storage_changes(cursor, next_cursor) if cursor else BitMap64()
-        return UnloggedChanges(fids, next_cursor)
+        if not cursor:
+            return UnloggedChanges(BitMap64(), next_cursor)
+        rolled_back_targets = self._changes.list_rolled_back_targets(cursor, barrier.targets)
+        fids = self._changes.list_storage_changes(cursor, next_cursor, *rolled_back_targets)
+        return UnloggedChanges(fids, next_cursor, rolled_back_targets)
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:
         self._changes.release_cursors(cursor)

@@ -62,13 +62,34 @@ class ChangeTracker:
             lambda target: messages.DestroyBookmarks(target, self._consumer, name),
         )
 
-    def list_storage_changes(self, start_cursor: bytes, end_cursor: bytes) -> BitMap64 | None:
+    def list_rolled_back_targets(self, start_cursor: bytes, targets: Collection[str]) -> list[str]:
+        """Return those that lack their bookmark, unless a deregistration removed it from all."""
+        start = _decode_cursor(start_cursor)
+        metadata_targets = set(start.metadata_targets or [messages.ROOT_TARGET]).intersection(
+            targets
+        )
+        base_names = dict.fromkeys(metadata_targets, start.snapshot_name)
+        base_names |= {target: name for target in targets if (name := start.get_base_name(target))}
+        replies = self._router.call_targets(
+            base_names, lambda target: messages.ListBookmarks(target, self._consumer)
+        )
+        pairs = zip(base_names, replies, strict=True)
+        lacking = {target for target, names in pairs if base_names[target] not in names}
+        return [] if metadata_targets <= lacking else sorted(lacking)
+
+    def list_storage_changes(
+        self, start_cursor: bytes, end_cursor: bytes, *omitted_targets: str
+    ) -> BitMap64 | None:
         start, end = _decode_cursor(start_cursor), _decode_cursor(end_cursor)
-        base_names = {target: start.get_base_name(target) for target in end.storage_targets}
+        targets = (target for target in end.storage_targets if target not in omitted_targets)
+        base_names = {target: start.get_base_name(target) for target in targets}
         return self._list_changes(base_names, end.snapshot_name)
 
-    def list_metadata_changes(self, start_cursor: bytes, snapshot_name: str) -> BitMap64 | None:
-        start, targets = _decode_cursor(start_cursor), self._router.metadata_targets
+    def list_metadata_changes(
+        self, start_cursor: bytes, snapshot_name: str, *omitted_targets: str
+    ) -> BitMap64 | None:
+        start = _decode_cursor(start_cursor)
+        targets = [name for name in self._router.metadata_targets if name not in omitted_targets]
         known_targets = start.metadata_targets or targets
         base_names = {t: start.snapshot_name if t in known_targets else None for t in targets}
         return self._list_changes(base_names, snapshot_name)

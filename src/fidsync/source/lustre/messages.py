@@ -222,6 +222,15 @@ class CreateBookmark(Request[None]):
     snapshot_name: SnapshotName
 
 
+class ListSequenceRanges(Request[list[tuple[int, int, int]]]):
+    """Returns the start, the exclusive end and the MDT index of each range of FID sequences."""
+
+
+class ListBookmarks(Request[list[str]]):
+    target: Target
+    consumer: ConsumerName
+
+
 class DestroyBookmarks(Request[None]):
     """Destroys the bookmarks older than that of `snapshot_name`, or all if it is None."""
 

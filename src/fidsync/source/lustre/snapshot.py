@@ -1,6 +1,6 @@
 """The snapshot interface on Lustre. A read mounts whatever is not mounted."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import Future, wait
 from functools import partial
 from itertools import chain, islice
@@ -9,7 +9,8 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
-from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.fid import pack_fid, slice_fids, union_bitmaps
+from fidsync.changelog.shards import format_shard_name
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
@@ -64,12 +65,31 @@ class LustreSnapshot:
         create_request = partial(messages.SelectFilesOnTargets, targets=self._omitted_targets)
         return union_bitmaps(self._read_batches(create_request, fids))
 
+    def select_stored_fids(self, fids: BitMap64, server_names: Collection[str]) -> BitMap64:
+        parts: list[BitMap64] = []
+        if storage_targets := [name for name in server_names if name.startswith("OST")]:
+            create_request = partial(messages.SelectFilesOnTargets, targets=storage_targets)
+            parts += self._read_batches(create_request, fids)
+        if fids and len(storage_targets) < len(server_names):
+            ranges = self._router.call_target(messages.ROOT_TARGET, messages.ListSequenceRanges())
+            parts += (
+                slice_fids(fids, pack_fid(start, 0), pack_fid(end, 0) - 1)
+                for start, end, shard_index in ranges
+                if format_shard_name(shard_index) in server_names
+            )
+        return union_bitmaps(parts)
+
+    def select_stored_ranges(
+        self, ranges: pl.DataFrame, server_names: Collection[str]
+    ) -> pl.DataFrame:
+        return ranges  # A file is read whole if it has any object there.
+
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         replies = self._read_batches(messages.ResolveMigrations, fids)
         return {old: new for reply in replies for old, new in reply.items()}
 
-    def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
-        return self._changes.list_metadata_changes(cursor, self._name)
+    def list_changed_inodes(self, cursor: bytes, *omitted_shards: str) -> BitMap64 | None:
+        return self._changes.list_metadata_changes(cursor, self._name, *omitted_shards)
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         rows = list(chain.from_iterable(self._read_batches(messages.ListExtents, fids)))

@@ -153,7 +153,6 @@ class SimulatorSource:
         return union_bitmaps(map(BitMap64.deserialize, fids))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
-        """A server that is rolled back would change data without a trace, so that is an error."""
         barrier = self._snapshot_barriers[snapshot_name]
         previous = self._servers.decode_cursor(cursor, snapshot_name) if cursor else Cursor(0, {})
         omitted = {name: previous.get_generation(name) for name in barrier.unavailable_servers}
@@ -169,13 +168,21 @@ class SimulatorSource:
             self._servers.clients[index]: previous.get_generation(self._servers.names[index])
             for index in self._servers.shard_indexes
         }
-        self._servers.execute_calls(
-            (server, messages.CheckGeneration(generation))
-            for server, generation in (generations | storage_generations).items()
-            if generation
+        generations = {
+            key: value for key, value in (generations | storage_generations).items() if value
+        }
+        replies = self._servers.execute_calls(
+            (server, messages.CheckGeneration(value)) for server, value in generations.items()
         )
-        fids = self._servers.list_changed_fids(snapshot_name, storage_generations)
-        return UnloggedChanges(fids, next_cursor)
+        rolled_back = set(generations) - set(itertools.compress(generations, replies))
+        fids = self._servers.list_changed_fids(
+            snapshot_name,
+            {key: value for key, value in storage_generations.items() if key not in rolled_back},
+        )
+        names = self._servers.storage_names | {
+            self._servers.clients[shard.index]: shard.name for shard in self.shards
+        }
+        return UnloggedChanges(fids, next_cursor, sorted(names[server] for server in rolled_back))
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:
         pass

@@ -1,7 +1,7 @@
 """Reads a snapshot of the simulated file system into columns."""
 
 import stat
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -15,7 +15,9 @@ from fidsync.changelog.columns import (
     has_file_type,
     to_bitmap,
 )
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.fid import ROOT_FID, slice_fids, union_bitmaps
+from fidsync.changelog.ranges import split_ranges
+from fidsync.changelog.shards import format_shard_name
 from fidsync.encoding import Buffer
 from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
@@ -91,12 +93,34 @@ class SimulatorSnapshot:
         down_names = self._omitted_names.union(self._servers.list_down_names())
         if not down_names:
             return BitMap64()
-        values = _select_regular_files(np.frombuffer(fids.to_array(), np.int64))
-        is_down = self._placement.match_servers(values, down_names)
-        uncertain_fids = values[is_down.any(axis=1) & ~is_down[:, 0]]
+        return to_bitmap(self.list_links(self.select_stored_fids(fids, down_names))["fid"])
+
+    def select_stored_fids(self, fids: BitMap64, server_names: Collection[str]) -> BitMap64:
+        values = np.frombuffer(fids.to_array(), np.int64)
+        shard_indexes = [
+            i for i in self._placement.shard_indexes if format_shard_name(i) in server_names
+        ]
+        files = _select_regular_files(values)
+        is_stored = self._placement.match_servers(files, server_names)
+        # Only its home server knows whether a file has further stripes.
+        down_names = self._omitted_names.union(self._servers.list_down_names())
+        is_home_down = self._placement.match_servers(files, down_names)[:, 0]
+        is_stored[:, 0] |= is_home_down & is_stored.any(axis=1)
+        uncertain_fids = files[is_stored.any(axis=1) & ~is_stored[:, 0]]
         objects = self._read_objects(uncertain_fids, np.zeros_like(uncertain_fids))
-        affected_fids = np.append(values[is_down[:, 0]], objects["fid"][objects["is_striped"] == 1])
-        return to_bitmap(self.list_links(to_bitmap(pl.Series(affected_fids)))["fid"])
+        files = np.append(files[is_stored[:, 0]], objects["fid"][objects["is_striped"] == 1])
+        bounds = (map(layout.get_shard_start_fid, (index, index + 1)) for index in shard_indexes)
+        inode_fids = union_bitmaps(slice_fids(fids, start, end - 1) for start, end in bounds)
+        return inode_fids | to_bitmap(pl.Series(files))
+
+    def select_stored_ranges(
+        self, ranges: pl.DataFrame, server_names: Collection[str]
+    ) -> pl.DataFrame:
+        parts = split_ranges(ranges, STRIPE_BYTES)
+        fids, offsets = _to_arrays(parts["fid", "offset"])
+        server_ids = [key for key, name in self._servers.names.items() if name in server_names]
+        stripe_servers = self._placement.find_servers(fids, offsets // STRIPE_BYTES)
+        return parts.filter(np.isin(stripe_servers, server_ids))
 
     def _list_entries(
         self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64
@@ -117,11 +141,12 @@ class SimulatorSnapshot:
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         return {}  # The simulator never migrates a directory.
 
-    def list_changed_inodes(self, cursor: bytes) -> BitMap64 | None:
+    def list_changed_inodes(self, cursor: bytes, *omitted_shards: str) -> BitMap64 | None:
         previous = self._servers.decode_cursor(cursor, self._name)
         generations = {
             self._placement.get_client(index): previous.get_generation(self._servers.names[index])
             for index in self._placement.shard_indexes
+            if format_shard_name(index) not in omitted_shards
         }
         return self._servers.list_changed_fids(self._name, generations)
 

@@ -15,6 +15,7 @@ from fidsync.source.lustre.agent.node import Node, run_tool
 from fidsync.source.lustre.agent.pools import PoolGuard
 from fidsync.source.lustre.agent.queues import QueueService
 from fidsync.source.lustre.agent.reader import SnapshotReader
+from fidsync.source.lustre.agent.sequences import list_sequence_ranges
 from fidsync.source.lustre.agent.setup import list_node_problems
 from fidsync.source.lustre.agent.snapshots import SnapshotService
 from fidsync.source.lustre.agent.state import StateService
@@ -42,6 +43,7 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.PingTarget: functools.partial(_ping_target, node),
         messages.GetIdentity: functools.partial(_get_identity, node),
         messages.ListSetupProblems: functools.partial(list_node_problems, node),
+        messages.ListSequenceRanges: lambda _: list_sequence_ranges(node),
         messages.ListRegisteredTargets: management.list_targets,
         messages.Freeze: management.freeze,
         messages.Thaw: management.thaw,
@@ -67,6 +69,7 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.DestroySnapshot: snapshots.destroy_snapshot,
         messages.ListChangedInodes: snapshots.list_changed_inodes,
         messages.CreateBookmark: snapshots.create_bookmark,
+        messages.ListBookmarks: snapshots.list_bookmarks,
         messages.DestroyBookmarks: snapshots.destroy_bookmarks,
         messages.ReadRecords: client.read_records,
         messages.ClearRecords: client.clear_records,

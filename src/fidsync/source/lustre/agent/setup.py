@@ -10,6 +10,7 @@ from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.metadata import REQUIRED_MASK, read_changelog_users
 from fidsync.source.lustre.agent.node import Node, find_parameters, read_parameter, run_tool
+from fidsync.source.lustre.agent.sequences import list_sequence_ranges
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SetupProblem
 
 _ZFS_MODULE_DIRECTORY = Path("/sys/module/zfs")
@@ -59,8 +60,7 @@ def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[S
             "a sender then registers the user with the required mask",
         )
     if target == ROOT_TARGET:
-        ranges = read_parameter(f"fld/srv-{device_name}/fldb")
-        starts = [int(start, 16) for start in re.findall(r"\[(0x\w+)-.*:mdt", ranges)]
+        starts = [start for start, _, _ in list_sequence_ranges(node)]
         if max(starts) + (1 << 30) > llapi.MAX_INVERTIBLE_SEQUENCE:
             yield SetupProblem(
                 f"an MDT allocates FID sequences from {max(starts):#x}, and the limit is 2^40",

@@ -86,6 +86,9 @@ class SnapshotService:
             if request.snapshot_name not in _list_names(prefix):
                 raise
 
+    def list_bookmarks(self, request: messages.ListBookmarks) -> list[str]:
+        return _list_names(self._get_bookmark_prefix(request.target, request.consumer))
+
     def destroy_bookmarks(self, request: messages.DestroyBookmarks) -> None:
         prefix = self._get_bookmark_prefix(request.target, request.consumer)
         names = _list_names(prefix)
