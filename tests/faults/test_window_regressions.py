@@ -163,3 +163,21 @@ def test_loss_of_the_row_that_records_an_exclusion(simulation):
     simulation.client.execute_operation("rename", get_path("file.tmp"), get_path("file"))
     simulation.finish_replication()
     assert not simulation.find_violations()
+
+
+def test_loss_of_the_row_of_a_file_that_remains_excluded(simulation):
+    simulation.change_path_rules({"exclude": ["*.tmp"]})
+    simulation.client.create_directory(get_path("a"))
+    simulation.finish_replication()
+    simulation.client.execute_operation("create", get_path("a/file"))
+    simulation.client.execute_operation("write", length=100, value=1)
+    simulation.run_cycle()
+    # The file is compared because it is open, and only its `data_version` changes.
+    simulation.client.execute_operation("rename", get_path("a"), get_path("a.tmp"))
+    manifest = simulation.run_cycle()
+    simulation.client.execute_operation("close")
+    for run in simulation.open_repository().catalog.list_runs(manifest):
+        if run.table == "inodes" and run.min_point_id == manifest.last_point_id:
+            simulation.damager.destroy_object(run.object_key, has_idle_files=False)
+    simulation.finish_replication()
+    assert not simulation.find_violations()

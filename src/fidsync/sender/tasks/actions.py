@@ -65,6 +65,8 @@ def choose_actions(
     has_base = pl.col("fid_base").is_not_null()
     has_other_data = IS_FILE & (
         is_in_bitmap(task.unverified_fids)
+        # The stored row can have a `data_version` that the lookup has hidden.
+        | (_IS_EXCLUDED & is_in_bitmap(task.damaged_fids))
         | pl.when(has_base)
         .then(pl.col("data_version").ne_missing(pl.col("data_version_base")))
         .otherwise(is_in_bitmap(task.written_fids | new_fids))
