@@ -10,6 +10,8 @@ import pytest
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.tables import BLOCK_BYTES
+from tests.recovery.test_mirror import update_mirror
+from tests.support.trees import assert_trees_equal
 
 
 def copy_to_new_epoch(old):
@@ -106,3 +108,41 @@ def test_files_deleted_before_and_during_a_failback_are_restored(model, run_comm
     run_command("restore", "--deleted-since=1969-12-31T00:00Z", tmp_path / "output")
     restored = {path.name: path.read_text() for path in (tmp_path / "output").iterdir()}
     assert restored == {name: name for name in ("before", "during", "after")}
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("MIRROR_SEED_COUNT", 1))))
+@pytest.mark.parametrize("subtree", ["", "run"])
+def test_mirror_keeps_the_equal_files(model, tmp_path, crash_after, seed, subtree):
+    destination = tmp_path / "mirror"
+    model.random.seed(seed)
+    model.mutate_randomly(150)
+    model.add_sample_tree()
+    for name in (b"fifo", b"null"):  # The mutations would give them xattrs.
+        model.entries.pop((ROOT_FID, name), None)
+    model.publish()
+    update_mirror(model, destination, subtree.encode())
+    kept_path = destination / os.path.relpath("run/read-only/data", subtree or ".")
+    status = kept_path.stat()
+    (kept_path.parent.parent / "tool").write_bytes(b"modified in the mirror")
+    (kept_path.parent.parent / "unexpected").touch()
+
+    model = copy_to_new_epoch(model)
+    run_fid = model.entries.pop(model.get_key("run"))
+    kept_fids = set(model.list_paths(run_fid).values())
+    kept_entries = {key: fid for key, fid in model.entries.items() if key[0] in kept_fids}
+    model.entries = dict(sorted(model.entries.items() - kept_entries.items()))
+    model.mutate_randomly(30)
+    model.entries |= kept_entries | {model.get_key("run"): run_fid}
+    model["run/output"].mode ^= 0o100
+    model.publish()
+    for _ in range(3):
+        with crash_after(model.random.randrange(40)):
+            update_mirror(model, destination, subtree.encode())
+    update_mirror(model, destination, subtree.encode())
+    assert kept_path.stat().st_ctime_ns == status.st_ctime_ns
+    assert_trees_equal(destination, model.describe_tree(subtree))
+
+    model.rename("run/read-only", "run/renamed")
+    model.publish()
+    update_mirror(model, destination, subtree.encode())
+    assert_trees_equal(destination, model.describe_tree(subtree))
