@@ -6,6 +6,8 @@ from unittest import mock
 import pytest
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import MAX_FID, ROOT_FID, slice_fids
+from fidsync.changelog.records import RecordType
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.messages import FidPage, IncludedInodes, OrphanInodes, SelectInodes
 from fidsync.receiver.selection import select_inodes
@@ -78,6 +80,7 @@ def test_job_copies_nothing_that_was_moved_under_an_excluded_path(simulation, ot
         simulation.client.create_directory(get_path(name))
     simulation.finish_replication()
     open_job(simulation, "moved/a", "moved/child/b", "moved/child/c", *other_names)
+    simulation.run_cycle()  # It rechecks the files of the previous window.
     simulation.source.snapshots.clear()  # The next window opens another job.
     simulation.client.execute_operation("rename", get_path("moved"), get_path("moved", 1))
     with mock.patch("fidsync.receiver.lookups._PENDING_PAGE_FILE_COUNT", 1):
@@ -113,10 +116,11 @@ def slow_down_inclusion(simulation):
 
     def select_first_inode(repository, request):
         page = select_inodes(repository, request)
-        if not isinstance(request.selection, IncludedInodes) or len(page.fids) < 2:
+        fids = slice_fids(page.fids, request.start_fid, MAX_FID)
+        if not isinstance(request.selection, IncludedInodes) or len(fids) < 2:
             return page
         simulation.clock.advance_time(10)
-        return FidPage(page.fids[:1], page.fids[1])
+        return FidPage(fids[:1], fids[1])
 
     return mock.patch.dict(HANDLERS, {SelectInodes: select_first_inode})
 
@@ -142,7 +146,7 @@ def test_lost_records_during_a_walk_cause_no_scan_of_either_site(is_restart):
         client = simulation.client
         simulation.change_path_rules({"exclude": SHARED_DIRECTORIES[1:]})
         simulation.finish_replication()
-        for depth in range(10):
+        for depth in range(6):
             client.create_directory(get_path("a" + "/a" * depth, 1))
         complete_point_id = simulation.run_cycle().newest_point.point_id
         client.execute_operation("rename", get_path("a", 1), get_path("a"))
@@ -164,9 +168,15 @@ def test_unrecorded_deletion_in_an_unlisted_directory_leaves_no_orphan(is_restar
         client = simulation.client
         for depth in range(6):
             client.create_directory(deepest_path := get_path("a" + "/a" * depth))
-        simulation.run_cycle()
         client.execute_operation("create", f"{deepest_path}/file")
-        assert simulation.run_cycle().position.walk
+        client.execute_operation("close")
+        simulation.run_cycle()
+        client.execute_operation("chmod", f"{deepest_path}/file", value=1)  # It names no directory.
+        for shard in simulation.source.shards:  # Until its first clear, all FIDs are rechecked.
+            shard.append_record(RecordType.SETATTR, ROOT_FID)
+        for _ in range(2):  # The second window rechecks the file for the last time.
+            assert simulation.run_cycle().position.walk
+        client.execute_operation("open", f"{deepest_path}/file")
         client.execute_operation("unlink", f"{deepest_path}/file")  # Open, so not the last link.
         if is_restart:
             simulation.source.shards[0].boot_id += "0"

@@ -85,8 +85,10 @@ def find_changes(
     walk = add_subtrees(walk, BitMap64(), included.fids)
     fids = (dirty.fids | compared_fids) - (dirty.created & dirty.removed)
     # In these cases the backup can lack the data of a file that a record merely names.
-    if not base or is_active(walk) or base.exclude_patterns or unread_fids or state.damage:
+    if not base or is_active(walk) or unread_fids or state.damage:
         compared_fids = fids
+    elif base.exclude_patterns:
+        compared_fids |= fids - dirty.directories - dirty.removed
 
     template = InodeTask(
         window=steps.window,
