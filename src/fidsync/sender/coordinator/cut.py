@@ -87,7 +87,7 @@ class SourceController:
         self._settings = settings
         self._consumer = settings.consumer
         self._snapshot_prefix = f"{settings.consumer}-"
-        self._barrier_durations = deque([0.0], maxlen=9)
+        self._barrier_durations: deque[float] = deque(maxlen=9)
         self._max_barrier_seconds = 0.0  # Includes failed barriers.
         self._budget = FreezeBudget(settings.max_frozen_fraction)
         self._slots = list(range(_SLOT_COUNT))  # The least recently used is first.
@@ -240,7 +240,11 @@ class SourceController:
         if frozen_seconds is None:
             raise BarrierError(f"barrier did not hold; its timeout was {timeout_seconds:.1f} s")
         self._barrier_durations.append(frozen_seconds)
-        self.cut_interval_seconds = compute_cut_interval(self._barrier_durations, settings)
+        # A single barrier may be an outlier, which a second value lets the median clip.
+        durations = (
+            self._barrier_durations if len(self._barrier_durations) > 1 else [0, frozen_seconds]
+        )
+        self.cut_interval_seconds = compute_cut_interval(durations, settings)
         self.next_cut_time = max(start_time + self.cut_interval_seconds, self._budget.due_time)
         return barrier
 
