@@ -1,15 +1,20 @@
 """Runs the command blocks of docs/runbook.md, as written, against local clusters."""
 
+import contextlib
 import os
+import random
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
+from msgspec.structs import astuple
 
+from fidsync.cluster.topology import find_free_addresses
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
@@ -17,6 +22,7 @@ from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.support.cli import build_command, start_fidsync
+from tests.support.failback import check_failback, route_through_link
 from tests.support.trees import (
     assert_restored_tree_equal,
     assert_trees_equal,
@@ -31,8 +37,13 @@ requires_mounts = pytest.mark.skipif(
 )
 
 
-class Runbook:
+DATA_BYTES = 8_000_000  # Incompressible.
+MAX_OVERHEAD_BYTES = 300_000  # Mostly TLS handshakes.
+
+
+class Runbook(contextlib.ExitStack):
     def __init__(self, directory):
+        super().__init__()
         self.variables = {"WORK": directory}
         self.used_sections = set()
         self._directory = directory
@@ -52,29 +63,37 @@ class Runbook:
         # A background mount would keep a pipe open.
         output_path = self._directory / f"{section} {len(blocks)}.log"
         with output_path.open("w") as output:
-            exit_code = subprocess.call(
+            process = subprocess.Popen(
                 ["bash", "-euc", script],
                 env=os.environ | self.variables | variables,
                 stdout=output,
                 stderr=output,
+                process_group=0,
             )
-        assert exit_code == expected_exit_code, output_path.read_text()
+        if "&\n" in script:
+            self.callback(terminate_group, process.pid)
+        assert process.wait() == expected_exit_code, output_path.read_text()
         return output_path
+
+
+def terminate_group(group_id):
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(group_id, signal.SIGTERM)
 
 
 @pytest.fixture
 def runbook(tmp_path):
-    runbook = Runbook(tmp_path)
-    yield runbook
-    for mountpoint in filter(os.path.ismount, tmp_path.iterdir()):
-        subprocess.run(["umount", "--lazy", mountpoint], check=True)
+    with Runbook(tmp_path) as runbook:
+        yield runbook
+        for mountpoint in filter(os.path.ismount, tmp_path.iterdir()):
+            subprocess.run(["umount", "--lazy", mountpoint], check=True)
     assert not any(runbook.remaining_blocks[section] for section in runbook.used_sections)
 
 
-def create_results(cluster):
+def create_results(cluster, data=b"temperature" * 200_000):
     with SimulatorClient(cluster.config) as client:
         client.mkdir("/results")
-        client.write_file("/results/run1.nc", b"temperature" * 200_000)
+        client.write_file("/results/run1.nc", data)
         client.write_file("/results/run2.nc", b"pressure")
         client.write_file("/results/notes", b"notes")
         client.link("/results/notes", "/notes")
@@ -169,45 +188,91 @@ def test_corrupt_newest_manifest(create_cluster, runbook, tmp_path):
     assert_backup_equals(cluster, read_source_tree(cluster.config), tmp_path / "restored")
 
 
+def count_stored_bytes(cluster):
+    """Packs of deleted points stay for longer than a test runs."""
+    return sum(
+        path.stat().st_size for path in Path(cluster.config.repository).glob("data/*/*.pack")
+    )
+
+
+def run_failback(runbook, cluster, live):
+    """Return the bytes of the failback, and those that replication then sent and stored."""
+    mountpoint = runbook.variables["MOUNT"] = live.with_name(f"mount-of-{live.name}")
+    mountpoint.mkdir()
+    runbook.enter_context(start_fidsync("sim", "mount", "-c", cluster.config_path, mountpoint))
+    wait_until(mountpoint.is_mount)
+    address = next(find_free_addresses(set()))
+    output_path = runbook.run_next_block("Failback", WRITER=address)
+    wait_until(lambda: "Listening" in output_path.read_text())
+
+    link, config_path, address = route_through_link(cluster, address)
+    sent_bytes, stored_bytes = (
+        cluster.get_link_counters().bytes_to_backup,
+        count_stored_bytes(cluster),
+    )
+    for _ in range(2):
+        with (live / "archive/run1.nc").open("ab") as file:
+            file.write(b"7 bytes")
+        runbook.run_next_block("Failback", CONFIG=config_path, WRITER=address, LIVE=live)
+    runbook.run_next_block("Failback")
+    byte_counts = (
+        sum(astuple(link.get_counters())),
+        cluster.get_link_counters().bytes_to_backup - sent_bytes,
+        count_stored_bytes(cluster) - stored_bytes,
+    )
+    print("Bytes copied, replicated and stored:", byte_counts)
+    return byte_counts
+
+
 @requires_mounts
-def test_drill_loss_of_the_primary_and_failback(cluster, create_cluster, runbook, tmp_path):
+def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_path):
+    standby, live = tmp_path / "standby", tmp_path / "live"
+    cluster = create_cluster(storage_nodes=1)
     runbook.select_cluster(cluster)
-    create_results(cluster)
+    runbook.variables |= {"STANDBY": standby, "XDG_STATE_HOME": tmp_path}
+    create_results(cluster, random.Random(1).randbytes(DATA_BYTES) + b"compressible" * 500_000)
+    runbook.run_next_block("Standby mirror")
 
     output_path = runbook.run_next_block("Drill")
     assert_trees_equal(tmp_path / "drill", read_source_tree(cluster.config))
     modify_results(tmp_path / "drill")
-    cluster.run("sim", "load", "--rate", 300, "--duration", 2, "--jobs", 10)
-    last_point_id = request_sync(cluster.config, 120)
-    runbook.run_next_block("Drill", HOLD=re.search(r"overlay-\w+", output_path.read_text())[0])
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/log", b"written during the drill")
+        last_point_id = request_sync(cluster.config, 120)
+        primary_tree = read_source_tree(cluster.config)
+        runbook.run_next_block("Drill", HOLD=re.search(r"overlay-\w+", output_path.read_text())[0])
+        cluster.kill_node("sender0")
+        client.write_file("/log", b"never replicated")
+    unreplicated_files = [(b"log", read_source_tree(cluster.config)[b"log"])]
+    for name in ("mds0", "mds1", "oss0"):
+        cluster.kill_node(name)
 
-    primary_tree = read_source_tree(cluster.config)
-    destroy_primary(cluster)
+    wait_until((standby / "results").exists)
     runbook.run_next_block("Loss of the primary")
-    assert_trees_equal(tmp_path / "live", primary_tree)
-    modify_results(tmp_path / "live")
-    live_tree = read_tree(tmp_path / "live")
+    assert_trees_equal(standby, primary_tree)
+    modify_results(standby)
+    cluster.start_nodes()
+    failback_blocks = list(runbook.remaining_blocks["Failback"])
+    assert max(run_failback(runbook, cluster, standby)) < MAX_OVERHEAD_BYTES
+    check_failback(cluster.config, read_tree(standby), unreplicated_files)
+    cluster.run("mirror", "--once", standby)
+    assert_trees_equal(standby, read_source_tree(cluster.config))
 
-    def replace_primary():
-        replacement = create_cluster(shards=3, repository=cluster.config.repository)
-        runbook.select_cluster(replacement)
-        return replacement
+    # The primary is lost again, this time with its disks.
+    destroy_primary(cluster)
+    runbook.run_next_block("Failover without a mirror")
+    assert_trees_equal(live, standby)
+    second = create_cluster(shards=1, storage_nodes=1, repository=cluster.config.repository)
+    runbook.select_cluster(second)
+    runbook.remaining_blocks["Failback"] = failback_blocks
+    copied_bytes, *byte_counts = run_failback(runbook, second, live)
+    assert copied_bytes > DATA_BYTES
+    assert max(copied_bytes - DATA_BYTES, *byte_counts) < MAX_OVERHEAD_BYTES
+    assert_trees_equal(read_source_tree(second.config), live)
 
-    second = replace_primary()
-    runbook.run_next_block("Failback")
-    assert_trees_equal(read_source_tree(second.config), live_tree)
-
-    # The replacement is lost too, and the next one is filled through a mount, as Lustre is.
-    destroy_primary(second)
-    second.run("promote", "--yes")
-    third, mountpoint = replace_primary(), tmp_path / "new-mount"
-    mountpoint.mkdir()
-    with start_fidsync("sim", "mount", "-c", third.config_path, mountpoint):
-        wait_until(mountpoint.is_mount)
-        runbook.run_next_block("Failback", NEW_MOUNT=mountpoint)
-    assert_trees_equal(read_source_tree(third.config), live_tree)
-
-    third.run("sim", "load", "--rate", 300, "--duration", 2, "--jobs", 10)
-    runbook.run_next_block("Failback")
-    assert_backup_equals(third, read_source_tree(third.config), tmp_path / "new-epoch")
-    assert_backup_equals(third, primary_tree, tmp_path / "old-epoch", last_point_id)
+    Repository.open(second.config.repository).promote_backup()
+    (live / "log").write_bytes(b"copied by rsync")
+    runbook.run_next_block("A source filled by other means", LIVE=live)
+    request_sync(second.config, 120)
+    assert_backup_equals(second, read_tree(live), tmp_path / "new-epoch")
+    assert_backup_equals(second, primary_tree, tmp_path / "old-epoch", last_point_id)

@@ -1,11 +1,20 @@
 """Checks the result of a failback. Trees are those of `tests.support.trees`."""
 
+import contextlib
 import json
 import os
 import re
+import socket
 import stat
+import subprocess
 
+import msgspec
+
+from fidsync.cluster.link import LinkEmulator, LinkSettings
+from fidsync.cluster.topology import find_free_addresses
+from fidsync.config import read_settings
 from fidsync.sim.client import SimulatorClient
+from tests.support.cli import start_fidsync
 from tests.support.trees import assert_trees_equal, read_source_tree
 
 UNREPLICATED_PATTERN = re.compile(rb"fidsync-unreplicated-\d+(?:/files/(.*?)(?:\.~\d+~)?$)?", re.S)
@@ -38,3 +47,33 @@ def check_failback(config, live_tree, unreplicated_files):
 
 def _describe_files(files):
     return {(path, fields["content"], fields["size"], fields["mode"]) for path, fields in files}
+
+
+def route_through_link(cluster, writer_address):
+    """Put the source and the writer behind a new link, as the backup site sees them.
+
+    Return the link emulator, and the configuration file and the writer's address that use it.
+    """
+    emulator, settings = LinkEmulator(LinkSettings()), read_settings(cluster.config_path)
+    writer = {"address": writer_address}
+    for node in [
+        writer,
+        *settings["source"]["metadata_servers"],
+        *settings["source"]["storage_servers"],
+    ]:
+        listener = socket.create_server(("127.0.0.1", 0))
+        emulator.add_route(listener, node["address"])
+        node["address"] = f"127.0.0.1:{listener.getsockname()[1]}"
+    config_path = cluster.config_path.with_name("backup-site.toml")
+    config_path.write_bytes(msgspec.toml.encode(settings))
+    return emulator, config_path, writer["address"]
+
+
+@contextlib.contextmanager
+def start_writer(cluster, *arguments, address=None):
+    """Yield the address of a running `failback-writer`, and its process."""
+    address = address or next(find_free_addresses(set()))
+    arguments = "failback-writer", "-c", cluster.config_path, "--listen", address, *arguments
+    with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline().startswith("Listening")
+        yield address, process

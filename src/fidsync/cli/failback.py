@@ -34,6 +34,7 @@ from fidsync.recovery.failback.selection import check_entry_count, open_local_tr
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.writer import WriterClient, WriterConnection
 from fidsync.recovery.mirror import get_default_index_path
+from fidsync.recovery.shared_mirror import resume_mirror
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum
@@ -100,19 +101,21 @@ def run_command(
     with ExitStack() as stack:
         source = stack.enter_context(closing(open_source(config)))
         identity, manifest = source.get_identity(), stack.enter_context(repository.pin_manifest())
+        if directory:
+            mirror_index_path = mirror_index_path or get_default_index_path(directory)
+        index_path = _get_index_path(index_directory, manifest, identity)
         if not needs_failback(manifest, identity):
             print_warning("the failback to this source is already complete; nothing was copied")
+            _release_indexes(index_path, mirror_index_path)
             _print_result(manifest, identity, report, as_json)
             return
         hold_last_points(repository, manifest)  # `promote` may have been interrupted.
         failback = Failback(repository, manifest, source, config.replication)
-        index_path = _get_index_path(index_directory, manifest, identity)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
             failback.check_filled(repository.open_view(manifest, None))
         else:
-            if directory:
-                mirror_index_path = mirror_index_path or get_default_index_path(directory)
+            if directory and mirror_index_path:
                 tree = stack.enter_context(
                     open_local_tree(repository, manifest, directory, mirror_index_path)
                 )
@@ -128,7 +131,7 @@ def run_command(
             point_id = tree.base.point.point_id
         if not is_pre_copy:
             manifest = failback.resume_replication(point_id)
-            index_path.unlink(missing_ok=True)
+            _release_indexes(index_path, mirror_index_path)
     _print_result(manifest, identity, report, as_json)
 
 
@@ -157,6 +160,13 @@ def _run_pass(
                 "repeat the command"
             )
     return report
+
+
+def _release_indexes(index_path: Path, mirror_index_path: Path | None) -> None:
+    """Let a copied mirror follow the backup again. The index shows that this step is unfinished."""
+    if index_path.exists() and mirror_index_path and mirror_index_path.exists():
+        resume_mirror(mirror_index_path)
+    index_path.unlink(missing_ok=True)
 
 
 def _get_index_path(directory: Path | None, manifest: Manifest, identity: str) -> Path:

@@ -9,6 +9,11 @@ from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
 from fidsync.recovery.failback.promotion import promote_backup
+from fidsync.cli.output import print_warning
+from fidsync.cli.recovery_options import WorkersOption, show_progress
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.mirror import get_default_index_path, read_mirror_state
+from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time
 
 _FIELD_NAMES = ("point_id", "cut_time", "hold_label")
@@ -22,6 +27,18 @@ MirrorIndexOption = Annotated[
 def run_command(
     config_path: OptionalConfigOption = None,
     url: RepositoryOption = None,
+    mirror_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--mirror",
+            metavar="DIR",
+            exists=True,
+            file_okay=False,
+            help="Stop this mirror, apply the last point to it, and release it to jobs.",
+        ),
+    ] = None,
+    index_path: MirrorIndexOption = None,
+    worker_count: WorkersOption = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask to confirm.")] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -31,6 +48,12 @@ def run_command(
     repository. A drill does not need this command.
     """
     repository = open_repository(config_path, url)
+    if mirror_path:
+        index_path = index_path or get_default_index_path(mirror_path)
+        if read_mirror_state(index_path).repository_id != repository.read_manifest().repository_id:
+            raise ConfigurationError(f"--mirror {mirror_path} follows another repository")
+    elif index_path:
+        raise ConfigurationError("--mirror-index requires --mirror")
     manifest = repository.read_manifest()
     point = manifest.newest_point or repository.catalog.find_point(manifest, manifest.last_point_id)
     if not is_confirmed and not manifest.promoted:
@@ -51,6 +74,13 @@ def run_command(
         for name, value in zip(_FIELD_NAMES, (point.point_id, cut_time, label), strict=True):
             result[prefix + name] = value
         lines.append(f"Its last {kind}, {point.point_id} from {cut_time}, is held as {label}.")
+    result["mirror_point_id"] = None
+    if mirror_path and index_path:
+        with show_progress() as report_progress:
+            result["mirror_point_id"] = point_id = release_mirror(
+                repository, mirror_path, index_path, worker_count, print_warning, report_progress
+            )
+        lines.append(f"Jobs can use {mirror_path}, which has point {point_id}.")
     if as_json:
         print_json(result)
     else:

@@ -8,19 +8,19 @@ import os
 import random
 import stat
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from pyroaring import BitMap64
 
-from fidsync.cluster.topology import find_free_addresses
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.tree import read_all_files
 from fidsync.source.factory import open_source
 from tests.faults.tree_workload import modify_tree
-from tests.support.cli import start_fidsync
-from tests.support.failback import UNREPLICATED_PATTERN, check_failback
+from tests.support.cli import run_fidsync, start_fidsync
+from tests.support.failback import UNREPLICATED_PATTERN, check_failback, start_writer
 from tests.support.trees import assert_trees_equal, read_source_tree, read_tree
 from tests.support.waiting import wait_until
 
@@ -66,9 +66,13 @@ def run_scenario(procedure):
         procedure.run_with_kills(*command, "--no-copy")
     else:
         command += [] if kind == "point" else ["--from", live, "--allow-smaller"]
-        if generator.random() < 0.5:
-            command += ["--writer", start_writer(procedure, target, target_mount)]
         operation_count = 0 if kind == "point" else 10
+        modify_tree(live, generator, 3 * operation_count)
+        if generator.random() < 0.5:
+            writer = procedure.enter_context(RestartedWriter(target, target_mount))
+            command += ["--writer", writer.address]
+            for _ in range(generator.randint(0, 3)):
+                writer.kill_during_pass(procedure, command)
         run_passes(procedure, target, command, live, operation_count, unreplicated_files)
 
     request_sync(target.config, 120)
@@ -89,7 +93,6 @@ def run_scenario(procedure):
 
 def run_passes(procedure, target, command, live, operation_count, unreplicated_files):
     generator = procedure.random
-    modify_tree(live, generator, 3 * operation_count)
     for _ in range(generator.randint(1, 2)):
         with ThreadPoolExecutor() as executor:
             jobs_generator = random.Random(generator.random())
@@ -156,9 +159,24 @@ def start_mount(procedure, mountpoint, *arguments):
     wait_until(mountpoint.is_mount)
 
 
-def start_writer(procedure, cluster, mountpoint):
-    address = next(find_free_addresses(set()))
-    arguments = "failback-writer", "-c", cluster.config_path, "--listen", address, mountpoint
-    process = procedure.enter_context(start_fidsync(*arguments, stdout=subprocess.PIPE))
-    assert process.stdout.readline().startswith("Listening")
-    return address
+class RestartedWriter(contextlib.ExitStack):
+    def __init__(self, cluster, mountpoint):
+        super().__init__()
+        self._arguments = cluster, mountpoint
+        self.address, self._process = self.enter_context(start_writer(*self._arguments))
+
+    def kill_during_pass(self, procedure, command):
+        """Kill the writer at a random time after the pass has begun to write, and restart it."""
+        delay_seconds = procedure.random.expovariate(2)
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(run_fidsync, *command, "--pre-copy", expected_exit_code=None)
+            wait_until(
+                lambda: future.done() or ".fidsync-failback-1" in os.listdir(self._arguments[1]),
+                120,
+            )
+            time.sleep(delay_seconds)
+            self._process.kill()
+        if future.result().returncode:
+            procedure.kills.append(("failback-writer", "a random time"))
+        self.close()
+        _, self._process = self.enter_context(start_writer(*self._arguments, address=self.address))

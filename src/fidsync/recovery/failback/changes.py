@@ -113,9 +113,11 @@ class MirrorChanges(DirectoryChanges):
         self._scanned_keys: dict[bytes, bytes] = {}  # By the path of each changed directory.
 
     def find_changes(self) -> ScanResult:
-        self._index.connection.execute(
-            "CREATE INDEX IF NOT EXISTS signatures_by_inode ON signatures (inode_number)"
-        )
+        self._index.connection.executescript("""
+            CREATE TEMP TABLE inodes (inode_number INTEGER PRIMARY KEY, fid INTEGER);
+            REPLACE INTO inodes SELECT inode_number, fid FROM signatures
+                WHERE inode_number IS NOT NULL ORDER BY inode_number, fid;
+        """)
         return self._summarize_listings(self._compare_listings())
 
     def list_changed_names(self, path: bytes) -> set[bytes] | None:
@@ -127,7 +129,7 @@ class MirrorChanges(DirectoryChanges):
 
     def identify_inode(self, parent_base_fid: int, path: bytes, status: os.stat_result) -> Identity:
         query = (
-            "SELECT coalesce((SELECT max(fid) FROM signatures WHERE inode_number = ?), "
+            "SELECT coalesce((SELECT fid FROM temp.inodes WHERE inode_number = ?), "
             "(SELECT fid FROM unchanged WHERE parent_fid = ? AND name = ?), 0)"
         )
         parameters = status.st_ino, parent_base_fid, os.path.basename(path)

@@ -23,8 +23,8 @@ def hold_last_points(repository: Repository, manifest: Manifest) -> list[tuple[P
 
 
 def get_promotion_number(manifest: Manifest) -> int:
-    """Return a number that no earlier promotion had."""
-    return manifest.failback_count + 1
+    """Return the number of the last promotion. The first has 1."""
+    return manifest.failback_count + manifest.promoted
 
 
 def needs_failback(manifest: Manifest, source_identity: str) -> bool:
