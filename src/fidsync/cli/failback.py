@@ -121,6 +121,8 @@ def run_command(
                 )
             else:
                 tree = open_point_tree(repository, manifest, point_id)
+            if identity != manifest.source_identity and (fids := tree.base.point.excluded_fids):
+                print_warning(f"excluded files are empty and have mode 000 (count: {len(fids):,})")
             connection: WriterConnection = (
                 Client(writer_address, config.primary_tls)
                 if writer_address

@@ -6,12 +6,16 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line
-from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
-from fidsync.recovery.failback.promotion import promote_backup
-from fidsync.cli.output import print_warning
-from fidsync.cli.recovery_options import WorkersOption, show_progress
+from fidsync.cli.output import print_json, print_line, print_warning
+from fidsync.cli.recovery_options import (
+    OptionalConfigOption,
+    RepositoryOption,
+    WorkersOption,
+    open_repository,
+    show_progress,
+)
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.failback.promotion import promote_backup
 from fidsync.recovery.mirror import get_default_index_path, read_mirror_state
 from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time

@@ -36,8 +36,6 @@ from fidsync.recovery.tree import Inode
 from fidsync.source.operations import Link, Rename, SetAttributes
 from fidsync.text import escape_text
 
-_MAX_BATCH_DIRECTORY_COUNT = 500
-
 
 class _Directory(NamedTuple):
     """A directory of the source that has its final name."""
@@ -93,7 +91,8 @@ class NamespacePass:
         stack = [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
         total_count = point.entry_count if self._state.changed_fids is None else None
         visited_count, modified_fids = 0, BitMap64(fid for fid, _ in self._state.moved_links)
-        while directories := stack[-_MAX_BATCH_DIRECTORY_COUNT:]:
+        directory_count = 1
+        while directories := stack[-directory_count:]:
             del stack[-len(directories) :]
             entries = self._list_entries(directories)
             for start in range(0, len(entries), BATCH_INODE_COUNT):
@@ -101,6 +100,9 @@ class NamespacePass:
                 batch = entries[start : start + BATCH_INODE_COUNT]
                 stack += self._copy_entries(batch, modified_fids)
             visited_count += len(entries)
+            # The entries of a batch are in memory, and nearby directories have similar sizes.
+            fitting_count = 1 + len(directories) * BATCH_INODE_COUNT // (1 + len(entries))
+            directory_count = min(fitting_count, 4 * directory_count, BATCH_INODE_COUNT)
             self._writer.execute_operations(
                 SetAttributes(fid, convert_inode(node.inode))
                 for fid, _, node, old, _ in directories

@@ -170,7 +170,7 @@ class Failback:
         them in a window do not, and need no records, which the backlog cap may have cleared.
         """
         manifest, position = self._manifest, self._manifest.position
-        if not position or position.walk or manifest.damage:
+        if not position or manifest.damage or (position.walk and position.walk.start_point_id):
             return None
         cursor = position.cut.unlogged_cursor
         unlogged = self._source.list_unlogged_changes(cursor, snapshot_name)
