@@ -21,7 +21,7 @@ from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
-from fidsync.source.operations import Write
+from fidsync.source.operations import Rename, Write
 from fidsync.source.simulator.writer import SimulatorExecutor
 from tests.support.failback import check_failback
 from tests.support.trees import (
@@ -132,19 +132,32 @@ def test_an_interrupted_copy_continues(empty_cluster, tree, intercept_batches):
 def test_a_file_that_a_client_modifies_during_a_pass_is_kept(
     empty_cluster, tmp_path, intercept_batches
 ):
-    (live := tmp_path / "live").mkdir()
-    (live / "log").write_bytes(b"first line")
+    def interrupt_after_rename(batch):
+        if isinstance(batch[0], Rename):
+            raise FidsyncError("interrupted")
+
+    live = tmp_path / "live"
+    (live / "run").mkdir(parents=True)
+    (live / "run/log").write_bytes(b"first line")
     run_failback(empty_cluster, "--from", live, "--pre-copy")
-    (live / "log").write_bytes(b"backup site")
+    (live / "run/log").write_bytes(b"backup site")
     with (
         SimulatorClient(empty_cluster.config) as client,
-        intercept_batches(lambda _: client.write_file("/log", b"primary site")),
+        intercept_batches(lambda _: client.write_file("/run/log", b"primary site")),
         pytest.raises(FidsyncError, match="another client has modified it"),
     ):
         run_failback(empty_cluster, "--from", live)
-    fields = read_source_tree(empty_cluster.config)[b"log"]
+    fields = read_source_tree(empty_cluster.config)[b"run/log"]
+
+    shutil.rmtree(live / "run")
+    (live / "other").touch()
+    with (
+        intercept_batches(interrupt_after_rename),
+        pytest.raises(FidsyncError, match="interrupted"),
+    ):
+        run_failback(empty_cluster, "--from", live)
     run_failback(empty_cluster, "--from", live)
-    check_failback(empty_cluster.config, read_tree(live), [(b"log", fields)])
+    check_failback(empty_cluster.config, read_tree(live), [(b"run/log", fields)])
 
 
 @given(*[st.lists(st.sampled_from([b"\0" * 5, b"\0", b"ab", b"c"])).map(b"".join)] * 2)

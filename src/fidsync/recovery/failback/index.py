@@ -29,6 +29,8 @@ CREATE INDEX IF NOT EXISTS copies_by_key ON copies (key);
 CREATE TABLE IF NOT EXISTS creations (
     parent_fid INTEGER, name BLOB, key BLOB, size INTEGER, mtime_ns INTEGER
 );
+-- The paths that the entries of the staging directory had.
+CREATE TABLE IF NOT EXISTS staged (name BLOB PRIMARY KEY, path BLOB) WITHOUT ROWID;
 -- The lines of the list of unreplicated changes.
 CREATE TABLE IF NOT EXISTS differences (line BLOB UNIQUE, is_written INTEGER DEFAULT FALSE);
 COMMIT;
@@ -93,6 +95,14 @@ class CopyIndex:
             connection.executemany("REPLACE INTO copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)", copies)
             connection.execute("DELETE FROM creations WHERE TRUE")
             connection.executemany("INSERT INTO creations VALUES (?, ?, ?, ?, ?)", creations)
+
+    def commit_staged_paths(self, paths: dict[bytes, bytes]) -> None:
+        with self._connection as connection:
+            connection.executemany("INSERT INTO staged VALUES (?, ?)", paths.items())
+
+    def get_staged_path(self, name: bytes) -> bytes | None:
+        row = self._connection.execute("SELECT path FROM staged WHERE name = ?", [name]).fetchone()
+        return row[0] if row else None
 
     def commit_differences(self, lines: Iterable[bytes]) -> None:
         with self._connection as connection:

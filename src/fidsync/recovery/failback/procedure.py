@@ -92,7 +92,7 @@ class Failback:
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
             unreplicated = UnreplicatedDirectory(name, state, index, writer)
-            staging = StagingDirectory(staging_name, self._source, writer)
+            staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
             namespace = NamespacePass(tree, state, index, writer, staging, unreplicated)
             namespace.copy_tree(report_progress)

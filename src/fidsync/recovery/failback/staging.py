@@ -7,7 +7,7 @@ import stat
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.failback.index import FailbackError
+from fidsync.recovery.failback.index import CopyIndex, FailbackError
 from fidsync.recovery.failback.source_state import BATCH_INODE_COUNT, SourceState
 from fidsync.recovery.failback.unreplicated import (
     SourceEntry,
@@ -22,9 +22,10 @@ _Entry = tuple[int, bytes, int, bytes]  # Parent FID, name, FID, and the path be
 
 
 class StagingDirectory:
-    def __init__(self, name: bytes, source: Source, writer: WriterClient) -> None:
+    def __init__(self, name: bytes, source: Source, index: CopyIndex, writer: WriterClient) -> None:
         """Create the directory, which also proves that `writer` modifies `source`."""
         self.name = name
+        self._index = index
         self._writer = writer
         self._entries: list[_Entry] = []
         self._directory_names: dict[int, bytes] = {}
@@ -40,13 +41,15 @@ class StagingDirectory:
             )
 
     def add_entries(self, entries: list[SourceEntry]) -> None:
-        renames = []
+        renames, paths = [], {}
         for parent_fid, name, path, inode in entries:
             staged_name = b"%s.%s" % (name[:200], secrets.token_hex(8).encode())
+            paths[staged_name] = path
             renames.append(Rename(parent_fid, name, inode.fid, self._fid, staged_name))
             self._entries.append((self._fid, staged_name, inode.fid, path))
             if stat.S_ISDIR(inode.mode):
                 self._directory_names[inode.fid] = staged_name
+        self._index.commit_staged_paths(paths)
         self._writer.execute_operations(renames)
 
     def find_link(self, directory_fid: int) -> tuple[int, bytes] | None:
@@ -60,7 +63,10 @@ class StagingDirectory:
 
         The directories among `claimed_fids` have moved out since the snapshot.
         """
-        stack = self._entries + self._list_entries(state, {self._fid: b"/" + self.name})
+        stack = self._entries + [  # The snapshot has the entries of interrupted passes.
+            (self._fid, name, fid, self._index.get_staged_path(name) or path)
+            for _, name, fid, path in self._list_entries(state, {self._fid: b"/" + self.name})
+        ]
         levels = [[Remove(ROOT_FID, self.name, self._fid, None)]]
         while batch := stack[-BATCH_INODE_COUNT:]:
             del stack[-len(batch) :]
