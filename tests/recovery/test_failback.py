@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 from unittest import mock
 
 import pytest
