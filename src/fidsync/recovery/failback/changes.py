@@ -132,7 +132,7 @@ class MirrorChanges(DirectoryChanges):
             "SELECT coalesce((SELECT fid FROM temp.inodes WHERE inode_number = ?), "
             "(SELECT fid FROM unchanged WHERE parent_fid = ? AND name = ?), 0)"
         )
-        parameters = status.st_ino, parent_base_fid, os.path.basename(path)
+        parameters = status.st_ino % 2**63, parent_base_fid, os.path.basename(path)
         [fid] = self._index.connection.execute(query, parameters).fetchone()
         return Identity(self._get_key(status), fid)
 
