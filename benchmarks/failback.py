@@ -59,7 +59,8 @@ def measure_failback(testbed, live, writer_address):
     command = "failback", "-c", config_path, "--from", live, "--writer", address
     result, link_bytes = {}, 0
     modify_primary(testbed.config)
-    for name, job_count, options in [("first", JOB_COUNT, ["--pre-copy"]), ("last", 1, [])]:
+    for name, job_count in [("first", JOB_COUNT), ("second", 1), ("last", 1)]:
+        options = [] if name == "last" else ["--pre-copy"]
         modify_backup_site(live, job_count)
         start_time = time.monotonic()
         run_fidsync_json(*command, "--index-directory", testbed.directory, *options)

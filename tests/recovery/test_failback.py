@@ -5,6 +5,7 @@ import os
 import random
 import re
 import shutil
+import time
 from unittest import mock
 
 import pytest
@@ -15,8 +16,7 @@ from typer.testing import CliRunner
 from fidsync.cli.main import create_app
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.errors import FidsyncError
-from fidsync.recovery.failback import content
-from fidsync.recovery.failback import tree as backup_tree
+from fidsync.recovery.failback import content, local
 from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
@@ -37,7 +37,7 @@ from tests.support.waiting import wait_until
 @pytest.fixture(autouse=True)
 def isolate_index(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    monkeypatch.setattr(backup_tree, "TIMESTAMP_MARGIN_NS", 10**8)
+    monkeypatch.setattr(local, "TIMESTAMP_MARGIN_NS", 10**8)
 
 
 @pytest.fixture
@@ -159,6 +159,25 @@ def test_a_file_that_a_client_modifies_during_a_pass_is_kept(
         run_failback(empty_cluster, "--from", live)
     run_failback(empty_cluster, "--from", live)
     check_failback(empty_cluster.config, read_tree(live), [(b"run/log", fields)])
+
+
+def test_later_passes_visit_only_changed_subtrees(empty_cluster, tmp_path):
+    live = tmp_path / "live"
+    for name in ("idle", "job", "client"):
+        (live / name / "run").mkdir(parents=True)
+        (live / name / "run/output").write_bytes(b"first")
+    time.sleep(local.TIMESTAMP_MARGIN_NS / 1e9)
+    for _ in range(2):
+        run_failback(empty_cluster, "--from", live, "--pre-copy")
+    (live / "job/run/output").write_bytes(b"later")
+    with SimulatorClient(empty_cluster.config) as client:
+        client.unlink("/client/run/output")
+    with mock.patch.object(local, "read_local_inode", wraps=local.read_local_inode) as read_inode:
+        assert run_failback(empty_cluster, "--from", live)["copied_entry_count"] == 2
+    inode_numbers = {call.args[1].st_ino for call in read_inode.call_args_list}
+    assert (live / "job/run").stat().st_ino in inode_numbers
+    assert (live / "idle/run").stat().st_ino not in inode_numbers
+    assert_trees_equal(read_source_tree(empty_cluster.config), live)
 
 
 @given(*[st.lists(st.sampled_from([b"\0" * 5, b"\0", b"ab", b"c"])).map(b"".join)] * 2)

@@ -152,11 +152,11 @@ def _run_pass(
         scan = tree.changes.find_changes() if tree.changes else None
         if scan and not allow_smaller and not isinstance(tree.changes, OverlayChanges):
             check_entry_count(scan.entry_count, tree.base)
-        report = failback.copy_tree(tree, index, writer, report_progress)
+        report, is_complete = failback.copy_tree(tree, index, writer, report_progress)
         report_progress("Checking for further changes", 0, None)
         if is_pre_copy:
             failback.prepare_next_pass(index)
-        elif tree.changes and tree.changes.scan_tree() != scan:
+        elif not is_complete or (tree.changes and tree.changes.scan_tree() != scan):
             raise FailbackError(
                 "the tree changed while it was read; stop the programs that write to it, and "
                 "repeat the command"

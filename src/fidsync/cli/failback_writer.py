@@ -16,6 +16,7 @@ from fidsync.recovery.failback.posix import MountExecutor
 from fidsync.recovery.failback.writer import Writer
 from fidsync.rpc.server import Server, reduce_thread_switch_interval
 from fidsync.sim.client import SimulatorClient
+from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Source
 from fidsync.source.simulator.writer import SimulatorExecutor
@@ -59,4 +60,5 @@ def create_writer(
             "a Lustre file system is written through a client mount; run `fidsync failback-writer "
             "MOUNT` on a client, and pass its address to `fidsync failback --writer`"
         )
-    return Writer(source, SimulatorExecutor(stack.enter_context(SimulatorClient(config))))
+    pool = stack.enter_context(ClientPool(config, DEFAULT_PROCESS_LIMIT))
+    return Writer(source, SimulatorExecutor(stack.enter_context(SimulatorClient(config)), pool))

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from pyroaring import BitMap64
 
+from fidsync.recovery.failback.local import TIMESTAMP_MARGIN_NS
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
@@ -93,19 +94,28 @@ def run_scenario(procedure):
 
 def run_passes(procedure, target, command, live, operation_count, unreplicated_files):
     generator = procedure.random
-    for _ in range(generator.randint(1, 2)):
+    jobs_generator = random.Random(generator.random())
+    for _ in range(generator.randint(0, 4)):
         with ThreadPoolExecutor() as executor:
-            jobs_generator = random.Random(generator.random())
-            future = executor.submit(
-                procedure.run_with_kills, *command, "--pre-copy", max_kill_count=12
-            )
-            while wait([future], 0.5).not_done:
-                modify_tree(live, jobs_generator, operation_count // 10)
+            future = executor.submit(repeat_with_kills, procedure, *command, "--pre-copy")
+            for _ in range(operation_count):
+                if wait([future], jobs_generator.expovariate(2)).not_done:
+                    modify_tree(live, jobs_generator, 1)
         future.result()
+        if generator.random() < 0.5:  # After these passes, the next one skips unchanged subtrees.
+            time.sleep(TIMESTAMP_MARGIN_NS / 1e9)
+            for _ in range(2):
+                run_fidsync(*command, "--pre-copy")
         unreplicated_files += overwrite_source_file(target, generator)
-        modify_tree(live, generator, operation_count)
-    procedure.run_with_kills(*command, max_kill_count=12)
+        modify_tree(live, generator, generator.randint(0, operation_count))
+    repeat_with_kills(procedure, *command)
     check_failback(target.config, read_tree(live), unreplicated_files)
+
+
+def repeat_with_kills(procedure, *command):
+    """A pass has about 100 distinct steps, and writes only in the later ones."""
+    while not procedure.run_attempt(*command, probability=0.03):
+        pass
 
 
 def overwrite_source_file(cluster, generator):

@@ -1,7 +1,9 @@
 """Finds where a tree at the backup site differs from its base: the point that it started from."""
 
 import os
+import secrets
 import stat
+import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,6 +12,7 @@ from fidsync.recovery.destination.index import DestinationIndex, compute_signatu
 from fidsync.recovery.failback.local import (
     Listing,
     get_short_path,
+    is_settled,
     open_directory,
     open_short_path,
     read_xattrs,
@@ -41,10 +44,17 @@ class DirectoryChanges:
     def __init__(self, view: View, scanned_root: int) -> None:
         self.view = view
         self._root = scanned_root
+        self.root_key = f"{type(self).__name__} {os.fstat(scanned_root).st_ino}"
+        self._start_time_ns = time.time_ns()
+        self._digests: dict[bytes, int] = {}
         self._device = os.fstat(scanned_root).st_dev
 
     def find_changes(self) -> ScanResult:
-        return self.scan_tree()
+        return self._summarize_listings(self._compare_listings())
+
+    def get_digest(self, path: bytes) -> int | None:
+        """Return a hash of the changes that `find_changes` saw below a directory."""
+        return self._digests.get(path)
 
     def scan_tree(self) -> ScanResult:
         return self._summarize_listings(scan_directories(self._root))
@@ -57,6 +67,24 @@ class DirectoryChanges:
         # An overlay can keep the inode number of a link that it copied up and then modified.
         key = self._get_key(status) + b":%d" % _has_links(status.st_mode, status.st_nlink)
         return Identity(key, self._lookup_base(parent_base_fid, os.path.basename(path)))
+
+    def _compare_listings(self) -> Iterator[tuple[bytes, Listing]]:
+        for path, listing in scan_directories(self._root):
+            self._add_to_digests(path, listing)
+            yield path, listing
+
+    def _add_to_digests(self, path: bytes, changed_entries: Listing) -> None:
+        """A removal changes the status of its directory, which is an entry of the parent."""
+        digest = 0
+        for name, status in changed_entries.items():
+            is_reliable = is_settled(status, self._start_time_ns)
+            signature = compute_signature(status) if is_reliable else secrets.randbits(64)
+            digest += signature
+            if stat.S_ISDIR(status.st_mode):
+                self._digests[os.path.join(path, name)] = signature
+        while path:
+            self._digests[path] = self._digests.get(path, 0) + digest
+            path = os.path.dirname(path)
 
     def _get_key(self, status: os.stat_result) -> bytes:
         device = 0 if status.st_dev == self._device else status.st_dev  # It can change on reboot.
@@ -118,7 +146,7 @@ class MirrorChanges(DirectoryChanges):
             REPLACE INTO inodes SELECT inode_number, fid FROM signatures
                 WHERE inode_number IS NOT NULL ORDER BY inode_number, fid;
         """)
-        return self._summarize_listings(self._compare_listings())
+        return super().find_changes()
 
     def list_changed_names(self, path: bytes) -> set[bytes] | None:
         with open_directory(self._root, path) as descriptor:
@@ -161,6 +189,7 @@ class MirrorChanges(DirectoryChanges):
                     directories[child_path] = fid, [*keys, key]
             if names:
                 self._add_changed_names(path, keys, names)
+                self._add_to_digests(path, {name: listing[name] for name in names - absent_names})
             yield path, listing
 
     def _add_changed_names(self, path: bytes, keys: list[bytes], names: set[bytes]) -> None:

@@ -71,50 +71,50 @@ def is_same_time(stored_ns: int, requested_ns: int) -> bool:
 
 class CopyIndex:
     def __init__(self, connection: sqlite3.Connection) -> None:
-        self._connection = connection
+        self.connection = connection
 
     def get_copy(self, fid: int) -> Copy | None:
-        row = self._connection.execute("SELECT * FROM copies WHERE fid = ?", [fid]).fetchone()
+        row = self.connection.execute("SELECT * FROM copies WHERE fid = ?", [fid]).fetchone()
         return Copy(*row) if row else None
 
     def find_fids(self, key: bytes) -> list[int]:
         return [
-            r[0] for r in self._connection.execute("SELECT fid FROM copies WHERE key = ?", [key])
+            r[0] for r in self.connection.execute("SELECT fid FROM copies WHERE key = ?", [key])
         ]
 
     def list_unversioned_fids(self) -> BitMap64:
         query = "SELECT fid FROM copies WHERE data_version IS NULL"
-        return BitMap64(fid for (fid,) in self._connection.execute(query))
+        return BitMap64(fid for (fid,) in self.connection.execute(query))
 
     def list_creations(self) -> list[Creation]:
-        return list(map(Creation._make, self._connection.execute("SELECT * FROM creations")))
+        return list(map(Creation._make, self.connection.execute("SELECT * FROM creations")))
 
     def commit_copies(self, copies: Iterable[Copy], creations: Iterable[Creation] = ()) -> None:
         """Add or replace `copies`, and replace all creations."""
-        with self._connection as connection:
+        with self.connection as connection:
             connection.executemany("REPLACE INTO copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)", copies)
             connection.execute("DELETE FROM creations WHERE TRUE")
             connection.executemany("INSERT INTO creations VALUES (?, ?, ?, ?, ?)", creations)
 
     def commit_staged_paths(self, paths: dict[bytes, bytes]) -> None:
-        with self._connection as connection:
+        with self.connection as connection:
             connection.executemany("INSERT INTO staged VALUES (?, ?)", paths.items())
 
     def get_staged_path(self, name: bytes) -> bytes | None:
-        row = self._connection.execute("SELECT path FROM staged WHERE name = ?", [name]).fetchone()
+        row = self.connection.execute("SELECT path FROM staged WHERE name = ?", [name]).fetchone()
         return row[0] if row else None
 
     def commit_differences(self, lines: Iterable[bytes]) -> None:
-        with self._connection as connection:
+        with self.connection as connection:
             statement = "INSERT OR IGNORE INTO differences (line) VALUES (?)"
             connection.executemany(statement, ([line] for line in lines))
 
     def list_differences(self, *, includes_written: bool) -> list[bytes]:
         query = "SELECT line FROM differences WHERE ? OR NOT is_written ORDER BY line"
-        return [line for (line,) in self._connection.execute(query, [includes_written])]
+        return [line for (line,) in self.connection.execute(query, [includes_written])]
 
     def mark_differences_written(self) -> None:
-        with self._connection as connection:
+        with self.connection as connection:
             connection.execute("UPDATE differences SET is_written = TRUE WHERE NOT is_written")
 
 

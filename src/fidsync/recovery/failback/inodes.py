@@ -27,6 +27,7 @@ class Target:
     fid: int = 0  # 0 until it is created.
     needs_update: bool = True
     is_modified: bool = False
+    has_vanished: bool = False
     signature: bytes | None = None  # Of the data that the source has.
 
     @property
@@ -95,7 +96,7 @@ class InodeWriter:
         targets = [target for target in _select_outdated(targets) if not target.is_directory]
         self._writer.execute_operations(self._list_writes([t for t in targets if t.may_lack_data]))
         operations = []
-        for target in filter(lambda target: target.needs_update, targets):
+        for target in filter(lambda target: not target.has_vanished, targets):
             old, new = target.inode, target.node.inode
             target.is_modified |= not (old and has_attributes(old, new))
             target.signature = target.node.signature
@@ -136,7 +137,7 @@ class InodeWriter:
         byte_count = 0
         for target, extents, hashes in zip(targets, files, all_hashes, strict=True):
             if extents is None:  # The next pass finds its new name.
-                target.needs_update = False
+                target.has_vanished = True
                 continue
             if target.size != target.node.inode.size:
                 differing_targets[target.fid] = target

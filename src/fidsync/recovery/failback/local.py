@@ -14,6 +14,8 @@ from fidsync.recovery.tree import Inode
 
 ABSENCE_ERRORS = (FileNotFoundError, NotADirectoryError)
 
+TIMESTAMP_MARGIN_NS = 3 * 10**9  # Lustre stores whole seconds, from the clocks of its clients.
+
 _THREAD_COUNT = 16  # On a parallel file system, each `lstat` waits for a server.
 
 Listing = dict[bytes, os.stat_result]
@@ -55,6 +57,11 @@ def scan_directories(root: int) -> Iterator[tuple[bytes, Listing]]:
                 yield path, listing
                 names = (name for name, status in listing.items() if stat.S_ISDIR(status.st_mode))
                 stack += (os.path.join(path, name) for name in names)
+
+
+def is_settled(status: os.stat_result, read_time_ns: int) -> bool:
+    """Return whether any modification after `read_time_ns` alters the change time."""
+    return status.st_ctime_ns < read_time_ns - TIMESTAMP_MARGIN_NS
 
 
 def read_local_inode(path: bytes, status: os.stat_result) -> Inode:

@@ -13,6 +13,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.patterns import Matcher, compile_patterns
+from fidsync.recovery.failback.changes import get_base_identity
+from fidsync.recovery.failback.checkpoint import Checkpoint
 from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError
 from fidsync.recovery.failback.inodes import InodeWriter, Target, convert_inode
 from fidsync.recovery.failback.source_state import (
@@ -45,6 +47,7 @@ class _Directory(NamedTuple):
     node: Node
     inode: Inode | None  # None if the snapshot lacks it.
     matcher: Matcher
+    ancestor_fids: tuple[int, ...] = ()
 
 
 class _Entry(NamedTuple):
@@ -66,12 +69,17 @@ class NamespacePass:
         tree: BackupTree,
         state: SourceState,
         index: CopyIndex,
+        checkpoint: Checkpoint,
         writer: WriterClient,
         staging: StagingDirectory,
         unreplicated: UnreplicatedDirectory,
     ) -> None:
         self.written_entry_count = 0
+        # The directories above what a job has removed or renamed before the pass could read it.
+        self.incomplete_fids = BitMap64()
         self._tree = tree
+        self._checkpoint = checkpoint
+        self._skips_subtrees = checkpoint.has_subtrees()
         self._state = state
         self._index = index
         self._writer = writer
@@ -80,9 +88,6 @@ class NamespacePass:
         self._unreplicated = unreplicated
         self._claimed_fids = BitMap64([ROOT_FID])
         self._renamed_fids = BitMap64()  # Directories that have left their name in the snapshot.
-        self._changed_entries = group_entries([state.changed_links])
-        for fid, entries in state.changed_entries.items():
-            self._changed_entries[fid] |= entries
 
     def copy_tree(self, report_progress: ReportProgress) -> None:
         root, point = self._tree.read_root(), self._tree.base.point
@@ -105,27 +110,40 @@ class NamespacePass:
             directory_count = min(fitting_count, 4 * directory_count, BATCH_INODE_COUNT)
             self._writer.execute_operations(
                 SetAttributes(fid, convert_inode(node.inode))
-                for fid, _, node, old, _ in directories
+                for fid, _, node, old, *_ in directories
                 if fid != ROOT_FID
                 and (not old or fid in modified_fids or not has_attributes(old, node.inode))
             )
         self._staging.remove_tree(self._state, self._claimed_fids, self._unreplicated)
         self._unreplicated.write_list()
         self._writer.execute_operations([SetAttributes(ROOT_FID, convert_inode(root.inode))])
+        self._checkpoint.commit_subtrees([ROOT_FID, *self.incomplete_fids])
 
     def _list_entries(self, directories: list[_Directory]) -> list[_Entry]:
         """Return the names of `directories` that may differ between the two sides."""
-        selections = [
-            NameSelection(node, set(self._changed_entries.get(fid, ())))
-            if inode and self._state.changed_fids is not None and fid == node.identity.base_fid
-            else NameSelection(node, None)
-            for fid, _, node, inode, _ in directories
+        checkpoint, tree = self._checkpoint, self._tree
+        directories = [
+            d for d in directories if checkpoint.visit_subtree(d.fid, tree.get_digest(d.node))
         ]
-        all_children = self._tree.read_children(selections)
-        listings = self._list_source_entries(directories, all_children)
+        changed_names = {
+            fid: checkpoint.list_names(fid)
+            for fid, _, node, inode, *_ in directories
+            if inode and self._state.changed_fids is not None and fid == node.identity.base_fid
+        }
+        all_children = tree.read_children(
+            NameSelection(node, set(changed_names[fid]) if fid in changed_names else None)
+            for fid, _, node, *_ in directories
+        )
+        pairs = []
+        for directory, children in zip(directories, all_children, strict=True):
+            if children:
+                pairs.append((directory, children))
+            else:
+                self.incomplete_fids.update([directory.fid, *directory.ancestor_fids])
+        listings = self._list_source_entries(pairs, changed_names)
         reserved_names = {self._staging.name, self._unreplicated.name}
         entries = []
-        for directory, children in zip(directories, all_children, strict=True):
+        for directory, children in pairs:
             listing = listings[directory.fid]
             for name in sorted(children.nodes.keys() | listing.keys()):
                 node = children.nodes.get(name)
@@ -139,19 +157,21 @@ class NamespacePass:
         return entries
 
     def _list_source_entries(
-        self, directories: list[_Directory], all_children: list[Children]
+        self,
+        pairs: list[tuple[_Directory, Children]],
+        changed_names: dict[int, dict[bytes, int | None]],
     ) -> Listings:
         """A name that has not changed on the source is looked up in the base."""
         listed_fids, keys = BitMap64(), set()
-        for directory, children in zip(directories, all_children, strict=True):
+        for directory, children in pairs:
             if not children.is_complete:
                 keys |= {(directory.fid, name) for name in children.nodes}
             elif directory.inode:
                 listed_fids.add(directory.fid)
         listings = group_entries([lookup_keys(self._tree.base.view, keys)])
         for fid, name in keys:
-            if name in self._changed_entries.get(fid, ()):
-                listings[fid][name] = self._changed_entries[fid][name]
+            if (child_fid := changed_names[fid].get(name)) is not None:
+                listings[fid][name] = child_fid
         return listings | self._state.list_directories(listed_fids)
 
     def _copy_entries(self, entries: list[_Entry], modified_fids: BitMap64) -> list[_Directory]:
@@ -186,18 +206,36 @@ class NamespacePass:
         self._claimed_fids.update([target.fid for target in targets.values()])
         self._add_links(added_links)
         self._inode_writer.update_files(list(targets.values()))
-        self.written_entry_count += sum(t.is_modified or t.fid != e.fid for e, t in links)
-        return [
-            _Directory(t.fid, e.path, t.node, t.inode, e.parent.matcher.enter_directory(e.name))
-            for e, t in links
-            if t.is_directory and t.needs_update
-        ]
+        subdirectories = []
+        for entry, target in links:
+            self.written_entry_count += target.is_modified or target.fid != entry.fid
+            ancestor_fids = (*entry.parent.ancestor_fids, entry.parent.fid)
+            if target.has_vanished:
+                self.incomplete_fids.update(ancestor_fids)
+            elif target.is_directory and target.needs_update:
+                matcher = entry.parent.matcher.enter_directory(entry.name)
+                subdirectories.append(
+                    _Directory(
+                        target.fid, entry.path, target.node, target.inode, matcher, ancestor_fids
+                    )
+                )
+        return subdirectories
 
     def _list_candidates(self, entry: _Entry) -> list[int]:
         if not entry.node:
             return []
         key, base_fid, _ = entry.node.identity
-        return self._index.find_fids(key) + ([base_fid] if base_fid and self._state.base else [])
+        # An inode that another node has claimed may still be needed in a skipped subtree.
+        if (
+            base_fid
+            and self._state.base
+            and not (self._skips_subtrees and self._is_reassigned(base_fid))
+        ):
+            return [*self._index.find_fids(key), base_fid]
+        return self._index.find_fids(key)
+
+    def _is_reassigned(self, fid: int) -> bool:
+        return bool((copy := self._index.get_copy(fid)) and copy.key != get_base_identity(fid).key)
 
     def _claim_inode(
         self,

@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import ReplicationConfig
+from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.index import CopyIndex, FailbackError
 from fidsync.recovery.failback.namespace import NamespacePass
 from fidsync.recovery.failback.promotion import get_promotion_number
@@ -21,7 +22,6 @@ from fidsync.recovery.failback.staging import StagingDirectory
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
 from fidsync.recovery.failback.writer import WriterClient
-from fidsync.recovery.point import PointTree
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import ENTRIES, INODES
@@ -82,28 +82,35 @@ class Failback:
         index: CopyIndex,
         writer: WriterClient,
         report_progress: ReportProgress,
-    ) -> PassReport:
-        """Run one pass. The source then equals `tree`, unless a job has modified that meanwhile."""
+    ) -> tuple[PassReport, bool]:
+        """Run one pass. Also return whether it could read every entry that it had listed."""
         staging_name = b".fidsync-failback-%d" % self._number
         with self._create_snapshot() as snapshot_name:
             report_progress("Listing the changes of the source", 0, None)
-            state = self._read_source(snapshot_name, tree.base, index)
+            checkpoint = Checkpoint(index.connection)
+            base = tree.base if self._has_base_fids(tree) else None
+            position, fids = self._list_changes(snapshot_name, tree, checkpoint)
+            state = SourceState(
+                self._source, snapshot_name, index, base, fids if position.follows_base else None
+            )
             attempt_id = self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
             unreplicated = UnreplicatedDirectory(name, state, index, writer)
             staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
-            namespace = NamespacePass(tree, state, index, writer, staging, unreplicated)
+            checkpoint.commit_position(position, state, fids)
+            namespace = NamespacePass(tree, state, index, checkpoint, writer, staging, unreplicated)
             namespace.copy_tree(report_progress)
         if self._state_store.list_keys(f"{self._marker_key}-attempts/") != [attempt_id]:
             raise FailbackError("another failback is filling the same source")
-        return PassReport(
+        report = PassReport(
             namespace.written_entry_count,
             writer.sent_bytes,
             b"/" + name if self._source.resolve_path(b"/" + name) else None,
             list(map(json.loads, index.list_differences(includes_written=True))),
         )
+        return report, not namespace.incomplete_fids
 
     def prepare_next_pass(self, index: CopyIndex) -> None:
         with self._create_snapshot() as name:
@@ -156,30 +163,59 @@ class Failback:
         for key in self._state_store.list_keys(f"{self._marker_key}-attempts/"):
             self._state_store.delete(key)
 
-    def _read_source(self, snapshot_name: str, base: PointTree, index: CopyIndex) -> SourceState:
+    def _has_base_fids(self, tree: BackupTree) -> bool:
         manifest = self._manifest
-        if (manifest.source_identity, manifest.epoch) != (self._identity, base.point.epoch):
-            return SourceState(self._source, snapshot_name, index)
-        changed_fids = self._list_changed_fids(snapshot_name, base.point.point_id)
-        return SourceState(self._source, snapshot_name, index, base, changed_fids)
+        return (manifest.source_identity, manifest.epoch) == (self._identity, tree.base.point.epoch)
 
-    def _list_changed_fids(self, snapshot_name: str, point_id: int) -> BitMap64 | None:
-        """Return at least the inodes that the former primary has changed since `point_id`.
-
-        After a crash, logs can lack transactions that other shards kept. The lists that replace
-        them in a window do not, and need no records, which the backlog cap may have cleared.
-        """
-        manifest, position = self._manifest, self._manifest.position
-        if not position or manifest.damage or (position.walk and position.walk.start_point_id):
-            return None
-        cursor = position.cut.unlogged_cursor
-        unlogged = self._source.list_unlogged_changes(cursor, snapshot_name)
-        fids = self._source.open_snapshot(snapshot_name).list_changed_inodes(cursor)
-        if fids is None or unlogged.fids is None:
-            return None
+    def _list_changes(
+        self, snapshot_name: str, tree: BackupTree, checkpoint: Checkpoint
+    ) -> tuple[SourcePosition, BitMap64 | None]:
+        """Return at least the inodes that have changed since the previous pass, or the base."""
+        if previous := checkpoint.read_position(tree.key):
+            cursor, fids = self._list_changed_fids(previous.cursor, snapshot_name)
+            if fids is not None:
+                return previous._replace(cursor=cursor), fids
+        checkpoint.clear_tables()
+        manifest = self._manifest
+        position = manifest.position if self._has_base_fids(tree) else None
+        if position and position.rollback:
+            raise _create_rollback_error("a server")
+        cursor, fids = self._list_changed_fids(
+            position.cut.unlogged_cursor if position else None, snapshot_name
+        )
+        if (
+            fids is None
+            or not position
+            or manifest.damage
+            or (position.walk and position.walk.start_point_id)
+        ):
+            return SourcePosition(tree.key, cursor, follows_base=False), None
         view = self._repository.open_view(manifest, position.point_id)
-        fids |= unlogged.fids | position.recheck_fids | PendingTree(view).fids
+        point_id = tree.base.point.point_id
+        fids |= position.recheck_fids | PendingTree(view).fids
         for table in (INODES, ENTRIES) if point_id != view.point_id else ():
             for rows in view.scan_changes(table, point_id):
                 fids |= to_bitmap(rows[table.key_columns[0]])
-        return fids
+        return SourcePosition(tree.key, cursor, follows_base=True), fids
+
+    def _list_changed_fids(
+        self, cursor: bytes | None, snapshot_name: str
+    ) -> tuple[bytes, BitMap64 | None]:
+        """Return the cursor of the snapshot, and the changes since `cursor` if they are known.
+
+        The logs would lack writes and, after a crash, transactions that other shards have kept.
+        """
+        unlogged = self._source.list_unlogged_changes(cursor, snapshot_name)
+        if unlogged.rolled_back_servers:
+            raise _create_rollback_error(", ".join(unlogged.rolled_back_servers))
+        if not cursor or unlogged.fids is None:
+            return unlogged.cursor, None
+        fids = self._source.open_snapshot(snapshot_name).list_changed_inodes(cursor)
+        return unlogged.cursor, None if fids is None else fids | unlogged.fids
+
+
+def _create_rollback_error(servers: str) -> FailbackError:
+    return FailbackError(
+        f"the source cannot list its differences, because {servers} was rolled back; "
+        "copy the tree to it with rsync, and pass --no-copy"
+    )

@@ -8,7 +8,7 @@ import itertools
 import os
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -27,9 +27,6 @@ from fidsync.recovery.reader import read_extents
 from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
-
-# A later write can leave a change time this recent as it is: Lustre stores whole seconds.
-TIMESTAMP_MARGIN_NS = 3 * 10**9
 
 Extents = Iterator[tuple[int, bytes]]  # Ascending offsets and data. Other bytes are zeros.
 
@@ -60,9 +57,19 @@ class BackupTree:
         self.changes = changes
         self._store = store
         self._root = root
+        self.key = f"{view.point_id} {changes.root_key if changes else None}"
 
     def get_base_signature(self, fid: int) -> bytes:
         return b"%d:%d" % (self.base.point.point_id, fid)
+
+    def get_digest(self, directory: Node) -> bytes | None:
+        """Return a value that differs after any change below `directory`, or None if unknown."""
+        digest = (
+            self.changes.get_digest(directory.local_path)
+            if self.changes and directory.local_path is not None
+            else 0
+        )
+        return None if digest is None else b"%d %d" % (directory.identity.base_fid, digest)
 
     def read_root(self) -> Node:
         identity = get_base_identity(ROOT_FID)
@@ -71,20 +78,21 @@ class BackupTree:
         inode = local.read_local_inode(local.get_short_path(self._root, b""), os.fstat(self._root))
         return Node(inode, identity, None, b"")
 
-    def read_children(self, selections: list[NameSelection]) -> list[Children]:
-        results = []
+    def read_children(self, selections: Iterable[NameSelection]) -> list[Children | None]:
+        """The result is None for a directory that a job has just removed or renamed."""
+        results: list[Children | None] = []
         # By base FID: the result, its local names, which hide those of the base, and the selection.
         merges: dict[int, list[tuple[Children, set[bytes], set[bytes] | None]]] = {}
         listed_fids, keys = BitMap64(), set[tuple[int, bytes]]()
         for directory, names in selections:
             try:
                 nodes, is_local = self._read_local_children(directory)
-            except local.ABSENCE_ERRORS:  # A job has just removed or renamed it.
-                results.append(Children({}, is_complete=False))
+            except local.ABSENCE_ERRORS:
+                results.append(None)
                 continue
-            results.append(Children(nodes, is_local or names is None))
+            results.append(children := Children(nodes, is_local or names is None))
             if (fid := directory.identity.base_fid) and not is_local:
-                merges.setdefault(fid, []).append((results[-1], set(nodes), names))
+                merges.setdefault(fid, []).append((children, set(nodes), names))
                 if names is None:
                     listed_fids.add(fid)
                 for name in (names or set()) - nodes.keys():
@@ -150,7 +158,7 @@ class BackupTree:
         signature = None
         if identity.has_base_data:
             signature = self.get_base_signature(identity.base_fid)
-        elif status.st_ctime_ns < time_ns - TIMESTAMP_MARGIN_NS:
+        elif local.is_settled(status, time_ns):
             signature = b"%d" % compute_signature(status)
         inode = local.read_local_inode(local.get_short_path(descriptor, name), status)
         return Node(inode, identity, signature, path)

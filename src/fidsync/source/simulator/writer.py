@@ -3,25 +3,52 @@
 import errno
 import stat
 import threading
+from functools import partial
 
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.processes import reduce_garbage_collection
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.driver import Task
 from fidsync.sim.client.fid_api import Handle
+from fidsync.sim.client.pool import ClientPool, Worker
 from fidsync.sim.layout import is_directory
 from fidsync.sim.operations import create_os_error
 from fidsync.source import operations
 from fidsync.source.operations import Attributes, Blocks, FileState, Operation, check_unmodified
 
+_MIN_POOLED_OPERATION_COUNT = 1000  # So that a small failback starts no process.
+
 
 class SimulatorExecutor:
-    def __init__(self, client: SimulatorClient) -> None:
-        self._client = client
-        self._api = client.fids
+    """One client is limited by its core, so worker processes execute the large batches."""
+
+    def __init__(self, client: SimulatorClient, pool: ClientPool) -> None:
+        self._tasks = _OperationTasks(client)
+        self._pool = pool
         self._lock = threading.Lock()
 
     def execute_operations(self, batch: list[Operation]) -> operations.OperationResults:
+        if len(batch) >= _MIN_POOLED_OPERATION_COUNT:  # Pickling would be much slower.
+            return self._pool.submit(
+                partial(_execute_encoded_batch, encode_msgpack(batch))
+            ).result()
         with self._lock:
-            outcomes = self._client.run_tasks(map(self._execute_operation, batch))
+            return self._tasks.execute_batch(batch)
+
+
+def _execute_encoded_batch(data: bytes, worker: Worker) -> operations.OperationResults:
+    reduce_garbage_collection()
+    batch = decode_msgpack(data, list[Operation], "operations")
+    return _OperationTasks(worker.client).execute_batch(batch)
+
+
+class _OperationTasks:
+    def __init__(self, client: SimulatorClient) -> None:
+        self._client = client
+        self._api = client.fids
+
+    def execute_batch(self, batch: list[Operation]) -> operations.OperationResults:
+        outcomes = self._client.run_tasks(map(self._execute_operation, batch))
         fids = []
         for operation, outcome in zip(batch, outcomes, strict=True):
             if isinstance(outcome, OSError):
