@@ -38,7 +38,7 @@ requires_mounts = pytest.mark.skipif(
 
 
 DATA_BYTES = 8_000_000  # Incompressible.
-MAX_OVERHEAD_BYTES = 300_000  # Mostly TLS handshakes.
+MAX_OVERHEAD_BYTES = 150_000  # Mostly TLS handshakes.
 
 
 class Runbook(contextlib.ExitStack):
@@ -123,7 +123,7 @@ def modify_results(root):
 
 
 def test_outage_and_accidental_deletion(create_cluster, runbook, tmp_path):
-    cluster = create_cluster(backlog_cap=100)
+    cluster = create_cluster(shards=1, backlog_cap=100)
     runbook.select_cluster(cluster)
     create_results(cluster)
 
@@ -195,12 +195,16 @@ def count_stored_bytes(cluster):
     )
 
 
+@contextlib.contextmanager
+def mount_source(cluster, mountpoint):
+    mountpoint.mkdir(exist_ok=True)
+    with start_fidsync("sim", "mount", "-c", cluster.config_path, mountpoint):
+        wait_until(mountpoint.is_mount)
+        yield
+
+
 def run_failback(runbook, cluster, live):
     """Return the bytes of the failback, and those that replication then sent and stored."""
-    mountpoint = runbook.variables["MOUNT"] = live.with_name(f"mount-of-{live.name}")
-    mountpoint.mkdir()
-    runbook.enter_context(start_fidsync("sim", "mount", "-c", cluster.config_path, mountpoint))
-    wait_until(mountpoint.is_mount)
     address = next(find_free_addresses(set()))
     output_path = runbook.run_next_block("Failback", WRITER=address)
     wait_until(lambda: "Listening" in output_path.read_text())
@@ -226,10 +230,10 @@ def run_failback(runbook, cluster, live):
 
 @requires_mounts
 def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_path):
-    standby, live = tmp_path / "standby", tmp_path / "live"
+    standby, live, mountpoint = (tmp_path / name for name in ("standby", "live", "source"))
     cluster = create_cluster(storage_nodes=1)
     runbook.select_cluster(cluster)
-    runbook.variables |= {"STANDBY": standby, "XDG_STATE_HOME": tmp_path}
+    runbook.variables |= {"STANDBY": standby, "MOUNT": mountpoint, "XDG_STATE_HOME": tmp_path}
     create_results(cluster, random.Random(1).randbytes(DATA_BYTES) + b"compressible" * 500_000)
     runbook.run_next_block("Standby mirror")
 
@@ -253,7 +257,8 @@ def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_pat
     modify_results(standby)
     cluster.start_nodes()
     failback_blocks = list(runbook.remaining_blocks["Failback"])
-    assert max(run_failback(runbook, cluster, standby)) < MAX_OVERHEAD_BYTES
+    with mount_source(cluster, mountpoint):
+        assert max(run_failback(runbook, cluster, standby)) < MAX_OVERHEAD_BYTES
     check_failback(cluster.config, read_tree(standby), unreplicated_files)
     cluster.run("mirror", "--once", standby)
     assert_trees_equal(standby, read_source_tree(cluster.config))
@@ -265,6 +270,7 @@ def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_pat
     second = create_cluster(shards=1, storage_nodes=1, repository=cluster.config.repository)
     runbook.select_cluster(second)
     runbook.remaining_blocks["Failback"] = failback_blocks
+    runbook.enter_context(mount_source(second, mountpoint))
     copied_bytes, *byte_counts = run_failback(runbook, second, live)
     assert copied_bytes > DATA_BYTES
     assert max(copied_bytes - DATA_BYTES, *byte_counts) < MAX_OVERHEAD_BYTES
