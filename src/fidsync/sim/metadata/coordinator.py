@@ -16,7 +16,6 @@ import secrets
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -99,7 +98,7 @@ class Transaction(Row, frozen=True):
 
 
 class Coordinator:
-    def __init__(self, database: Database, _shard_index: int, peers: Any) -> None:
+    def __init__(self, database: Database, peers: Peers) -> None:
         self._database = database
         self._shard_index = peers.server_id
         self._get_queue = functools.cache(functools.partial(_StepQueue, peers))

@@ -3,7 +3,6 @@
 import errno
 from collections import Counter
 from contextlib import suppress
-from typing import Any
 
 from fidsync.errors import FidsyncError
 from fidsync.sim.database import Database
@@ -47,12 +46,12 @@ def _list_locks(operation: NamespaceOperation) -> tuple[list[Entry], list[Entry]
 
 
 class Participant:
-    def __init__(self, database: Database, namespace: Namespace, peers: Any) -> None:
+    def __init__(self, database: Database, namespace: Namespace, peers: Peers) -> None:
         self.exclusive_locks: set[Entry] = set()
         self._lock_counts: Counter[Entry] = Counter()  # Exclusive and shared.
         self._database = database
         self._namespace = namespace
-        self._peers: Peers = peers
+        self._peers = peers
         self._prepared = database.add_table("prepared", Table[int, Prepare](int, Prepare))
         self._old_ids: set[int] = set()
 

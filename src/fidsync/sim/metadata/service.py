@@ -21,7 +21,7 @@ from fidsync.sim.metadata.reader import ShardReader
 from fidsync.sim.metadata.registry import Registry
 from fidsync.sim.metadata.shard import Shard
 from fidsync.sim.metadata.state_store import StateStore
-from fidsync.sim.operations import Close, Query, ReadMembership
+from fidsync.sim.operations import Close, Query
 from fidsync.sim.peers import Peers
 from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
 
@@ -41,7 +41,7 @@ class MetadataService(Service):
         super().__init__(database, source, peers)
         clock_skew_seconds = source.metadata_servers[peers.server_id].clock_skew_seconds
         self._emergency_record_limit = source.emergency_record_limit
-        self._shard = Shard(database, peers.server_id, peers, clock_skew_seconds)  # type: ignore[arg-type]
+        self._shard = Shard(database, peers, clock_skew_seconds)
         self._reader = ShardReader(database, self._shard, self.stats)
         self._state_store = StateStore(database)
         self._idle_intervals: dict[int, int] = {}
@@ -98,12 +98,7 @@ class MetadataService(Service):
         self._shard.changelog.enforce_limits(self._emergency_record_limit)
 
     async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
-        results = [
-            self.peers.membership
-            if isinstance(query, ReadMembership)
-            else try_query(self._shard.execute_query, query)
-            for query in queries
-        ]
+        results = [try_query(self._shard.execute_query, query) for query in queries]
         await self.database.commit()
         return results
 
@@ -137,8 +132,6 @@ class MetadataService(Service):
     ) -> messages.ChangedFids | None:
         if request.generation and not self.has_generation(request.generation):
             return None
-        if not request.generation:
-            return await self._shard._inodes.list_changed_fids(request)
         return await self._shard.list_changed_inodes(request)
 
     def _close_without_records(self, batch: ExecuteBatch, outcomes: Outcomes) -> None:

@@ -10,7 +10,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType
 from fidsync.sim import operations
 from fidsync.sim.database import Database
-from fidsync.sim.layout import is_directory, is_regular_file
+from fidsync.sim.layout import MAX_GRANT_COUNT, is_directory, is_regular_file
 from fidsync.sim.messages import ChangedFids, CreateSnapshot, ExecuteBatch, ListChangedFids
 from fidsync.sim.metadata import attributes
 from fidsync.sim.metadata.changelog import Changelog
@@ -19,8 +19,8 @@ from fidsync.sim.metadata.handles import Handles
 from fidsync.sim.metadata.namespace import Entry, Namespace
 from fidsync.sim.metadata.participant import Participant
 from fidsync.sim.operations import Inode, NamespaceOperation, Query, create_os_error
+from fidsync.sim.peers import Peers
 from fidsync.sim.tables import GroupTable
-from fidsync.sim.transport import Peer
 from fidsync.sim.versions import VersionedTable
 
 # The flags of TRUNC, SETATTR and time records name the attributes that were set.
@@ -37,11 +37,10 @@ _CREATION_RECORD_TYPES = {
 
 
 class Shard:
-    def __init__(
-        self, database: Database, shard_index: int, shards: list[Peer], clock_skew_seconds: float
-    ) -> None:
+    def __init__(self, database: Database, peers: Peers, clock_skew_seconds: float) -> None:
         self._database = database
-        self._shard_index = shard_index
+        self._peers = peers
+        self._shard_index = shard_index = peers.server_id
         self._inodes = VersionedTable(database, "inodes", Inode)
         self._entries = GroupTable[bytes, int](bytes, int)
         self._other_links = GroupTable[Entry, bool](Entry, bool)
@@ -52,8 +51,8 @@ class Shard:
         self.namespace = Namespace(
             shard_index, self._inodes, self._entries, self._other_links, self.handles.release_inode
         )
-        self.participant = Participant(database, self.namespace, shards)
-        self.coordinator = Coordinator(database, shard_index, shards)
+        self.participant = Participant(database, self.namespace, peers)
+        self.coordinator = Coordinator(database, peers)
         self._handlers: dict[type, Callable[[Any, ExecuteBatch], int | None]] = {
             operations.Create: self._complete_creation,
             operations.Link: self._log_link,
@@ -63,7 +62,7 @@ class Shard:
             operations.Close: self._close_file,
             operations.SetAttributes: self._set_attributes,
             operations.SetXattr: self._set_xattr,
-            operations.GrantSequence: lambda *_: database.increment_counter("grant_number"),
+            operations.GrantSequence: self._grant_sequence,
         }
 
     def load_state(self) -> None:
@@ -104,7 +103,7 @@ class Shard:
     async def list_changed_inodes(self, request: ListChangedFids) -> ChangedFids | None:
         """Return None for a cut by release 0.1, which stored no inode versions."""
         first_version = self._database.counters.get("first_inode_version")
-        if first_version is None or request.generation < first_version:
+        if first_version is None or 0 < request.generation < first_version:
             return None
         return await self._inodes.list_changed_fids(request)
 
@@ -114,6 +113,8 @@ class Shard:
                 if (parent_fid, name) in self.participant.exclusive_locks:
                     raise create_os_error(errno.EAGAIN)
                 return self.namespace.find_entry(parent_fid, name)
+            case operations.ReadMembership():
+                return self._peers.membership
             case operations.GetInode(fid):
                 return self.namespace.get_inode(fid)
             case operations.ListDirectory(fid):
@@ -134,6 +135,11 @@ class Shard:
                 self.coordinator.commit_operation(transaction, index)
             self.namespace.apply_operation(operation, batch.time_ns)
         return self._handlers[type(operation)](operation, batch)
+
+    def _grant_sequence(self, _operation: operations.GrantSequence, _batch: ExecuteBatch) -> int:
+        if (grant_number := self._database.increment_counter("grant_number")) >= MAX_GRANT_COUNT:
+            raise create_os_error(errno.ENOSPC)
+        return grant_number
 
     def _complete_creation(self, operation: operations.Create, batch: ExecuteBatch) -> None:
         fid = operation.fid
