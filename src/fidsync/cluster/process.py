@@ -20,6 +20,8 @@ from fidsync.errors import FidsyncError
 POLL_INTERVAL_SECONDS = 0.05
 
 _STOP_TIMEOUT_SECONDS = 10.0
+# The node writes its PID too, because the launcher can be killed first.
+_WRITE_PID_COMMAND = ["/bin/sh", "-c", 'echo $$ 1<>"$0" && exec "$@"']
 
 Role = Literal["mds", "oss", "sender", "receiver", "link"]
 
@@ -50,7 +52,7 @@ class Node:
         with self.pid_path.open("w") as pid_file, self.log_path.open("ab") as log_file:
             fcntl.flock(pid_file, fcntl.LOCK_EX)
             process = subprocess.Popen(
-                self.command,
+                [*_WRITE_PID_COMMAND, self.pid_path, *self.command],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

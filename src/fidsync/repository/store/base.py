@@ -15,6 +15,7 @@ from fidsync.files import TEMPORARY_SUFFIX
 
 HASH_BYTES = 16
 ENCRYPTION_MAGIC = b"FIDSENC1"  # The start of every encrypted object.
+PROBE_KEY = "create-if-absent-probe"
 
 ObjectRange = tuple[str, int, int]  # Key, offset and length.
 
@@ -99,7 +100,7 @@ def open_store(url: str) -> Store:
 
     Like the S3 credentials, the key file is named in the environment, which workers inherit.
     """
-    store = _open_backend(url)
+    store = open_backend(url)
     if key_path := os.environ.get(KEY_FILE_VARIABLE):
         from fidsync.repository.store.encrypted import EncryptedStore
 
@@ -107,7 +108,8 @@ def open_store(url: str) -> Store:
     return store
 
 
-def _open_backend(url: str) -> Store:
+def open_backend(url: str) -> Store:
+    """Like `open_store`, but return the stored bytes even if they are encrypted."""
     # The backends import this module.
     if url.startswith("s3://"):
         from fidsync.repository.store.s3 import S3Store

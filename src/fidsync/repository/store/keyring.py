@@ -110,6 +110,8 @@ class Keyring:
                 return error
         if any(isinstance(error, InvalidUnwrap) for error in errors):
             return FidsyncError(f"repository {url} has no intact copy of {key_file.slot_key}")
+        if self._has_objects("data/") and not self._has_objects("manifests/"):  # A partial copy.
+            return StoreError(f"{url} is not a repository: it has no manifest")
         if self._has_objects(_SLOT_PREFIX, _FIRST_SLOT_KEY):
             return ConfigurationError(f"key file {self._key_path} is not a key of repository {url}")
         if not self._has_objects(*_CONTENT_PREFIXES):

@@ -13,6 +13,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError, GenericError
 
 from fidsync.encoding import Buffer
 from fidsync.repository.store.base import (
+    PROBE_KEY,
     ObjectMissingError,
     ObjectRange,
     Store,
@@ -22,7 +23,6 @@ from fidsync.repository.store.base import (
 )
 from fidsync.repository.store.minio import refuse_erasure_coded_server
 
-_PROBE_KEY = "create-if-absent-probe"
 _WRITE_ID_ATTRIBUTE = "fidsync-write-id"
 _CREATE_DELAYS_SECONDS = (0, 0.05, 0.1, 0.2, 0.4, 0.8)  # Before each attempt.
 _CONCURRENT_READ_COUNT = 32
@@ -50,8 +50,8 @@ class S3Store(Store):
     def initialize(self) -> None:
         with self._translate_errors("identify", "the server"):
             refuse_erasure_coded_server()
-        self.create(_PROBE_KEY, b"probe")
-        if self.create(_PROBE_KEY, b"probe"):
+        self.create(PROBE_KEY, b"probe")
+        if self.create(PROBE_KEY, b"probe"):
             raise StoreError(
                 f"the server of {self.url} does not honor create-if-absent (If-None-Match), "
                 "so concurrent commits would overwrite each other"
