@@ -108,7 +108,7 @@ def check_purge_safety(events, _config):
     ):
         match event:
             case history.WindowConfirmed():
-                published_indexes |= Counter(dict(enumerate(event.indexes)))
+                published_indexes |= Counter(event.map_indexes())
             case history.RecordsDiscarded(shard, end_index):
                 released_indexes[shard] = max(released_indexes[shard], end_index)
             case history.FlagStored(shard, start_index, end_index):
@@ -155,14 +155,17 @@ def check_pending_records(events, _config):
             continue
         (base_cut, base), (cut, window) = pairs[point_id]
         shard = (fid >> FID_SHARD_SHIFT) - FIRST_SHARD_PREFIX
-        if base.indexes[shard] < window.indexes[shard] and any(
-            base_cut.time_ns < close.start_ns and close.time_ns < cut.start_ns
-            for close in closes[fid]
+        base_index, end_index = (event.map_indexes().get(shard) for event in (base, window))
+        if (
+            None not in (base_index, end_index)
+            and base_index < end_index
+            and any(
+                base_cut.time_ns < close.start_ns and close.time_ns < cut.start_ns
+                for close in closes[fid]
+            )
         ):
             for start_index, clear in clears[shard]:
-                has_record = (
-                    start_index <= base.indexes[shard] and window.indexes[shard] <= clear.end_index
-                )
+                has_record = start_index <= base_index and end_index <= clear.end_index
                 if has_record and clear.time_ns < pending_ns:
                     yield f"{clear}, while the data of FID {fid} in window {point_id} was pending"
 
@@ -183,10 +186,13 @@ def check_monotonicity(events, _config):
     """Point IDs, cuts and indexes advance together, and no reply shows an older position."""
     windows = list_windows(events)
     for (previous_cut, previous), (cut, window) in itertools.pairwise(windows):
+        old_indexes = previous.map_indexes()
         if (
             cut.start_ns < previous_cut.time_ns
             or window.point_id < previous.point_id
-            or any(map(int.__lt__, window.indexes, previous.indexes))
+            or any(
+                index < old_indexes.get(shard, 0) for shard, index in window.map_indexes().items()
+            )
             or (window.point_id == previous.point_id and window.indexes != previous.indexes)
         ):
             yield f"{window} does not follow {previous}"

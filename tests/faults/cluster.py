@@ -17,8 +17,10 @@ import tomli_w
 
 from fidsync.cluster.launcher import FIDSYNC_COMMAND
 from fidsync.cluster.process import stop_nodes
-from fidsync.config import read_settings
+from fidsync.cluster.topology import ClusterOptions, apply_options
+from fidsync.config import find_node, read_settings
 from fidsync.repository.repository import Repository
+from fidsync.sim.disk import format_disk
 from tests.faults.disk_probes import probe_disk_calls
 from tests.faults.disks import DurabilityModel, LoopVolume
 from tests.faults.history import (
@@ -36,6 +38,7 @@ from tests.support.waiting import wait_until
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
 KILL_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
+SPARE_PORTS = range(9000, 9016)  # For added servers. The launcher chooses higher ones.
 
 
 class FaultCluster(Cluster):
@@ -47,6 +50,9 @@ class FaultCluster(Cluster):
         host = "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
         self.config_path.write_text(self.config_path.read_text().replace("127.0.0.1", host))
         self.update_settings(settings)
+        self.spare_addresses = [f"{host}:{port}" for port in SPARE_PORTS]
+        self._outdated_names = set()  # Senders that were started with other source servers.
+        self._proxy_addresses = {}
         for name in ("faults", "deleted"):
             (self.directory / name).mkdir()
         self.history = History(self.directory / "history", "trial")
@@ -88,8 +94,36 @@ class FaultCluster(Cluster):
 
     def mount_volumes(self):
         for name in self.list_names("mds", "oss"):
-            self.volumes[name] = LoopVolume(self.nodes[name].data_directory)
-            self._exit_stack.callback(self.volumes[name].unmount)
+            self._mount_volume(name)
+
+    def add_server(self, role):
+        """Configure and format a server, and return its name."""
+        option = {"mds": "shards", "oss": "storage_nodes"}[role]
+        self._change_servers(**{option: len(self.list_names(role)) + 1})
+        [node] = [node for node in super().list_nodes() if node.name not in self.nodes]
+        source, name = self.config.source, node.name
+        format_disk(source, find_node(source.list_servers(), name))
+        self.nodes[name] = self._add_probes(node)
+        self._node_states[name] = self._node_states[f"{role}0"]
+        self.update_states([name])
+        if self.volumes:
+            self._mount_volume(name)
+        if role in self._proxied_roles:
+            self._start_proxy(name)
+        return name
+
+    def remove_server(self, name):
+        self.kill_nodes([name])
+        del self.nodes[name]
+        self._change_servers(retired_names=(name,))
+
+    def update_senders(self, names=None):
+        """Restart the outdated senders among `names`, by default all, with the current servers."""
+        for name in sorted(self._outdated_names.intersection(names or self.nodes)):
+            self.kill_nodes([name])
+            self._write_proxied_config(name)
+            self.start_nodes(name)
+            self._outdated_names.remove(name)
 
     def start_nodes(self, *names):
         super().start_nodes(*names)
@@ -111,9 +145,9 @@ class FaultCluster(Cluster):
             temporary_path.write_bytes(msgspec.json.encode(self._node_states[name]))
             temporary_path.replace(temporary_path.with_suffix(".json"))
 
-    def stop_at_step(self, role, step, timeout_seconds, started_name=None):
+    def stop_at_step(self, role, step, timeout_seconds, started_name=None, names=None):
         """Return the name of the node of `role` that stops at `step`, or None after the timeout."""
-        names = [name for name in self.list_names(role) if not self._is_stopped(name)]
+        names = names or [name for name in self.list_names(role) if not self._is_stopped(name)]
         token_path = get_token_path(self.directory, role, step)
         token_path.touch()
         self.update_states(names, stop_step=step)
@@ -166,9 +200,21 @@ class FaultCluster(Cluster):
         for name in self._proxies:
             self._set_proxy_state(name, ProxyState())
         self.signal_nodes(self.nodes, signal.SIGCONT)
+        self.update_senders()
         self.start_nodes()
         if not self.get_link_settings().is_up:
             self.set_link(is_up=True)
+
+    def _mount_volume(self, name):
+        self.volumes[name] = LoopVolume(self.nodes[name].data_directory)
+        self._exit_stack.callback(self.volumes[name].unmount)
+
+    def _change_servers(self, **options):
+        settings, addresses = read_settings(self.config_path), iter(self.spare_addresses.pop, None)
+        self.write_settings(
+            apply_options(self.directory, settings, ClusterOptions(**options), addresses)
+        )
+        self._outdated_names.update(self.list_names("sender"))
 
     def _is_stopped(self, name):
         pid = self.nodes[name].get_pid()
@@ -200,15 +246,19 @@ class FaultCluster(Cluster):
         return self.directory / "faults" / f"{name}.toml"
 
     def _start_proxy(self, name):
-        addresses = self._list_addresses(self.nodes.keys() - {name})
+        addresses = self._list_addresses(self.nodes.keys() - {name}) + self.spare_addresses
         command = [sys.executable, "-m", "tests.faults.proxy", *addresses]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         proxy = subprocess.Popen(command, cwd=PROJECT_DIRECTORY, bufsize=0, **pipes)
         self._proxies[name] = self._exit_stack.enter_context(proxy)
         self._proxy_states[name] = ProxyState()
-        text = self.config_path.read_text()
         proxy_addresses = proxy.stdout.readline().decode().split()
-        for address, proxy_address in zip(addresses, proxy_addresses, strict=True):
+        self._proxy_addresses[name] = dict(zip(addresses, proxy_addresses, strict=True))
+        self._write_proxied_config(name)
+
+    def _write_proxied_config(self, name):
+        text = self.config_path.read_text()
+        for address, proxy_address in self._proxy_addresses[name].items():
             text = text.replace(f'"{address}"', f'"{proxy_address}"')
         self._get_proxied_config_path(name).write_text(text)
 

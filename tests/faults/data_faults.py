@@ -79,11 +79,14 @@ class DataFaults:
         """Lose the record of an unlink whose name was on another shard, and stays removed."""
         cluster, client = self._cluster, self._get_client("unlinker")
         shard_index, directories = int(name.removeprefix("mds")), self._trial.shared_directories
+        shard_index %= len(directories)  # An added shard has no shared directory.
+        name = f"mds{shard_index}"
         path = f"{directories[shard_index - 1]}/unlinker-file"
         with client.action_lock:
             client.execute_operation(
                 "rename", client.create_file(f"{directories[shard_index]}/unlinker-file"), path
             )
+        cluster.update_senders()
         self._trial.wait_for_window()
         directory, copy_directory = cluster.nodes[name].data_directory, cluster.directory / "copy"
         with self._trial.pause_clients():

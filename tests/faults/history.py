@@ -4,6 +4,7 @@ All times are on the host's monotonic clock, which the processes share and no fa
 """
 
 import functools
+import itertools
 import operator
 import os
 import threading
@@ -95,6 +96,10 @@ class WindowConfirmed(Event):
     point_id: int
     indexes: list[int]
     complete_point_id: int  # The newest complete point at the time of the reply, or 0.
+    shard_indexes: list[int] = []  # Of `indexes`. By default they are consecutive.
+
+    def map_indexes(self):
+        return dict(zip(self.shard_indexes or itertools.count(), self.indexes, strict=False))
 
 
 class RecordsCleared(Event):

@@ -40,6 +40,7 @@ SAVED_DELETION_COUNT = 100
 IGNORED_STEP_SUFFIXES = (
     "Status",
     "Stats",
+    "GetMembership",
     "Ping",
     "ProbeSites",
     "ProbeStorage",
@@ -220,6 +221,7 @@ class Probes:
                         snapshot_name=position.cut.snapshot_name,
                         point_id=position.point_id,
                         indexes=position.cut.indexes,
+                        shard_indexes=[int(name[3:], 16) for name in position.cut.shard_names],
                         complete_point_id=reply.complete_point_id,
                     )
                 )

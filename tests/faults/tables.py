@@ -124,7 +124,8 @@ class PointContents:
         self.tree, self.errors, self.lost_keys = {}, [], set()
         self._store, self._tables, self._point_id = store, tables, point_id
         self._damage = [item for item in damage if affects_point(item, point_id)]
-        self.lost_keys.update(item.object_key for item in self._damage)
+        # Further records of one object have the suffix "#N".
+        self.lost_keys.update(item.object_key.partition("#")[0] for item in self._damage)
         self.pending_rows = tables.read_rows("pending", point_id)
         self.pending_fids = {row["fid"] for row in self.pending_rows}
         self._unread_fids = {row["fid"] for row in self.pending_rows if not row["length"]}

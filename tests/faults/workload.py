@@ -96,6 +96,9 @@ class RecordingClient:
     def close(self):
         self._client.close()
 
+    def refresh_membership(self):
+        self._client.run_task(self._client.fids.refresh_membership())
+
     def execute_operation(self, *arguments, **fields):
         operation = Operation(*arguments, **fields)
         start_ns = time.monotonic_ns()

@@ -1,0 +1,62 @@
+"""`cluster up` adds and retires servers under load, without a walk."""
+
+import json
+import subprocess
+
+from fidsync.sim.client import SimulatorClient
+from fidsync.sim.layout import STRIPE_BYTES
+from fidsync.sim.stats import read_stats
+from tests.support.cli import start_fidsync
+from tests.support.trees import assert_restored_tree_equal, read_source_tree
+from tests.support.waiting import wait_until
+
+IDLE_FILE_COUNT = 20_000  # More than the inodes that the load changes.
+CHANGES_PER_SECOND = 200
+
+
+def run_scenario(procedure):
+    cluster = procedure.create_cluster(senders=2)
+    config_path = cluster.config_path
+
+    def change_servers(*options):
+        procedure.run_with_kills("cluster", "up", cluster.directory, *options)
+
+    client = procedure.enter_context(SimulatorClient(cluster.config))
+    idle_fid = client.mkdir("/idle")
+    client.run_tasks(
+        client.fids.create_file(idle_fid, b"%d" % i, b"x") for i in range(IDLE_FILE_COUNT)
+    )
+    cluster.run("sync")
+    initial_read_count = read_stats(cluster.config).inodes_read
+
+    change_servers("--shards", 3, "--storage-nodes", 3)
+    client.mkdir("/temporary", shard_index=2)
+    client.write_file("/temporary/file", procedure.random.randbytes(3 * STRIPE_BYTES))
+    client.link("/temporary/file", "/link")
+    for name in ("mds2", "oss2"):
+        cluster.run("sim", "drain", "--name", name)
+
+    options = ["--rate", CHANGES_PER_SECOND, "--duration", 3600, "--jobs", 20, "--json"]
+    with start_fidsync("sim", "load", "-c", config_path, *options, stdout=subprocess.PIPE) as load:
+        wait_until(lambda: len(client.listdir("/")) > 3)
+        change_servers("--shards", 4, "--storage-nodes", 5)
+        client.mkdir("/new", shard_index=3)
+        client.write_file("/new/file", procedure.random.randbytes(5 * STRIPE_BYTES))
+        client.rename("/idle/0", "/new/moved")
+        cluster.run("sync")
+        client.unlink("/link")
+        client.unlink("/temporary/file")
+        client.rmdir("/temporary")
+        change_servers("--retire", "mds2", "--retire", "oss2")
+        cluster.run("sync")
+        load.terminate()
+        assert json.loads(load.communicate()[0])["changes_per_second"] > CHANGES_PER_SECOND / 2
+
+    cluster.run("sync")
+    assert read_stats(cluster.config).inodes_read - initial_read_count < IDLE_FILE_COUNT / 2
+    assert cluster.run_json("points")[-1]["shard_names"] == ["MDT0000", "MDT0001", "MDT0003"]
+    status = cluster.get_status()
+    assert (status["state"], status["alerts"]) == ("ok", []), status["alerts"]
+    assert [shard["shard_index"] for shard in status["shards"]] == [0, 1, 3]
+    cluster.run("restore", procedure.directory / "restored")
+    assert_restored_tree_equal(procedure.directory / "restored", read_source_tree(cluster.config))
