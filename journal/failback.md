@@ -1,5 +1,7 @@
 # Failback
 
+This is the design of release 0.1. [Failback by differences](failback-differences.md) replaces its copy.
+
 ## Problem
 
 After a promotion, users work in an overlay on the last point. A new source must receive that tree

@@ -1,11 +1,15 @@
 """Executes the operations of a failback through a client mount of the source."""
 
 import errno
+import fcntl
 import os
 import stat
-from collections.abc import Iterator
+import struct
+import threading
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from functools import partial
 
 from pyroaring import BitMap64
 
@@ -23,6 +27,11 @@ from fidsync.source.operations import Attributes, Blocks, FileState, Operation, 
 from fidsync.text import escape_text
 
 _THREAD_COUNT = 32  # Each system call waits for a server.
+_FS_IOC_GETFLAGS = 0x80086601
+_FS_IOC_SETFLAGS = 0x40086602
+_FS_PROJINHERIT_FL = 0x20000000
+
+_flags_lock = threading.Lock()
 
 
 class MountExecutor:
@@ -72,7 +81,7 @@ class _SystemCalls:
         match operation:
             case operations.Link(parent_fid, name, fid):
                 with self._open_inode(fid) as path, self._open_entry(parent_fid, name) as new_path:
-                    os.link(path, new_path, follow_symlinks=False)
+                    _add_entry(partial(os.link, follow_symlinks=False), path, new_path)
             case operations.Rename(parent_fid, name, fid, new_parent_fid, new_name):
                 with (
                     self._open_entry(parent_fid, name) as path,
@@ -81,7 +90,7 @@ class _SystemCalls:
                     _check_inode(path, fid)
                     if os.path.lexists(new_path):
                         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), new_name)
-                    os.rename(path, new_path)
+                    _add_entry(os.rename, path, new_path)
             case operations.Remove(parent_fid, name, fid, expected_state):
                 with self._open_entry(parent_fid, name) as path:
                     status = _check_inode(path, fid, expected_state)
@@ -145,6 +154,23 @@ def _check_inode(path: bytes, fid: int, expected_state: FileState | None = None)
     check_unmodified(convert_inode_number(status.st_ino), fid)
     check_unmodified((status.st_size, status.st_mtime_ns), expected_state)
     return status
+
+
+def _add_entry(call: Callable[[bytes, bytes], None], path: bytes, new_path: bytes) -> None:
+    """A directory whose project ID is inherited refuses the inodes of other projects."""
+    try:
+        call(path, new_path)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        with _flags_lock, closing_descriptor(os.open(os.path.dirname(new_path), 0)) as parent:
+            flags = fcntl.ioctl(parent, _FS_IOC_GETFLAGS, bytes(8))
+            cleared_flags = struct.unpack("I4x", flags)[0] & ~_FS_PROJINHERIT_FL
+            fcntl.ioctl(parent, _FS_IOC_SETFLAGS, struct.pack("I4x", cleared_flags))
+            try:
+                call(path, new_path)
+            finally:
+                fcntl.ioctl(parent, _FS_IOC_SETFLAGS, flags)
 
 
 @contextmanager
