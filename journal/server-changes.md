@@ -1,0 +1,35 @@
+# Adding and retiring source servers
+
+## Problem
+
+Positions were lists with one element per configured shard. An added metadata server raised
+`IndexError` in `status` and the sender, and after a first fix needed a new epoch: 4 PB again. The
+simulator could not show any of this, because it placed data by the FID modulo the number of storage
+servers and refused a changed count.
+
+## The replicator
+
+| Question | Options | Choice |
+|---|---|---|
+| The key of a vector | The configured name; a name derived from the permanent index | `MDT0002`, also in the simulator. Format 1 has no names and no gaps, so a receiver can name its elements without a configuration. |
+| Its stored form | A map; a list of names beside the lists | The list. `indexes` is a list in format 1 and in released JSON. |
+| The first window | Read the new log from its start; walk; a window without records | The last. A shard logs nothing until the consumer registers, and it records a `mkdir` whose parent is elsewhere, so the other shards' logs do not suffice either. The planted bug `trust_log_of_new_shard` is the first option, and loses the new directory. |
+| An outdated sender | Discover the servers; stop all replication; fail as if cut off from the source | The last. A Lustre sender cannot discover the address of a new agent. As an `UnreachableError`, the failure moves the lease and the tasks to updated senders without new failover code. |
+
+Checking the servers before a cut is not enough, since one can join between the check and the
+barrier. Checking in the coordinator is not enough either: a task on an outdated sender split its
+FIDs by configured shard and silently dropped the rest, which a window takes for deletions. So a join
+waits for the thaw, the cut compares the membership's version under the barrier, and each snapshot is
+read with its own membership.
+
+## The simulator
+
+- A layout per inode, as in Lustre, would add a lookup to every call by FID. Seven bits of the
+  sequence select a layout instead. That leaves 2 million grants per shard, or 2,000 restarts.
+- An empty storage server can still be in the layout of a small file that grows later. Its stripes go
+  to the file's home server. One successor for all files was rejected on paper: if cuts had omitted
+  it, its data version would lag the file's, and a write there would not count as a change.
+- A server seals itself durably before it reports its retirement, and repeats the report after a
+  crash. The other order would let an outdated client write to a server that cuts omit.
+- The first version returned "unknown" for the changes of a new shard, which forces a walk: the
+  check for cuts of release 0.1 also rejected generation 0. The first in-process test found it.
