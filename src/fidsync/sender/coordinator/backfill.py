@@ -21,7 +21,7 @@ from fidsync.repository.backfill import BackfillBatch
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
 from fidsync.repository.publication import StalePlanError
-from fidsync.sender.coordinator.data import MAX_TASK_BYTES, create_chunk_task, find_predecessors
+from fidsync.sender.coordinator.data import MAX_TASK_BYTES, create_chunk_task, select_searched_files
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
 from fidsync.sender.coordinator.pending import (
     SpanQueue,
@@ -33,7 +33,6 @@ from fidsync.sender.coordinator.pending import (
 from fidsync.sender.tasks.context import Backup
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
-from fidsync.source.interface import Source
 
 logger = logging.getLogger(__name__)
 
@@ -42,9 +41,7 @@ _TASK_SECONDS = 2.0  # A failure loses the running tasks, so their size follows 
 
 
 class BackfillJob:
-    def __init__(
-        self, executor: Executor, source: Source, state: ReplicationState, sender_count: int
-    ) -> None:
+    def __init__(self, executor: Executor, state: ReplicationState, sender_count: int) -> None:
         """`state` is the reply to `OpenBackfill`."""
         assert state.backfill is not None
         self.remaining_bytes = state.job_bytes
@@ -55,7 +52,6 @@ class BackfillJob:
         self._window = WindowId(
             job.job_id, job.point_id, job.snapshot_name, job.unavailable_servers, state.is_adopting
         )
-        self._snapshot = source.open_snapshot(job.snapshot_name, job.unavailable_servers)
         self._rows = PENDING.schema.to_frame()  # Read, and still live.
         self._task_bytes = 2 * BLOCK_BYTES
         self._start_times: dict[int, tuple[float, int]] = {}  # With the size, by `id` of the task.
@@ -80,9 +76,7 @@ class BackfillJob:
             self._rows = pl.concat([self._rows, rows])
             spans = merge_spans(rows, SPAN_SCHEMA.to_frame())
             self.remaining_bytes -= count_data_bytes(rows) - count_data_bytes(spans)
-            predecessors = find_predecessors(
-                self._executor, self._window, self._snapshot, spans, {}
-            )
+            searched_fids = select_searched_files(spans, {})
             queue = SpanQueue(spans, BitMap64())
             queued_bytes = queue.estimate_bytes()
             while len(queue.spans):
@@ -90,7 +84,7 @@ class BackfillJob:
                 size = min(self._task_bytes, max(queued_bytes // self._slot_count, BLOCK_BYTES))
                 queued_bytes -= size
                 task = create_chunk_task(
-                    self._window, queue.take_spans(size), predecessors, math.inf
+                    self._window, queue.take_spans(size), {}, searched_fids, math.inf
                 )
                 self._start_times[id(task)] = self._executor.read_clock(), size
                 yield task

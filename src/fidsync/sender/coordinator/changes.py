@@ -45,7 +45,10 @@ def find_changes(
 ) -> Changes:
     plan, base = steps.plan, state.position
     scan = steps.scan_logs()
-    recheck_fids = scan.recheck_fids | plan.cut.open_fids | plan.excluded_fids
+    recheck_fids = (
+        scan.recheck_fids | plan.excluded_fids
+    recheck_fids |= plan.cut.open_fids & plan.unlogged_fids
+    )
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
     if plan.starts_full_walk or plan.lists_changed_inodes:
@@ -69,9 +72,10 @@ def find_changes(
     unrecorded_fids |= migration.directories
 
     compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
-    compared_fids |= plan.cut.open_fids | plan.excluded_fids
+    compared_fids |= plan.excluded_fids
     unread_fids, uncleared_fids = BitMap64(), BitMap64()
     if base:
+        compared_fids |= base.cut.open_fids - plan.cut.open_fids  # A CLOSE record can be lost.
         unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
         compared_fids |= base.recheck_fids | _select_retried(steps, base, snapshot, unread_fids)
         base_indexes = base.cut.align_indexes(plan.cut.shard_names)

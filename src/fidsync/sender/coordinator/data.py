@@ -7,12 +7,12 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.receiver.messages import FindPredecessors, PendingPage, Predecessor
+from fidsync.receiver.messages import PendingPage, Predecessor
 from fidsync.receiver.tasks import WindowId, decode_frame, encode_frame
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
 from fidsync.sender.coordinator.budget import Budget
-from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
+from fidsync.sender.coordinator.executor import TASKS_PER_SERVER
 from fidsync.sender.coordinator.pending import (
     SpanQueue,
     list_remaining_ranges,
@@ -22,10 +22,8 @@ from fidsync.sender.coordinator.pending import (
     select_spans,
 )
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
-from fidsync.sender.tasks.context import read_readable_files
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, count_data_bytes
-from fidsync.source.interface import Snapshot
 
 MAX_TASK_BYTES = 128 * BLOCK_BYTES
 _MIN_TASK_BYTES = 8 * BLOCK_BYTES
@@ -43,7 +41,6 @@ class DataResult(NamedTuple):
 
 def copy_data(
     steps: WindowSteps,
-    snapshot: Snapshot,
     metadata: Metadata,
     budget: Budget,
     page: PendingPage | None,
@@ -76,7 +73,6 @@ def copy_data(
         is_deferred |= is_in_bitmap(select_excess_files(limited, budget.link_share.max_bytes))
     queue = SpanQueue(spans.filter(~is_deferred), priority_fids)
     predecessors = _list_replaced_files(metadata, to_bitmap(queue.spans["fid"]))
-    predecessors |= find_predecessors(executor, steps.window, snapshot, queue.spans, predecessors)
     result = ChunkResult().merge_results(
         result
         for _, result in executor.run_tasks(_create_tasks(steps, queue, predecessors, budget))
@@ -98,31 +94,25 @@ def copy_data(
     return DataResult(result, versions, changes, skipped_fids)
 
 
-def find_predecessors(
-    executor: Executor,
-    window: WindowId,
-    snapshot: Snapshot,
-    spans: pl.DataFrame,
-    known: dict[int, Predecessor],
-) -> dict[int, Predecessor]:
-    """Search by name for the files with the most data in `spans`, except the `known` ones."""
+def select_searched_files(spans: pl.DataFrame, known: dict[int, Predecessor]) -> BitMap64:
+    """Return the files with the most data in `spans`, except those of a `known` predecessor."""
     files = spans.group_by("fid").agg(byte_count=DATA_BYTES.sum())
     files = files.filter(
         pl.col("byte_count") >= _MIN_PREDECESSOR_SEARCH_BYTES, ~is_in_bitmap(BitMap64(known))
     )
-    if files.is_empty():
-        return {}
-    largest = files.top_k(_MAX_PREDECESSOR_SEARCHES, by=["byte_count", "fid"])
-    links, _ = read_readable_files(to_bitmap(largest["fid"]), snapshot.list_links)
-    entries = {fid: (parent_fid, name) for parent_fid, name, fid in links.iter_rows()}
-    return executor.call(FindPredecessors(window.plan_id, entries))
+    return to_bitmap(files.top_k(_MAX_PREDECESSOR_SEARCHES, by=["byte_count", "fid"])["fid"])
 
 
 def create_chunk_task(
-    window: WindowId, spans: pl.DataFrame, predecessors: dict[int, Predecessor], max_seconds: float
+    window: WindowId,
+    spans: pl.DataFrame,
+    predecessors: dict[int, Predecessor],
+    searched_fids: BitMap64,
+    max_seconds: float,
 ) -> ChunkTask:
-    fids = sorted(predecessors.keys() & spans["fid"].to_list())
-    return ChunkTask(window, encode_frame(spans), {f: predecessors[f] for f in fids}, max_seconds)
+    fids = to_bitmap(spans["fid"])
+    known = {fid: predecessors[fid] for fid in fids & BitMap64(predecessors)}
+    return ChunkTask(window, encode_frame(spans), known, fids & searched_fids, max_seconds)
 
 
 def _create_tasks(
@@ -130,10 +120,11 @@ def _create_tasks(
 ) -> Iterator[ChunkTask]:
     slot_count = steps.plan.task_slot_count * TASKS_PER_SERVER
     task_bytes = min(max(queue.estimate_bytes() // slot_count + 1, _MIN_TASK_BYTES), MAX_TASK_BYTES)
-    seconds = budget.data_seconds
+    searched_fids, seconds = select_searched_files(queue.spans, predecessors), budget.data_seconds
     deadline = steps.executor.read_clock() + seconds
     while len(queue.spans) and seconds > 0:
-        yield create_chunk_task(steps.window, queue.take_spans(task_bytes), predecessors, seconds)
+        spans = queue.take_spans(task_bytes)
+        yield create_chunk_task(steps.window, spans, predecessors, searched_fids, seconds)
         seconds = deadline - steps.executor.read_clock()
 
 

@@ -73,7 +73,7 @@ class JobSupervisor:
         job_id = state.backfill.job_id
         logger.info("backfill opened", extra={"job_id": job_id, "point_id": point_id})
         executor = self._create_executor(job_id, False)
-        job = BackfillJob(executor, self._source, state, len(self._config.senders))
+        job = BackfillJob(executor, state, len(self._config.senders))
         self._running = _RunningJob(job_id, job, time.monotonic())
         threading.Thread(target=self._run_job, args=[self._running], daemon=True).start()
         return state

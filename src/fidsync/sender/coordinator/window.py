@@ -50,7 +50,7 @@ def replicate_window(
         page = steps.executor.call(ListWindowRanges(steps.plan_id, metadata.inodes.pending_fids))
         if plan.exclude_patterns:  # A rename may have excluded files that have no entry yet.
             metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
-    data = copy_data(steps, snapshot, metadata, budget, page)
+    data = copy_data(steps, metadata, budget, page)
 
     inodes = metadata.inodes
     rollback = advance_comparison(rollback, changes, walk, inodes)

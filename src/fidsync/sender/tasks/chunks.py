@@ -27,7 +27,7 @@ from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
-from fidsync.sender.tasks.originals import find_originals
+from fidsync.sender.tasks.originals import find_originals, find_predecessors
 
 # Below these, sending the data costs less than asking whether the backup has it.
 _MIN_COMPARED_PREFIX_BYTES = 512  # Of an append, which has probably left them unchanged.
@@ -50,11 +50,7 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     unavailable_fids = context.snapshot.select_unavailable(to_bitmap(spans["fid"]))
     all_chunks = split_ranges(spans.filter("has_data"), BLOCK_BYTES)
     chunks = all_chunks.filter(~is_in_bitmap(unavailable_fids))
-    lookup = context.start_call(
-        lambda: _hash_stored_ranges(
-            context, chunks, task.predecessors | find_originals(context, chunks)
-        )
-    )
+    lookup = context.start_call(_find_stored_ranges, context, task, chunks)
     unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
     gaps = [spans.filter(~pl.col("has_data"))[RANGE_SCHEMA.names()]]
 
@@ -92,6 +88,14 @@ def _read_chunks(
 ) -> tuple[pl.DataFrame, memoryview]:
     chunks = chunks.filter(is_in_bitmap(fids))
     return chunks, context.read_data(chunks) if fids else memoryview(b"")
+
+
+def _find_stored_ranges(
+    context: TaskContext, task: ChunkTask, chunks: pl.DataFrame
+) -> _StoredRanges:
+    search = context.start_call(find_predecessors, context, task.searched_fids)
+    originals = find_originals(context, chunks)
+    return _hash_stored_ranges(context, chunks, task.predecessors | search.result() | originals)
 
 
 def _hash_stored_ranges(

@@ -93,4 +93,5 @@ class ChunkTask(Request[ChunkResult]):
     window: WindowId
     spans: bytes  # A frame of `SPAN_SCHEMA`.
     predecessors: dict[int, Predecessor]
+    searched_fids: BitMap64  # The task searches for their predecessors by name.
     max_seconds: float  # After this time, the task starts no further pack.

@@ -5,7 +5,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
-from fidsync.receiver.messages import FindOriginals, Predecessor
+from fidsync.receiver.messages import FindOriginals, FindPredecessors, Predecessor
 from fidsync.receiver.tasks import encode_frame
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.digests import MIN_INDEXED_FILE_BYTES, read_fingerprints
@@ -13,6 +13,15 @@ from fidsync.sender.tasks.spans import select_large_changes
 
 _MIN_SHARED_BYTES = 64 << 10  # Below this, sending the data costs less than a search.
 _MAX_LINKS_PER_FILE = 4
+
+
+def find_predecessors(context: TaskContext, fids: BitMap64) -> dict[int, Predecessor]:
+    """Search by name."""
+    if not fids:
+        return {}
+    links, _ = read_readable_files(fids, context.snapshot.list_links)
+    entries = {fid: (parent_fid, name) for parent_fid, name, fid in links.iter_rows()}
+    return context.backup.call(FindPredecessors(context.window.plan_id, entries))
 
 
 def find_originals(context: TaskContext, chunks: pl.DataFrame) -> dict[int, Predecessor]:
