@@ -55,6 +55,8 @@ class PointRecorder:
         # The loss of a tombstone exposes a row that was resolved.
         if not any(affects_point(item, manifest.last_point_id) for item in self._damage):
             for row in self.tables.read_rows("pending", manifest.last_point_id):
+                if row["fid"] in manifest.position.unverified_fids:
+                    continue
                 if row["length"] and row["has_data"] and not row["is_damaged"]:
                     pending_point_ids[row["fid"]].add(row["point_id"])
         is_damaged = any(affects_point(item, complete_id) for item in manifest.damage)
