@@ -161,7 +161,8 @@ class RunWriter:
 
     def write_rows(self, rows: pl.DataFrame) -> None:
         """Append at least one row."""
-        row_bytes, arrow_rows = _measure_rows(rows), rows.to_arrow()
+        arrow_rows = rows.to_arrow().combine_chunks()
+        row_bytes = _measure_rows(arrow_rows)
         min_row_bytes = ROW_GROUP_MEMORY_BYTES // ROW_GROUP_ROWS  # Limits the row count too.
         for span in split_by_size(row_bytes.clip(min_row_bytes), min_row_bytes * ROW_GROUP_ROWS):
             group, offset = rows[span], self._buffer.tell()
@@ -199,7 +200,8 @@ class RunWriter:
         self._buffer.seek(groups_end)
         pack_key_range = pack_usage = block_index = key_filter = None
         if self._pack_usage:
-            usage = _sum_by_pack(pl.concat(self._pack_usage).lazy()).sort("pack_key").collect()
+            usage, *others = self._pack_usage
+            usage = (sum_pack_usage(self._pack_usage) if others else usage).sort("pack_key")
             pack_key_range = usage["pack_key"][0], usage["pack_key"][-1]
             columns = encode_msgpack([column.to_list() for column in usage])
             pack_usage = self._write_section(zstandard.compress(columns, 1))
@@ -392,13 +394,14 @@ def _extend_fid_set(fid_set: BitMap64, fids: NDArray[np.uint64]) -> BitMap64 | N
     return fid_set if len(fid_set.serialize()) <= MAX_FID_SET_BYTES else None
 
 
-def _measure_rows(rows: pl.DataFrame) -> NDArray[np.int64]:
+def _measure_rows(rows: pa.Table) -> NDArray[np.int64]:
     """Return about the memory that each row takes."""
-    value_bytes = pl.sum_horizontal(
-        0, pl.col(pl.Binary).bin.size(), pl.col(pl.String).str.len_bytes()
-    )
-    row_bytes = np.full(rows.height, 8 * rows.width)
-    row_bytes += rows.select(value_bytes).to_series().to_numpy()
+    row_bytes = np.full(rows.num_rows, 8 * rows.num_columns)
+    for column in rows.columns:
+        if column.type in (pa.large_binary(), pa.large_string()):
+            [values] = column.chunks
+            offsets = np.frombuffer(cast(Any, values.buffers()[1]), np.int64)
+            row_bytes += np.diff(offsets[values.offset :][: rows.num_rows + 1])
     return row_bytes
 
 

@@ -11,6 +11,7 @@ ID of an earlier window. Such a key is written once and then deleted, so the tom
 import bisect
 import dataclasses
 import enum
+import functools
 
 import numpy as np
 import polars as pl
@@ -58,14 +59,23 @@ class Table:
         """Select and cast this table's columns. Absent flags are false; other values are null."""
         if rows.schema == self.schema:
             return rows
-        return rows.with_columns(
-            pl.col(name).cast(dtype)
-            if name in rows
-            else pl.repeat(False if dtype == pl.Boolean else None, pl.len(), dtype=dtype).alias(
-                name
-            )
+        # Series need no query plan, which would cost milliseconds.
+        columns = rows.to_dict()
+        return pl.DataFrame(
+            [
+                columns[name].cast(default.dtype)
+                if name in columns
+                else default.new_from_index(0, rows.height)
+                for name, default in self._default_columns.items()
+            ]
+        )
+
+    @functools.cached_property
+    def _default_columns(self) -> dict[str, pl.Series]:
+        return {
+            name: pl.Series(name, [False if dtype == pl.Boolean else None], dtype)
             for name, dtype in self.schema.items()
-        ).select(self.schema.names())
+        }
 
     def concat_rows(self, frames: list[pl.DataFrame]) -> pl.DataFrame:
         return pl.concat(frames) if frames else self.schema.to_frame()
