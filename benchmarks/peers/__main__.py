@@ -17,6 +17,8 @@ from benchmarks.peers.seaweedfs import run_seaweedfs
 from benchmarks.peers.workload import JOB_COUNT, Workload, map_jobs, time_drain
 from benchmarks.testbed import create_testbed
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.sim.load.generator import populate_files
+from fidsync.sim.load.workload import WorkloadSettings
 from tests.support.traces import write_trace
 
 CLUSTER_OPTIONS = ClusterOptions(senders=8, receivers=8)
@@ -31,16 +33,20 @@ def run_fidsync(workload, directory):
         testbed.start_replicator()
         replay_lines(workload.generate_directories)
         replay_lines(workload.generate_files)
-        testbed.run("sync")
-        testbed.run("pause")
-        time.sleep(3)  # A window that began before the pause must not include any change.
-        paused_indexes = testbed.read_newest_point().indexes
-        replay_lines(workload.generate_changes)
-        assert testbed.read_newest_point().indexes == paused_indexes
-        with time_drain("fidsync", workload):
-            start_time = time.time()
-            testbed.run("resume")
-            testbed.wait_for_point(start_time)
+        if workload.idle_file_count:
+            settings = WorkloadSettings(mean_file_bytes=0)
+            populate_files(testbed.config, settings, workload.idle_file_count)
+        for changes in workload.list_rounds():
+            testbed.run("sync")
+            testbed.run("pause")
+            time.sleep(3)  # A window that began before the pause must not include any change.
+            paused_indexes = testbed.read_newest_point().indexes
+            replay_lines(changes.generate_changes)
+            assert testbed.read_newest_point().indexes == paused_indexes
+            with time_drain("fidsync", workload):
+                start_time = time.time()
+                testbed.run("resume")
+                testbed.wait_for_point(start_time)
         testbed.verify_backup()
     return 0  # The verification raises an error on any difference.
 
@@ -74,12 +80,17 @@ def run_benchmark(
     tools: Annotated[list[Tool] | None, typer.Argument(help="By default, all.")] = None,
     files: int = 1_000_000,
     changes: int = 500_000,
+    idle_files: Annotated[int, typer.Option(help="Further files, empty and unchanged.")] = 0,
+    rounds: Annotated[int, typer.Option(help="Backlogs to drain, one after another.")] = 1,
     directory: Annotated[Path | None, typer.Option(help="Parent of the scratch files.")] = None,
 ):
     """Compare TOOLS. The programs rsync, lsyncd and weed must be on the PATH."""
+    if (idle_files or rounds > 1) and {"lsyncd", "seaweedfs"} & set(tools or TOOLS):
+        raise typer.BadParameter("--idle-files and --rounds apply only to fidsync and rsync")
+    workload = Workload(files, changes, idle_files, rounds)
     for tool in tools or TOOLS:
         with create_scratch_directory(directory) as scratch_directory:
-            wrong_file_count = TOOLS[tool](Workload(files, changes), scratch_directory)
+            wrong_file_count = TOOLS[tool](workload, scratch_directory)
             print(f"  wrong files: {wrong_file_count}", flush=True)
 
 

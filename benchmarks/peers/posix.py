@@ -46,13 +46,11 @@ def run_rsync(workload, directory, process_count=1, is_local=False):
         subprocess.run(command, cwd=directory, check=True)
 
     _populate_both_trees(workload, directory)
-    _apply_lines(directory / "source", workload.generate_changes)
-    with (
-        _serve_backup(directory) as url,
-        time_drain(f"{'local ' * is_local}rsync x{process_count}", workload),
-        ThreadPoolExecutor(process_count) as pool,
-    ):
-        list(pool.map(copy_partition, range(process_count)))
+    with _serve_backup(directory) as url, ThreadPoolExecutor(process_count) as pool:
+        for changes in workload.list_rounds():
+            _apply_lines(directory / "source", changes.generate_changes)
+            with time_drain(f"{'local ' * is_local}rsync x{process_count}", workload):
+                list(pool.map(copy_partition, range(process_count)))
     return _count_differences(directory)
 
 
@@ -96,6 +94,7 @@ def _populate_both_trees(workload, directory):
         root.mkdir()
     _apply_lines(directory / "source", workload.generate_directories)
     _apply_lines(directory / "source", workload.generate_files)
+    _apply_lines(directory / "source", workload.generate_idle_files)
     map_jobs(partial(_run_on_job, ["cp", "--archive"], directory))
 
 

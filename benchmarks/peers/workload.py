@@ -7,7 +7,7 @@ import random
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import psutil
 
@@ -22,6 +22,7 @@ _HARMONIC_SUM = sum(1 / rank for rank in range(1, JOB_COUNT + 1))
 # A stream is sequential, so a busy job has several.
 _CHANGES_PER_STREAM = 100
 _POPULATION_STREAMS_PER_JOB = 32
+_IDLE_FILES_PER_DIRECTORY = 1000
 _CHANGE_WEIGHTS = {"create": 72, "rewrite": 73, "delete": 52, "move": 30, "rename": 12, "hot": 1}
 
 
@@ -29,6 +30,12 @@ _CHANGE_WEIGHTS = {"create": 72, "rewrite": 73, "delete": 52, "move": 30, "renam
 class Workload:
     file_count: int
     change_count: int
+    idle_file_count: int = 0  # Further files, which never change.
+    round_count: int = 1
+
+    def list_rounds(self):
+        """Return the workloads whose changes follow each other."""
+        return [replace(self, round_count=index + 1) for index in range(self.round_count)]
 
     def generate_directories(self, job):
         for path in [f"{job}", f"{job}/0", f"{job}/1"]:
@@ -43,23 +50,36 @@ class Workload:
             yield trace.Create(path, 0o644, stream=stream)
             yield trace.Write(path, 0, FILE_BYTES, number * JOB_COUNT + job, stream=stream)
 
+    def generate_idle_files(self, job):
+        """They are empty, because each file with data takes a page of tmpfs."""
+        for number in range(self.idle_file_count // JOB_COUNT):
+            directory = f"{job}/idle-{number // _IDLE_FILES_PER_DIRECTORY}"
+            if number % _IDLE_FILES_PER_DIRECTORY == 0:
+                yield trace.Mkdir(directory, 0o755)
+            yield trace.Create(f"{directory}/{number}.nc", 0o644)
+
     def generate_changes(self, job):
+        """Yield the changes of the last round."""
         change_count = round(self.change_count / (job + 1) / _HARMONIC_SUM)
         stream_count = change_count // _CHANGES_PER_STREAM + 1
         paths = [line.path for line in itertools.islice(self.generate_files(job), 0, None, 2)]
         for index in range(stream_count):
             stream = index * JOB_COUNT + job
-            numbers = range(index, change_count, stream_count)
-            for line in _generate_stream(job, stream, paths[index::stream_count], numbers):
+            stream_paths = paths[index::stream_count]
+            for start in range(0, self.round_count * change_count or 1, change_count or 1):
+                numbers = range(start + index, start + change_count, stream_count)
+                lines = list(_generate_stream(job, stream, stream_paths, numbers))
+            for line in lines:
                 line.stream = stream
                 yield line
         if job == 0:
+            first_seed = self.round_count * self.change_count
             for seed in range(self.change_count // sum(_CHANGE_WEIGHTS.values())):
-                yield trace.Write("0/checkpoint", 0, CHECKPOINT_BYTES, seed, stream=-1)
+                yield trace.Write("0/checkpoint", 0, CHECKPOINT_BYTES, first_seed + seed, stream=-1)
 
 
 def _generate_stream(job, stream, paths, numbers):
-    generator = random.Random(stream)
+    generator = random.Random(f"{stream}/{numbers.start}")
     kinds = generator.choices(*zip(*_CHANGE_WEIGHTS.items(), strict=True), k=len(numbers))
     for number, kind in zip(numbers, kinds, strict=True):
         if kind == "hot":
