@@ -7,13 +7,12 @@ import functools
 import os
 import stat
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap, to_series
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.attributes import restrict_access
@@ -24,7 +23,6 @@ from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
     DestinationState,
-    Origin,
     ProblemKind,
     SubtreeVersion,
     open_index,
@@ -45,10 +43,10 @@ from fidsync.recovery.destination.update import (
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.pairing import have_same_fids
-from fidsync.recovery.point import IS_AVAILABLE, PointTree
+from fidsync.recovery.point import PointTree
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
-from fidsync.recovery.tree import BATCH_ROW_COUNT, Link, iterate_inodes
+from fidsync.recovery.tree import Link
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
@@ -153,8 +151,8 @@ class Mirror:
         else:
             self._hold_point(tree, state.hold_label)
             drift = self._plan_changes(tree, state.base, target, BitMap64())
-            with self._open_directories(state.base) as directories:
-                fids = find_modified_directories(index, directories, state.base.root_fid)
+            path, root_fid = self._destination.path, state.base.root_fid
+            fids = find_modified_directories(index, path, root_fid, self._pool)
             if fids - drift.modified_fids:
                 index.connection.rollback()
                 self._plan_changes(tree, state.base, target, fids)
@@ -216,9 +214,9 @@ class Mirror:
         has_work = "SELECT 1 FROM pending UNION ALL SELECT 1 FROM removed LIMIT 1"
         if state.listing or index.connection.execute(has_work).fetchall():
             restrict_access(descriptor, root)
-            if state.base and state.step_index == 0:
-                self._restrict_directories(tree, state.base)
             runner = self._create_runner(tree.view.manifest, report_progress)
+            if state.base and state.step_index == 0:
+                runner.restrict_access()
             if state.listing:
                 runner.run_walk(CopyPlanner(index, tree, state.listing, Selection(state.path)))
             runner.run_steps(STEPS)
@@ -238,16 +236,6 @@ class Mirror:
 
     def _hold_point(self, tree: PointTree, label: str) -> None:
         hold_point(self._repository, tree.view.manifest, label, tree.point.point_id, self._warn)
-
-    def _restrict_directories(self, tree: PointTree, base: SubtreeVersion) -> None:
-        query = f"SELECT fid FROM pending WHERE is_directory AND origin != {Origin.ABSENT}"
-        fids = to_series(self._index.select_fids(query)).to_frame()
-        with self._open_directories(base) as directories:
-            for batch in fids.iter_slices(BATCH_ROW_COUNT):
-                inodes = tree.read_inodes(to_bitmap(batch["fid"])).filter(IS_AVAILABLE)
-                for inode in iterate_inodes(inodes):
-                    with suppress(OSError):  # An interrupted update restricted and moved it.
-                        restrict_access(directories.open_directory(inode.fid), inode)
 
     def _open_directories(self, base: SubtreeVersion) -> closing[Directories]:
         return closing(Directories(self._index, base.root_fid, self._destination.descriptor))

@@ -7,7 +7,7 @@ none follows a symlink. So depth is not limited by PATH_MAX, and nothing outside
 import os
 import stat
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from fidsync.recovery.destination.index import DestinationIndex, Disposal, Origin
@@ -34,23 +34,20 @@ def get_staged_name(fid: int) -> str:
     return f"{fid:x}"
 
 
-class Directories:
-    """The tree before an update. A returned descriptor is cached, and valid until the next call."""
+class DirectoryCache:
+    """A returned descriptor is cached, and valid until the next call."""
 
-    def __init__(
-        self, index: DestinationIndex, root_fid: int, root: int, staging: int = -1
-    ) -> None:
-        self._index = index
+    def __init__(self, find_link: Callable[[int], Link], root_fid: int, root: int) -> None:
+        self._get_link = find_link
         self._root_fid = self._last_fid = root_fid
         self._root = root
-        self.staging = staging
         self._descriptors: OrderedDict[int, int] = OrderedDict()
 
     def open_directory(self, fid: int) -> int:
         self._last_fid = fid
         chain = []
         while fid != self._root_fid and fid not in self._descriptors:
-            parent_fid, name = self._find_link(fid)
+            parent_fid, name = self._get_link(fid)
             chain.append((fid, name))
             fid = parent_fid
         descriptor = self._root
@@ -73,7 +70,7 @@ class Directories:
         """Return the relative path of the directory that was requested last."""
         names, fid = [], self._last_fid
         while fid != self._root_fid:
-            fid, name = self._find_link(fid)
+            fid, name = self._get_link(fid)
             names.append(name)
         return b"/".join(reversed(names))
 
@@ -81,11 +78,22 @@ class Directories:
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
 
-    def _find_link(self, fid: int) -> Link:
-        return (self._index.list_links("removed", fid) or self._index.list_links("target", fid))[0]
-
     def _open_child(self, parent: int, name: bytes, fid: int) -> int:
         return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
+
+
+class Directories(DirectoryCache):
+    """The tree before an update."""
+
+    def __init__(
+        self, index: DestinationIndex, root_fid: int, root: int, staging: int = -1
+    ) -> None:
+        super().__init__(self._find_link, root_fid, root)
+        self._index = index
+        self.staging = staging
+
+    def _find_link(self, fid: int) -> Link:
+        return (self._index.list_links("removed", fid) or self._index.list_links("target", fid))[0]
 
 
 class BaseDirectories(Directories):

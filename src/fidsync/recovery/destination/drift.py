@@ -5,11 +5,19 @@ An update checks the signature of each directory that it touches, and lists only
 
 import dataclasses
 import os
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import NamedTuple
 
 from pyroaring import BitMap64
 
-from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.directories import (
+    DIRECTORY_FLAGS,
+    Directories,
+    DirectoryCache,
+    closing_descriptor,
+)
 from fidsync.recovery.destination.index import (
     UNKNOWN_FID,
     DestinationIndex,
@@ -20,6 +28,9 @@ from fidsync.recovery.destination.index import (
     compute_signature,
 )
 from fidsync.recovery.tree import Link
+from fidsync.recovery.workers import WorkerPool
+
+_DIRECTORIES_PER_TASK = 500
 
 
 @dataclasses.dataclass
@@ -42,26 +53,54 @@ class Drift:
             index.connection.execute(f"DELETE FROM unchanged WHERE {condition}", parameters)
 
 
+class _SignatureTask(NamedTuple):
+    """It has all that a worker needs, because the plan is not committed yet."""
+
+    destination: Path
+    root_fid: int
+    signatures: dict[int, int | None]
+    links: dict[int, Link]  # Also of all ancestors.
+
+
 def find_modified_directories(
-    index: DestinationIndex, directories: Directories, root_fid: int
+    index: DestinationIndex, destination: Path, root_fid: int, pool: WorkerPool
 ) -> BitMap64:
     """Return the directories of the base that the plan touches, and that have been modified."""
+
+    def list_tasks(fids: BitMap64) -> Iterator[_SignatureTask]:
+        for start in range(0, len(fids), _DIRECTORIES_PER_TASK):
+            task = _SignatureTask(destination, root_fid, {}, {})
+            for fid in fids[start : start + _DIRECTORIES_PER_TASK]:
+                task.signatures[fid] = index.get_signature(fid)
+                while fid != root_fid and fid not in task.links:
+                    task.links[fid] = index.list_base_links(fid)[0]
+                    fid = task.links[fid].parent_fid
+            yield task
+
     fids = BitMap64([root_fid]) | index.select_fids(
         f"SELECT fid FROM pending WHERE is_directory AND origin != {Origin.ABSENT} "
         "UNION SELECT parent_fid FROM removed"
     )
-    modified_fids, stack = BitMap64(), list(fids)
-    while stack:
-        fid = stack.pop()
-        with suppress(OSError):
-            status = os.fstat(directories.open_directory(fid))
-            if compute_signature(status) == index.get_signature(fid):
-                continue
-        modified_fids.add(fid)
-        for parent_fid, _ in index.list_base_links(fid):  # It may have been replaced or removed.
-            if parent_fid not in fids:
-                fids.add(parent_fid)
-                stack.append(parent_fid)
+    modified_fids, checked_fids = BitMap64(), BitMap64()
+    while unchecked_fids := fids - checked_fids:
+        checked_fids |= unchecked_fids
+        for task, found_fids in pool.run_tasks(check_signatures, list_tasks(unchecked_fids)):
+            modified_fids |= found_fids
+            # It may have been replaced or removed.
+            fids.update(task.links[fid].parent_fid for fid in found_fids if fid != root_fid)
+    return modified_fids
+
+
+def check_signatures(task: _SignatureTask) -> BitMap64:
+    modified_fids = BitMap64(task.signatures)
+    with (
+        closing_descriptor(os.open(task.destination, DIRECTORY_FLAGS)) as root,
+        closing(DirectoryCache(task.links.__getitem__, task.root_fid, root)) as directories,
+    ):
+        for fid, signature in task.signatures.items():
+            with suppress(OSError):
+                if compute_signature(os.fstat(directories.open_directory(fid))) == signature:
+                    modified_fids.remove(fid)
     return modified_fids
 
 

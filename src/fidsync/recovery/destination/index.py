@@ -173,6 +173,13 @@ class DestinationIndex:
     def select_fids(self, query: str, parameters: Iterable[int] = ()) -> BitMap64:
         return BitMap64(fid for (fid,) in self.connection.execute(query, list(parameters)))
 
+    def load_fids(self, fids: BitMap64) -> str:
+        """Return a condition that selects `fids`, until the next call."""
+        self.connection.execute("CREATE TEMP TABLE IF NOT EXISTS fids (fid INTEGER PRIMARY KEY)")
+        self.connection.execute("DELETE FROM fids")
+        self.insert_rows("INSERT INTO fids", list(zip(fids)))
+        return "fid IN fids"
+
     def list_base_links(self, fid: int) -> list[Link]:
         """Return links to `fid` in the base tree. For a directory, that is its only one."""
         same_name = f"(SELECT * FROM pending WHERE origin = {Origin.SAME_NAME})"
@@ -231,7 +238,7 @@ def open_index(path: Path) -> Iterator[DestinationIndex]:
     """Changes that `commit_state` has not committed are rolled back on exit."""
     try:
         with closing(sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
-            connection.execute("PRAGMA cache_size = -65536")  # KiB
+            connection.execute("PRAGMA cache_size = -524288")  # KiB
             # The default does not sync the deletion of the journal, which is the commit.
             connection.execute("PRAGMA synchronous = EXTRA")
             yield DestinationIndex(path, connection)

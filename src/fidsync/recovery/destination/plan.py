@@ -104,24 +104,16 @@ class _EntryPlanner:
 
     def apply_changes(self, pages: Iterable[pl.DataFrame]) -> BitMap64:
         """Return the included directories among the rows, which may repeat entries of the base."""
-        directory_fids, key = BitMap64(), "parent_fid = ? AND name = ?"
+        directory_fids = BitMap64()
         for changes in batch_pages(pages):
             # `add_new_subtrees` finds the entries of directories that the destination lacks.
             unknown_fids = self._select_unknown(to_bitmap(changes["parent_fid"]))
             changes = changes.filter(~is_in_bitmap(unknown_fids, "parent_fid"))
             is_live = ~pl.col("deleted") & (pl.col("fid") != self._base.root_fid)
             rows = self._tree.read_entries(changes.filter(is_live))
-            entries = rows["parent_fid", "name", "fid"].rows()
-            added_entries = set(entries)
-            for link in changes["parent_fid", "name"].iter_rows():
-                query = f"SELECT parent_fid, name, fid FROM unchanged WHERE {key}"
-                old_entry = self._index.connection.execute(query, link).fetchone()
-                if old_entry in added_entries:
-                    added_entries.remove(old_entry)
-                elif old_entry:
-                    _move_to_removed(self._index, key, list(link))
-            is_added = pl.Series([entry in added_entries for entry in entries], dtype=pl.Boolean)
-            add_entries(self._index, added := rows.filter(is_added))
+            keys, old_entries = ENTRY_SCHEMA.names(), self._lookup_entries(changes)
+            _remove_entries(self._index, old_entries.join(rows, keys, "anti"))
+            add_entries(self._index, added := rows.join(old_entries, keys, "anti"))
             self._new_directory_fids |= self._select_unknown(get_directory_fids(added))
             directory_fids |= get_directory_fids(rows)
         return directory_fids
@@ -149,6 +141,13 @@ class _EntryPlanner:
             )
             fids = self.apply_changes(self._tree.view.list_entries(affected_fids))
             self.add_new_subtrees()
+
+    def _lookup_entries(self, changes: pl.DataFrame) -> pl.DataFrame:
+        """Return the unchanged entries that have the name of one of `changes`."""
+        _load_entries(self._index, changes)
+        query = "SELECT parent_fid, name, unchanged.fid FROM entries CROSS JOIN unchanged"
+        rows = self._index.connection.execute(f"{query} USING (parent_fid, name)").fetchall()
+        return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
 
     def _read_base_links(self, fids: BitMap64) -> pl.DataFrame:
         rows = [(*link, fid) for fid in fids for link in self._index.list_base_links(fid)]
@@ -217,6 +216,21 @@ def abandon_pending_files(index: DestinationIndex) -> None:
         "INSERT INTO unchanged SELECT fid, parent_fid, name, TRUE FROM pending WHERE is_directory"
     )
     index.connection.execute("DELETE FROM pending")
+
+
+def _load_entries(index: DestinationIndex, entries: pl.DataFrame) -> None:
+    """Fill the table `entries`. One statement for all costs a third of one for each."""
+    columns = "parent_fid INTEGER, name BLOB, fid INTEGER"
+    index.connection.execute(f"CREATE TEMP TABLE IF NOT EXISTS entries ({columns})")
+    index.connection.execute("DELETE FROM entries")
+    index.insert_rows("INSERT INTO entries", entries["parent_fid", "name", "fid"].rows())
+
+
+def _remove_entries(index: DestinationIndex, entries: pl.DataFrame) -> None:
+    _load_entries(index, entries)
+    _move_to_removed(
+        index, "(fid, parent_fid, name) IN (SELECT fid, parent_fid, name FROM entries)", []
+    )
 
 
 def _move_to_removed(
@@ -303,13 +317,11 @@ def _add_changed_inodes(index: DestinationIndex, view: View, changed_fids: BitMa
 
 
 def _move_to_pending(index: DestinationIndex, view: View, fids: BitMap64) -> None:
-    indexed_fids = to_series(BitMap64(fid for fid in fids if index.list_links("unchanged", fid)))
-    for batch in indexed_fids.to_frame().iter_slices(BATCH_ROW_COUNT):
+    indexed_fids = index.select_fids(f"SELECT fid FROM unchanged WHERE {index.load_fids(fids)}")
+    for batch in to_series(indexed_fids).to_frame().iter_slices(BATCH_ROW_COUNT):
         inodes = read_valid_inodes(view, to_bitmap(batch["fid"]))
         index.connection.executemany(
             f"INSERT INTO pending SELECT *, ?, {Origin.SAME_NAME} FROM unchanged WHERE fid = ?",
             inodes.select("size", "fid").iter_rows(),
         )
-        index.connection.executemany(
-            "DELETE FROM unchanged WHERE fid = ?", inodes.select("fid").iter_rows()
-        )
+    index.connection.execute("DELETE FROM unchanged WHERE fid IN fids")

@@ -13,7 +13,7 @@ from fidsync.recovery.destination.index import (
 )
 from fidsync.recovery.destination.result import TaskResult
 from fidsync.recovery.destination.selection import CopyPlanner
-from fidsync.recovery.destination.steps import Step
+from fidsync.recovery.destination.steps import RESTRICTION_STEP, Step
 from fidsync.recovery.destination.tasks import UpdateContext, compute_task_cost
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.handle import ViewHandle
@@ -76,6 +76,13 @@ class UpdateRunner:
                 index.commit_state(state)
             else:
                 state.listing = None
+
+    def restrict_access(self) -> None:
+        """Keep the old permissions of the base's directories from applying to new entries."""
+        total_cost = RESTRICTION_STEP.measure_cost(self._index, FIRST_KEY)
+        task_cost = compute_task_cost(total_cost, self._pool.count_workers())
+        tasks = RESTRICTION_STEP.list_tasks(self._update, self._index, FIRST_KEY, task_cost)
+        list(self._pool.run_tasks(RESTRICTION_STEP.run_task, tasks))
 
     def run_steps(self, steps: list[Step]) -> None:
         index, state = self._index, self._state

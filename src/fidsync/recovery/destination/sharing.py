@@ -4,8 +4,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fidsync.recovery.destination.batches import write_batch
+from fidsync.recovery.destination.drift import check_signatures
 from fidsync.recovery.destination.selection import list_entries
-from fidsync.recovery.destination.steps import STEPS
+from fidsync.recovery.destination.steps import RESTRICTION_STEP, STEPS
 from fidsync.recovery.destination.update import Destination, describe_conflict
 from fidsync.recovery.hosts.command import OutcomeT, SharedCommand
 from fidsync.recovery.hosts.mailbox import open_mailbox_directory
@@ -16,7 +17,8 @@ from fidsync.recovery.workers import WorkerPool
 _TASK_FUNCTIONS: list[TaskFunction] = [
     list_entries,
     write_batch,
-    *(step.run_task for step in STEPS),
+    check_signatures,
+    *(step.run_task for step in [RESTRICTION_STEP, *STEPS]),
 ]
 
 

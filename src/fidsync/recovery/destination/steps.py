@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 from pyroaring import BitMap64
 
+from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.directories import (
     BaseDirectories,
     TargetDirectories,
@@ -43,10 +44,12 @@ from fidsync.recovery.destination.tasks import (
     split_large_file,
 )
 from fidsync.recovery.handle import open_cached_tree
+from fidsync.recovery.point import IS_AVAILABLE
 from fidsync.recovery.tree import iterate_inodes
 
 _DETACHED = f"removed WHERE disposal != {Disposal.RENAME}"
 _ATTACHED = f"pending WHERE is_directory AND origin != {Origin.SAME_NAME}"
+_EXISTING = f"pending WHERE is_directory AND origin != {Origin.ABSENT}"
 _LARGE = f"pending WHERE NOT is_directory AND size > {TASK_BYTES}"
 _DEFERRED = f"pending WHERE (is_directory OR size > {TASK_BYTES})"
 
@@ -72,6 +75,16 @@ class Step(NamedTuple):
         else:
             query = f"SELECT fid, {self.cost} FROM {rows} ORDER BY fid"
             yield from split_entries(update, index.connection.execute(query), task_cost)
+
+
+def restrict_directories(task: EntryTask) -> TaskResult:
+    with open_destination(task.update, BaseDirectories) as (index, directories):
+        fids = _select_task_fids(index, _EXISTING, task)
+        rows = open_cached_tree(task.update.view).read_inodes(fids)
+        for inode in iterate_inodes(rows.filter(IS_AVAILABLE)):
+            with suppress(OSError):  # An interrupted update restricted and moved it.
+                restrict_access(directories.open_directory(inode.fid), inode)
+    return TaskResult()
 
 
 def detach_entries(task: EntryTask) -> TaskResult:
@@ -162,6 +175,8 @@ def _select_task_fids(index: DestinationIndex, rows: str, task: EntryTask) -> Bi
     return index.select_fids(query, [task.first_fid, task.last_fid])
 
 
+# It precedes the steps that a checkpoint counts.
+RESTRICTION_STEP = Step("Restricting access", restrict_directories, _EXISTING)
 # These do not read the repository.
 NAMESPACE_STEPS = [
     Step("Removing entries", detach_entries, _DETACHED),
