@@ -45,10 +45,8 @@ def find_changes(
 ) -> Changes:
     plan, base = steps.plan, state.position
     scan = steps.scan_logs()
-    recheck_fids = (
-        scan.recheck_fids | plan.excluded_fids
+    recheck_fids = scan.recheck_fids | plan.excluded_fids
     recheck_fids |= plan.cut.open_fids & plan.unlogged_fids
-    )
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
     if plan.starts_full_walk or plan.lists_changed_inodes:
