@@ -1,13 +1,22 @@
 import contextlib
 import gc
+import os
 import signal
+import sys
 
 import hypothesis
 import pytest
 
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.sim.client import SimulatorClient
-from tests.support.cluster import SMALL_CLUSTER, Cluster
+from tests.support.cluster import SMALL_CLUSTER, ForkedCluster
+
+# As the command line does. The libraries read these when they are first used.
+for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
+    os.environ.setdefault(variable, "1")
+# Otherwise each child of `multiprocessing` would import the `pytest` script again.
+vars(sys.modules["__main__"]).pop("__file__", None)
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
 hypothesis.settings.load_profile("seeded")
@@ -43,7 +52,7 @@ def _provide_cluster_factory(tmp_path_factory):
     with contextlib.ExitStack() as stack:
 
         def create_cluster(settings=None, start=True, **options):
-            cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+            cluster = ForkedCluster(tmp_path_factory.mktemp("cluster"))
             cluster.configure(ClusterOptions(**SMALL_CLUSTER | options))
             stack.callback(cluster.stop)
             cluster.update_settings(settings or {})
@@ -59,6 +68,13 @@ create_cluster = pytest.fixture(_provide_cluster_factory, name="create_cluster")
 create_module_cluster = pytest.fixture(
     _provide_cluster_factory, name="create_module_cluster", scope="module"
 )
+
+
+@pytest.fixture(autouse=True, scope="module")
+def unset_key_file():
+    """Loading an encrypted configuration sets the variable, and later modules would inherit it."""
+    yield
+    os.environ.pop(KEY_FILE_VARIABLE, None)
 
 
 @pytest.fixture

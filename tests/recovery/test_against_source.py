@@ -152,9 +152,11 @@ def test_command_reports_missing_data_and_an_excluded_file(cluster, client):
 
 def test_repair_heals_old_points_with_data_that_the_source_still_has(cluster, client, tmp_path):
     contents = {name: random.Random(name).randbytes(1000) for name in ("kept", "rewritten")}
+    client.mknod("kept")
+    handle = client.open("kept", os.O_WRONLY)
+    request_sync(cluster.config, 120)  # A file is listed as open once it is written after a cut.
     for name, data in contents.items():
         client.write_file(name, data)
-    handle = client.open("kept", os.O_WRONLY)
     old_id = request_sync(cluster.config, 120)
     client.close_file(handle)
     client.write_file("rewritten", b"x" * 1000)

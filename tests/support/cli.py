@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import os
 import subprocess
 
 from fidsync.cluster.launcher import FIDSYNC_COMMAND
+from tests.support.fork_server import run_forked
 
 
 def build_command(*arguments):
@@ -16,7 +18,10 @@ def build_command(*arguments):
 
 def run_fidsync(*arguments, expected_exit_code=0, **options):
     """Return the completed process. An `expected_exit_code` of None accepts any code."""
-    result = subprocess.run(build_command(*arguments), capture_output=True, text=True, **options)
+    command = build_command(*arguments)
+    if "PYTEST_CURRENT_TEST" in os.environ and not options:
+        return check_result(run_forked(command), expected_exit_code)
+    result = subprocess.run(command, capture_output=True, text=True, **options)
     return check_result(result, expected_exit_code)
 
 

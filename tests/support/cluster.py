@@ -6,6 +6,7 @@ from fidsync.cluster.launcher import LocalCluster
 from fidsync.cluster.process import stop_nodes
 from fidsync.config import read_settings
 from tests.support.cli import run_fidsync, run_fidsync_json
+from tests.support.fork_server import ForkedNode
 
 SMALL_CLUSTER = {"shards": 2, "storage_nodes": 2, "senders": 1, "receivers": 1}
 
@@ -41,3 +42,8 @@ class Cluster(LocalCluster):
 
     def read_log(self, name):
         return self.get_node(name).log_path.read_text(errors="replace")
+
+
+class ForkedCluster(Cluster):
+    def list_nodes(self):
+        return [ForkedNode(**vars(node)) for node in super().list_nodes()]
