@@ -6,14 +6,20 @@ import shutil
 
 import pytest
 
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import FidsyncError
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
+from tests.recovery.test_failback import run_failback
+from tests.support.backup import MANUAL_CUTS, assert_backup_equals_source, sync_cluster
 from tests.support.waiting import wait_until
 
 SERVER_NAMES = ("mds0", "oss0")
 FILE_BYTES = 2 << 20
+IDLE_BYTES = 32 << 20
+IDLE_FILE_COUNT = 400
 
 
 def write_files(cluster, paths, length=FILE_BYTES, offset=0):
@@ -44,34 +50,51 @@ def lose_published_changes(cluster, restored_names):
     cluster.start_nodes(*SERVER_NAMES)
 
 
-@pytest.mark.parametrize(
-    ("restored_names", "subject"), [(SERVER_NAMES, "MDT0000, oss0"), (["oss0"], "oss0")]
-)
-def test_rolled_back_source_publishes_only_after_a_failback(
-    create_cluster, restored_names, subject
-):
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
     # Only `sync` takes a cut, so that the data versions do not depend on timing.
-    settings = {"replication": {"min_interval_seconds": 3600}}
-    cluster = create_cluster(settings, shards=1, storage_nodes=1)
-    repository = Repository.open(cluster.config.repository)
+    cluster = create_module_cluster({"replication": MANUAL_CUTS})
+    with SimulatorClient(cluster.config) as client:
+        fid = client.run_task(client.fids.mkdir(ROOT_FID, b"idle", shard_index=1))
+        names = (b"%d" % index for index in range(IDLE_FILE_COUNT))
+        list(client.run_tasks(client.fids.create_file(fid, name, b"data") for name in names))
+    write_files(cluster, ["/idle/large"], length=IDLE_BYTES)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("restored_names", "subject"),
+    [(["mds0"], "MDT0000"), (["oss0"], "oss0"), (SERVER_NAMES, "MDT0000, oss0")],
+)
+def test_failback_compares_the_share_of_a_rolled_back_server(cluster, restored_names, subject):
+    repository, prefix = Repository.open(cluster.config.repository), "/" + "-".join(restored_names)
     paths = ["/reverted", "/appended", "/rewritten"]
     write_files(cluster, paths)
-    request_sync(cluster.config, timeout_seconds=60)
+    sync_cluster(cluster)
     with lose_published_changes(cluster, restored_names):
-        write_files(cluster, [*paths, "/lost"])
+        write_files(cluster, [*paths, f"{prefix}-lost"])
     position = repository.read_manifest().position
 
-    # These reuse the indexes, the FID and the data version of the lost changes.
+    # These reuse the indexes and the data version of the lost changes.
     write_files(cluster, ["/rewritten"])
     write_files(cluster, ["/appended"], length=10, offset=FILE_BYTES)
-    write_files(cluster, [f"/new{index}" for index in range(10)], length=1)
-    assert read_stats(cluster.config).shards[0].current_index > position.cut.indexes[0]
+    write_files(cluster, [f"{prefix}-new{index}" for index in range(10)], length=1)
+    start = read_stats(cluster.config)
+    assert start.shards[0].current_index > position.cut.indexes[0]
     cluster.start_nodes()
     wait_until(lambda: f"{subject} was rolled back" in str(cluster.get_status()["alerts"]))
-    cluster.run("sync", "--timeout", 2, expected_exit_code=1)
+    with pytest.raises(FidsyncError):
+        request_sync(cluster.config, timeout_seconds=1)
     assert cluster.get_status()["state"] != "ok"
     assert repository.read_manifest().position == position
 
-    cluster.run("promote", "--yes")
-    cluster.run("failback", "--no-copy")
-    cluster.run("verify", "--against-source")
+    repository.promote_backup()
+    run_failback(cluster, "--no-copy")
+    sync_cluster(cluster)
+    end = read_stats(cluster.config)
+    share_bytes = IDLE_BYTES // 2 if "oss0" in restored_names else 0
+    assert share_bytes <= end.bytes_read - start.bytes_read < share_bytes + 5 * FILE_BYTES
+    if not share_bytes:
+        assert end.inodes_read - start.inodes_read < IDLE_FILE_COUNT // 2
+    assert position.point_id in repository.read_manifest().holds.values()
+    assert_backup_equals_source(cluster)

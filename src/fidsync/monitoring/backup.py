@@ -218,6 +218,8 @@ def _find_comparison_reason(manifest: Manifest) -> str | None:
     plan, walk = manifest.plan, manifest.position.walk if manifest.position else None
     if plan and plan.walk_reason:
         return plan.walk_reason
+    if manifest.position and (progress := manifest.position.rollback):
+        return f"{', '.join(progress.rollback.server_names)} was rolled back"
     return walk.reason if walk and walk.start_point_id else None
 
 

@@ -6,13 +6,14 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.repository.query.view import View
 
 
-def pair_links(view: View, links: pl.DataFrame) -> pl.DataFrame:
-    """Return each `fid` that `links` connect to the root, with the `old_fid` at its path in `view`.
+def pair_links(view: View, links: pl.DataFrame, origins: pl.DataFrame) -> pl.DataFrame:
+    """Return each `fid` of `links` with the `old_fid` at its path in `view`.
 
-    It makes one lookup per tree level.
+    A path starts at the root, or at the nearest of `origins`. Each tree level takes one lookup.
     """
-    level = pl.DataFrame({"fid": [ROOT_FID], "old_fid": [ROOT_FID]}).cast(pl.UInt64)
-    pairs = [level.clear()]
+    root = pl.DataFrame({"fid": [ROOT_FID], "old_fid": [ROOT_FID]}).cast(pl.UInt64)
+    level = pl.concat([root, origins["fid", "old_fid"].drop_nulls()])
+    pairs, links = [level], links.join(level, on="fid", how="anti")
     while len(level) and len(links):
         parents = level.select(parent_fid="fid", old_parent_fid="old_fid")
         keys = links.join(parents, on="parent_fid")

@@ -10,6 +10,7 @@ from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import END, align_ranges, clip_ranges, subtract_ranges
 from fidsync.receiver.messages import HashRanges, LookupIntactChunks, ReplaceChunks
 from fidsync.receiver.tasks import TaskOutput, TaskResult, decode_frame, encode_frame
+from fidsync.repository.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.maintenance.scrub import report_damage
@@ -87,6 +88,8 @@ def _open_view(repository: Repository, request: HashRanges | LookupIntactChunks)
         return view
     # The plan pins the pack of every row in its base, even if the point is not retained.
     base = view.manifest
+    if request.point_id == PRELOAD_POINT_ID:
+        return repository.open_preloaded_view(base)
     if request.point_id == base.adopted_point_id:
         return repository.open_view(base, request.point_id)
     return View(repository.catalog, repository.scanner, base, base.epoch, request.point_id)

@@ -13,9 +13,10 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.receiver.adoption import pair_links
 from fidsync.receiver.messages import EntryKey, FindOriginals, FindPredecessors, Predecessor
 from fidsync.receiver.tasks import decode_frame
+from fidsync.repository.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import CONTENTS, ENTRIES
+from fidsync.repository.format.tables import CONTENTS, ENTRIES, ORIGINS
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
@@ -39,14 +40,22 @@ def find_originals(repository: Repository, request: FindOriginals) -> dict[int, 
         # A damaged point must not block the new epoch.
         with contextlib.suppress(PointMissingError, *LOSS_ERRORS):
             adopted = repository.open_view(view.manifest, point_id)
-            pairs = _find_adopted_files(adopted, files, decode_frame(request.links))
-            originals |= {fid: Predecessor(old, point_id) for fid, old in pairs.items()}
+            links, preloaded = (
+                decode_frame(request.links),
+                repository.open_preloaded_view(view.manifest),
+            )
+            origins = preloaded.read_rows(ORIGINS, to_bitmap(links["fid"]))
+            pairs = pair_links(adopted, links, origins)
+            pairs = pairs.join(links, left_on="fid", right_on="parent_fid", how="anti")
+            for fid, old_fid in _correct_pairs(adopted, files, pairs).items():
+                originals[fid] = Predecessor(old_fid, point_id)
+            for fid in origins.filter("has_data")["fid"]:
+                originals[fid] = Predecessor(fid, PRELOAD_POINT_ID)
     return originals
 
 
-def _find_adopted_files(view: View, files: pl.DataFrame, links: pl.DataFrame) -> dict[int, int]:
+def _correct_pairs(view: View, files: pl.DataFrame, pairs: pl.DataFrame) -> dict[int, int]:
     """Prefer the file with the same path, unless only another one has the same fingerprint."""
-    pairs = pair_links(view, links)
     large = files.join(pairs, on="fid")
     old_files = view.read_inodes(to_bitmap(large["old_fid"])).select("fingerprint", old_fid="fid")
     confirmed = large.join(old_files, on=["old_fid", "fingerprint"])

@@ -3,9 +3,12 @@
 from msgspec.structs import replace
 
 from fidsync.repository.format.catalog import Catalog
-from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.pending import PendingState
 from fidsync.repository.publication import check_source
+
+PRELOAD_EPOCH = 0  # Its tables belong to no point.
+PRELOAD_POINT_ID = (1 << 63) - 1  # Selects their newest rows.
 
 
 def accept_source(
@@ -14,6 +17,9 @@ def accept_source(
     if not manifest.promoted:
         check_source(manifest, source_identity, consumer)
         return manifest
+    manifest = replace(
+        drop_preloaded_runs(catalog, manifest, source_identity), preload_identity=None
+    )
     if (manifest.source_identity, manifest.consumer) == (source_identity, consumer):
         return replace(
             manifest,
@@ -35,3 +41,17 @@ def accept_source(
         pending=PendingState(),
         origin_point_id=point.point_id if point else None,
     )
+
+
+def drop_preloaded_runs(catalog: Catalog, manifest: Manifest, source_identity: str) -> Manifest:
+    """Remove what any but the current failback to `source_identity` has preloaded."""
+    if manifest.preload_identity == source_identity:
+        return manifest
+    keys = {run.object_key for run in catalog.list_runs(manifest) if run.epoch == PRELOAD_EPOCH}
+    return catalog.remove_runs(manifest, keys)
+
+
+def list_used_epochs(manifest: Manifest, points: list[Point]) -> set[int]:
+    epochs = {manifest.epoch, *(point.epoch for point in points)}
+    is_preloading = manifest.preload_identity or manifest.adopted_point_id
+    return epochs | {PRELOAD_EPOCH} if is_preloading else epochs

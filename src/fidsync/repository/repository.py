@@ -12,7 +12,7 @@ from fidsync.repository import publication
 from fidsync.repository.automatic_holds import AUTOMATIC_LABEL_PREFIX
 from fidsync.repository.backfill import BackfillBatch, commit_batch, open_job
 from fidsync.repository.chain import ManifestChain
-from fidsync.repository.epochs import accept_source
+from fidsync.repository.epochs import PRELOAD_EPOCH, PRELOAD_POINT_ID, accept_source
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import (
     Manifest,
@@ -85,6 +85,9 @@ class Repository:
         job = manifest.backfill
         point_id = job.point_id if job and job.job_id == plan_id else manifest.last_point_id
         return View(self.catalog, self.scanner, manifest, manifest.epoch, point_id)
+
+    def open_preloaded_view(self, manifest: Manifest) -> View:
+        return View(self.catalog, self.scanner, manifest, PRELOAD_EPOCH, PRELOAD_POINT_ID)
 
     def open_plan(self, plan: Plan) -> Manifest:
         """Make `plan` the only plan that can be published. Idempotent."""

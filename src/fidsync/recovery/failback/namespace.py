@@ -7,6 +7,7 @@ claims its own FID, only the names that changed on one of the two sides are visi
 
 import os
 import stat
+from collections.abc import Callable
 from typing import NamedTuple
 
 from pyroaring import BitMap64
@@ -73,6 +74,7 @@ class NamespacePass:
         writer: WriterClient,
         staging: StagingDirectory,
         unreplicated: UnreplicatedDirectory,
+        preload_nodes: Callable[[dict[int, Node]], None],
     ) -> None:
         self.written_entry_count = 0
         # The directories above what a job has removed or renamed before the pass could read it.
@@ -85,6 +87,7 @@ class NamespacePass:
         self._writer = writer
         self._inode_writer = InodeWriter(tree, state, index, writer)
         self._staging = staging
+        self._preload_nodes = preload_nodes
         self._unreplicated = unreplicated
         self._claimed_fids = BitMap64([ROOT_FID])
         self._renamed_fids = BitMap64()  # Directories that have left their name in the snapshot.
@@ -206,6 +209,8 @@ class NamespacePass:
         self._claimed_fids.update([target.fid for target in targets.values()])
         self._add_links(added_links)
         self._inode_writer.update_files(list(targets.values()))
+        if not self._state.base:
+            self._preload_nodes({t.fid: t.node for t in targets.values() if t.is_modified})
         subdirectories = []
         for entry, target in links:
             self.written_entry_count += target.is_modified or target.fid != entry.fid

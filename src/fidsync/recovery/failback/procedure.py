@@ -1,5 +1,6 @@
 """The steps of a failback. The command can be killed after any statement, and then repeated."""
 
+import functools
 import json
 import secrets
 import time
@@ -16,6 +17,7 @@ from fidsync.config import ReplicationConfig
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.index import CopyIndex, FailbackError
 from fidsync.recovery.failback.namespace import NamespacePass
+from fidsync.recovery.failback.preload import preload_nodes
 from fidsync.recovery.failback.promotion import get_promotion_number
 from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.staging import StagingDirectory
@@ -100,7 +102,10 @@ class Failback:
             staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
             checkpoint.commit_position(position, state, fids)
-            namespace = NamespacePass(tree, state, index, checkpoint, writer, staging, unreplicated)
+            preload = functools.partial(preload_nodes, self._repository, self._identity, tree)
+            namespace = NamespacePass(
+                tree, state, index, checkpoint, writer, staging, unreplicated, preload
+            )
             namespace.copy_tree(report_progress)
         if self._state_store.list_keys(f"{self._marker_key}-attempts/") != [attempt_id]:
             raise FailbackError("another failback is filling the same source")

@@ -175,9 +175,19 @@ CONTENTS = Table(
     pl.Schema({"fingerprint": pl.UInt64(), "fid": pl.UInt64(), **_VERSION_SCHEMA}),
     ["fingerprint", "fid"],
 )
+# Hints that a failback preloads: the inode of the adopted point that each copy came from, and
+# whether `chunks` has preloaded rows of it.
+ORIGINS = Table(
+    "origins",
+    pl.Schema(
+        {"fid": pl.UInt64(), "old_fid": pl.UInt64(), "has_data": pl.Boolean(), **_VERSION_SCHEMA}
+    ),
+    ["fid"],
+)
 # Partial sums between the scan and reduce steps of a window. Keys may repeat. Never published.
 WEIGHTS = Table("weights", WEIGHT_SCHEMA, ENTRIES.key_columns)
 
 TABLES = {
-    table.name: table for table in (ENTRIES, PARENTS, INODES, CHUNKS, PENDING, CONTENTS, WEIGHTS)
+    table.name: table
+    for table in (ENTRIES, PARENTS, INODES, CHUNKS, PENDING, CONTENTS, ORIGINS, WEIGHTS)
 }

@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
 from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
+from fidsync.repository.epochs import list_used_epochs
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import PENDING
 from fidsync.repository.repository import Repository
@@ -72,7 +73,7 @@ def prune_points(
             return manifest
         manifest = catalog.remove_points(manifest, BitMap64(point.point_id for point in expired))
         points = catalog.list_points(manifest)
-        epochs = {manifest.epoch, *(point.epoch for point in points)}
+        epochs = list_used_epochs(manifest, points)
         runs = catalog.list_runs(manifest)
         damage = [
             damage

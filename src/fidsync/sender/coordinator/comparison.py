@@ -19,8 +19,6 @@ from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.tasks.messages import InodeResult
 from fidsync.source.interface import Snapshot
 
-_MAX_PAGES_PER_WINDOW = 16
-
 
 def add_comparison(
     steps: WindowSteps,
@@ -39,7 +37,9 @@ def add_comparison(
 
     max_count = budget.settings.walk_inodes_per_window
     is_ahead = budget.has_job and state.pending_file_count >= max_count
-    page = _select_page(steps, snapshot, progress, 0 if is_ahead else max_count)
+    page = _select_page(
+        steps, snapshot, progress, 0 if is_ahead else max_count, budget.get_walk_seconds(False)
+    )
     links = steps.lookup_ancestors(progress.absent_fids).filter(is_in_bitmap(progress.absent_fids))
     fids, template = page.fids | to_bitmap(links["fid"]), changes.hints.template
 
@@ -82,15 +82,20 @@ def advance_comparison(
 
 
 def _select_page(
-    steps: WindowSteps, snapshot: Snapshot, progress: RollbackProgress, max_count: int
+    steps: WindowSteps,
+    snapshot: Snapshot,
+    progress: RollbackProgress,
+    max_count: int,
+    max_seconds: float,
 ) -> FidPage:
     fids, next_fid = BitMap64(), progress.next_fid
-    for _ in range(_MAX_PAGES_PER_WINDOW):
-        if next_fid is None or len(fids) >= max_count:
-            break
+    deadline = steps.executor.read_clock() + max_seconds
+    while next_fid is not None and len(fids) < max_count:
         page = steps.executor.call(SelectInodes(steps.plan_id, AllInodes(), next_fid))
         fids |= snapshot.select_stored_fids(page.fids, progress.rollback.server_names)
         next_fid = page.next_fid
+        if steps.executor.read_clock() > deadline:
+            break
     if len(fids) > max_count:
         return FidPage(take_first_fids(fids, max_count), fids[max_count])
     return FidPage(fids, next_fid)
