@@ -57,7 +57,10 @@ def test_only_differences_are_sent_or_stored(
 
     assert_backup_equals_source(cluster)
     assert cluster.get_link_counters().bytes_to_backup < 150_000 + 3 * SLACK_BYTES
-    assert count_pack_bytes() - initial_bytes < BLOCK_BYTES + 550_000 + SLACK_BYTES
+    # The scrub can store the damaged file a second time, for the old point.
+    assert (
+        count_pack_bytes() - initial_bytes < BLOCK_BYTES + 550_000 + len(damaged_data) + SLACK_BYTES
+    )
 
     old_keys = {
         r.object_key
