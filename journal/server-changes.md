@@ -22,6 +22,11 @@ FIDs by configured shard and silently dropped the rest, which a window takes for
 waits for the thaw, the cut compares the membership's version under the barrier, and each snapshot is
 read with its own membership.
 
+The first version compared only the shard names of two cuts. A shard that was added and retired
+between them, as during a link outage, left no trace, and a file renamed through it kept its old name
+in the backup. I found that by reading, and `test_transient_shard.py` reproduced it. Cuts now count
+the retired shards too.
+
 ## The simulator
 
 - A layout per inode, as in Lustre, would add a lookup to every call by FID. Seven bits of the

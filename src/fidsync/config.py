@@ -75,6 +75,9 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
                 "the first metadata server has the root, and cannot be retired"
             )
 
+    def count_retired_shards(self) -> int:
+        return sum(node.retired for node in self.metadata_servers)
+
     def list_servers(self) -> list[SimulatorNodeConfig]:
         return [node for node in self.metadata_servers + self.storage_servers if not node.retired]
 
@@ -92,6 +95,9 @@ class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):
     def list_shard_indexes(self) -> list[int]:
         indexes = range(self.metadata_target_count)
         return [index for index in indexes if format_shard_name(index) not in self.retired_targets]
+
+    def count_retired_shards(self) -> int:
+        return sum(target.startswith("MDT") for target in self.retired_targets)
 
 
 class ReplicationConfig(Section, frozen=True):

@@ -89,7 +89,7 @@ class Simulation:
             replication=ReplicationConfig(**default_settings | settings),
             retention=RetentionConfig(keep_all_seconds, 0, 0),
             monitoring=MonitoringConfig(generator.choice([10, 300])),
-            source=SimpleNamespace(barrier_stops_storage=True),
+            source=SimpleNamespace(barrier_stops_storage=True, count_retired_shards=lambda: 0),
             paths=PathsConfig(),
             senders=["sender0", "sender1"],
         )

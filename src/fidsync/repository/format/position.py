@@ -20,6 +20,7 @@ class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cut_counts: dict[int, int] = {}  # By position. A shard with a lower count was rolled back.
     boot_ids: list[str] = []  # A shard with another ID has restarted, and may have lost changes.
     unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
+    retired_shard_count: int = 0  # Reveals a shard that existed only between two cuts.
 
     def align_shards(self, shard_names: list[str]) -> "Cut":
         """Return this cut with the vectors of other shards. One that it lacks has an empty log."""

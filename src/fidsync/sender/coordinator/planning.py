@@ -1,5 +1,8 @@
 """Decides whether and how replication continues from a manifest. No I/O."""
 
+import operator
+
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.merge import MissingRecordsError
@@ -11,6 +14,8 @@ from fidsync.sender.coordinator.changes import UnknownChangesError
 from fidsync.sender.coordinator.cut import CutResult
 from fidsync.sender.coordinator.rollback import create_rollback
 from fidsync.sender.state import Controls, Publication, RecordLoss, summarize_walk
+
+_get_shard_set = operator.attrgetter("shard_names", "retired_shard_count")
 
 
 class RepositoryMismatchError(FidsyncError):
@@ -44,6 +49,9 @@ def create_plan(
 ) -> Plan:
     """`earlier_error` is that of an earlier plan that had the same base."""
     base, consumer = state.position, config.replication.consumer
+    result = result._replace(
+        cut=replace(result.cut, retired_shard_count=config.source.count_retired_shards())
+    )
     last_point_id = max(state.last_point_id, controls.abandoned_point_id or 0)
     rolled_back_shards = [n for n in result.cut.shard_names if n in result.rolled_back_servers]
     needs_walk, lacks_records, loss = False, False, ""
@@ -57,7 +65,7 @@ def create_plan(
         needs_walk, loss = isinstance(earlier_error, UnknownChangesError), str(earlier_error)
     elif rolled_back_shards:
         loss = f"{', '.join(rolled_back_shards)} was rolled back"
-    elif result.cut.shard_names != base.cut.shard_names:
+    elif _get_shard_set(result.cut) != _get_shard_set(base.cut):
         # A new shard logs nothing until the consumer registers, and a retired one's log is gone.
         lacks_records = True
     elif result.cut.registration_ids != base.cut.registration_ids:

@@ -55,7 +55,9 @@ class Servers(Connections):
     def check_membership(self) -> Membership:
         """Return the current membership, if it has exactly the configured servers."""
         membership = self._read_membership(None)
-        for server_id in sorted(self.clients.keys() ^ membership.list_server_ids()):
+        # A sender must know retired shards too, because their records are missing from its window.
+        unknown_ids = membership.members.keys() - self.names.keys()
+        for server_id in sorted(unknown_ids | (self.clients.keys() ^ membership.list_server_ids())):
             if server_id not in membership.members:
                 raise UnknownServerError(f"{self.names[server_id]} has not joined the file system")
             change = "retired" if server_id in self.clients else "added"
