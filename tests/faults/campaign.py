@@ -19,6 +19,7 @@ from pathlib import Path
 
 from tests.faults.checker import check_history
 from tests.faults.disks import can_mount_volumes
+from tests.faults.injector import FAULTS
 from tests.faults.procedure import SCENARIO_NAMES, raise_timeout, run_procedure
 from tests.faults.report import Report, create_report, print_diagnosis, print_violations
 from tests.faults.s3_cluster import BUCKET, S3Cluster
@@ -40,6 +41,7 @@ def parse_arguments():
         "--procedures", nargs="+", choices=SCENARIO_NAMES, help="run these instead of trials"
     )
     add_argument("--runs", type=int, default=1, help="of each procedure, with consecutive seeds")
+    add_argument("--focus", nargs="+", choices=FAULTS, default=(), help="a third of all faults")
     add_argument("--load-rate", type=int, default=0, help="background changes/s on each cluster")
     add_argument("--load-profile", help="of the background load, such as `lab`")
     add_argument(
@@ -118,6 +120,7 @@ def run_campaign(arguments, directory, stack):
             spares_source=arguments.spare_source,
             uses_volumes=can_mount_volumes() and not arguments.spare_source,
             behaves_like_lustre=arguments.lustre,
+            focused_faults=tuple(arguments.focus),
             forces_rare_paths=arguments.rare_paths,
         )
         seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed

@@ -11,8 +11,8 @@ from contextlib import closing, suppress
 
 from fidsync.errors import FidsyncError
 from fidsync.source.factory import open_source
-from tests.faults.data_faults import DataFaults
 from tests.faults.history import FaultInjected, FaultsHealed, RecordsDiscarded, StepDiscovered
+from tests.faults.server_faults import ServerFaults
 
 ROLE_WEIGHTS = {"sender": 5, "receiver": 3, "mds": 2, "oss": 1}
 ROLES = tuple(ROLE_WEIGHTS)
@@ -52,10 +52,18 @@ FAULTS = {
     "clear_unread_records": (0.5, ("mds",)),
     "write_burst": (5, ("link",)),
     "make_files_unreadable": (2, ("oss",)),
+    "add_server": (2, ("mds", "oss")),
+    "retire_server": (2, ("mds", "oss")),
     "restore_shard_disk": (1, ("mds",)),
 }
 # These send client operations, so they must precede the other faults of a round, in this order.
-CLIENT_FAULTS = ["write_burst", "make_files_unreadable", "restore_shard_disk"]
+CLIENT_FAULTS = [
+    "retire_server",
+    "add_server",
+    "write_burst",
+    "make_files_unreadable",
+    "restore_shard_disk",
+]
 # While these are active, points may be partial.
 PARTIAL_POINT_FAULTS = {"write_burst", "make_files_unreadable", "stop_storage_server"}
 DIRECTORY_FAULTS = {"fill_backup_disk", "fail_backup_disk", "cut_backup_power"}
@@ -65,7 +73,7 @@ STEP_TIMEOUT_SECONDS = 3
 RECENT_STEP_SECONDS = 15
 
 
-class Injector(DataFaults):
+class Injector(ServerFaults):
     """A method named in `FAULTS` injects that fault, and returns the affected nodes."""
 
     def __init__(self, trial):
@@ -85,7 +93,7 @@ class Injector(DataFaults):
         unavailable_faults |= set() if cluster.volumes else VOLUME_FAULTS
         if options.load_rate:
             # The load cannot be paused, and `ViewTables` cannot read past a lost run.
-            unavailable_faults |= {"restore_shard_disk", "destroy_run"}
+            unavailable_faults |= {"restore_shard_disk", "retire_server", "destroy_run"}
         if options.spares_source:
             unavailable_faults |= {
                 name for name in FAULTS if SOURCE_ROLES.issuperset(FAULTS[name][1])
@@ -93,6 +101,9 @@ class Injector(DataFaults):
         self.fault_names = [name for name in FAULTS if name not in unavailable_faults]
 
     def choose_fault(self):
+        names = [name for name in self._options.focused_faults if name in self.fault_names]
+        if names and self._random.random() < 1 / 3:
+            return self._random.choice(names)
         weights = [FAULTS[name][0] for name in self.fault_names]
         return self._random.choices(self.fault_names, weights)[0]
 
@@ -271,7 +282,8 @@ class Injector(DataFaults):
         """Return no node if another fault makes the request fail."""
         config = self._cluster.config
         with closing(open_source(config)) as source, suppress(FidsyncError):
-            modify(source.shards[int(name.removeprefix("mds"))], config.replication.consumer)
+            [shard] = [shard for shard in source.shards if f"mds{shard.index}" == name]
+            modify(shard, config.replication.consumer)
             return [name]
         return []
 

@@ -34,7 +34,31 @@ def cut_without_barrier():
         return replace(original(source, timeout_seconds), indexes=indexes)
 
 
+def ignore_unknown_servers():
+    from fidsync.source.simulator.placement import SnapshotPlacement
+    from fidsync.source.simulator.servers import Servers
+
+    @wrap_function(Servers, "check_membership")
+    def check_membership(_original, servers):
+        return servers._read_membership(None)
+
+    @wrap_function(SnapshotPlacement, "__init__")
+    def create_placement(original, placement, servers, snapshot_name):
+        original(placement, servers, snapshot_name)
+        placement.shard_indexes = servers.shard_indexes
+
+
+def trust_log_of_new_shard():
+    from fidsync.sender.coordinator import cycle
+
+    @wrap_function(cycle, "create_plan")
+    def create_plan(original, *arguments):
+        return replace(original(*arguments), lists_changed_inodes=False)
+
+
 PLANTED_BUGS = {
+    "ignore_unknown_servers": ("sender", ignore_unknown_servers),
+    "trust_log_of_new_shard": ("sender", trust_log_of_new_shard),
     "clear_before_publish": ("sender", clear_before_publish),
     "omit_file_fsync": ("receiver", lambda: omit_fsync(stat.S_ISREG)),
     "omit_directory_fsync": ("receiver", lambda: omit_fsync(stat.S_ISDIR)),

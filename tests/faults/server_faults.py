@@ -51,11 +51,12 @@ class ServerFaults(DataFaults):
     def retire_server(self, other_name):
         role = self._cluster.nodes[other_name].role
         names = self._added_names[role]
-        affected_names = [] if names else self.add_server(other_name)
-        if not names:
-            return affected_names
-        self._cluster.update_senders()
-        self._trial.wait_for_window()
+        if not (names or self._cluster.spare_addresses):
+            return []
+        affected_names = [] if names else self.join_server(role)
+        if self._random.random() < 0.5:  # Otherwise a new server leaves before any cut has had it.
+            self._cluster.update_senders()
+            self._trial.wait_for_window()
         name = names.pop(self._random.randrange(len(names)))
         self._call_server(name, DrainServer())
         self._remove_files(self._find_server_id(name))

@@ -2,7 +2,6 @@ import time
 
 import pytest
 
-from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.trial import Trial, create_small_options
 from tests.support.waiting import wait_until
 
@@ -15,7 +14,7 @@ EXPECTED_VIOLATIONS = {
 }
 
 
-@pytest.mark.parametrize("planted_bug", PLANTED_BUGS)
+@pytest.mark.parametrize("planted_bug", EXPECTED_VIOLATIONS)
 def test_checker_detects_planted_bug(planted_bug, tmp_path):
     promise, expected_text = EXPECTED_VIOLATIONS[planted_bug]
     with Trial(
@@ -31,3 +30,15 @@ def test_checker_detects_planted_bug(planted_bug, tmp_path):
             return expected_text in str(trial.find_violations().get(promise))
 
         wait_until(has_detected_bug, timeout_seconds=200)
+
+
+@pytest.mark.parametrize("planted_bug", ["ignore_unknown_servers", "trust_log_of_new_shard"])
+def test_checker_detects_missing_files_of_an_added_shard(planted_bug, tmp_path):
+    with Trial(tmp_path, create_small_options(1, planted_bug)) as trial:
+        trial.cluster.start_nodes()
+        trial.wait_for_point()
+        trial.injector.join_server("mds")
+        if planted_bug == "trust_log_of_new_shard":
+            trial.cluster.update_senders()
+        trial.wait_for_window()
+        assert "mover-mds2' is missing" in trial.find_violations()["consistency"][0]

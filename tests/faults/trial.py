@@ -55,6 +55,7 @@ class TrialOptions:
     uses_volumes: bool = False
     behaves_like_lustre: bool = False
     forces_rare_paths: bool = False
+    focused_faults: tuple[str, ...] = ()
     planted_bug: str | None = None
     replication_settings: dict = dataclasses.field(default_factory=dict)
 
