@@ -10,9 +10,9 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
-from fidsync.changelog.shards import format_shard_name
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
+from fidsync.shards import format_shard_name
 
 _MAX_SECONDS = 1e9  # 31 years. TOML also has `inf`, which no timer accepts.
 

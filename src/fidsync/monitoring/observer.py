@@ -11,7 +11,6 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from fidsync.changelog.shards import format_shard_name
 from fidsync.config import Config, NodeConfig, TlsConfig
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.monitoring.backup import (
@@ -28,6 +27,7 @@ from fidsync.rpc.tls import read_expiry_time
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore
 from fidsync.sender.messages import GetSenderStatus
 from fidsync.sender.state import Controls, Publication, SourceState, WalkProgress
+from fidsync.shards import format_shard_name
 from fidsync.source.factory import open_source
 from fidsync.source.interface import LogState, Shard, Source
 

@@ -1,12 +1,12 @@
 """Derives the status from an observation. No I/O."""
 
-from fidsync.changelog.shards import format_shard_name
 from fidsync.config import Config, LustreConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
+from fidsync.shards import format_shard_name
 
 
 def evaluate_status(observation: Observation, config: Config) -> Status:

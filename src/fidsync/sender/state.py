@@ -10,9 +10,9 @@ from typing import Generic, TypeVar
 import msgspec
 from pyroaring import BitMap64
 
-from fidsync.changelog.shards import ShardVector
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.repository.format.position import Walk
+from fidsync.shards import ShardVector
 from fidsync.source.interface import Source, StateStore
 
 T = TypeVar("T")

@@ -13,8 +13,8 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType, encode_record
-from fidsync.changelog.shards import format_shard_name
 from fidsync.errors import UnreachableError
+from fidsync.shards import format_shard_name
 from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from fidsync.source.interface import Barrier, Consumer, LogState, UnloggedChanges
 from tests.faults import history

@@ -7,7 +7,6 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.shards import ShardVector
 from fidsync.config import RetentionConfig
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.damage import Damage
@@ -18,6 +17,7 @@ from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run, UInt63
 from fidsync.repository.format.tables import Key
+from fidsync.shards import ShardVector
 
 FORMAT_VERSION = 2
 DATA_PREFIX = "data/"

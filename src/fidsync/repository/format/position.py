@@ -4,8 +4,8 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import default_to_empty
-from fidsync.changelog.shards import ShardVector
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
+from fidsync.shards import ShardVector
 
 
 class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import union_bitmaps
-from fidsync.changelog.shards import format_shard_name
 from fidsync.config import LustreConfig, TlsConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
+from fidsync.shards import format_shard_name
 from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.lustre import messages

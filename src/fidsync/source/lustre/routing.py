@@ -9,11 +9,11 @@ from concurrent.futures import Future, ThreadPoolExecutor, as_completed, wait
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from fidsync.changelog.shards import format_shard_name
 from fidsync.config import LustreConfig, TlsConfig
 from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.shards import format_shard_name
 from fidsync.source.errors import UnknownServerError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.messages import MGS, NodeRoles

@@ -10,10 +10,10 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import pack_fid, slice_fids, union_bitmaps
-from fidsync.changelog.shards import format_shard_name
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
+from fidsync.shards import format_shard_name
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.messages import SnapshotNotMountedError

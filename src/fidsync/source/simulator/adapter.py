@@ -8,12 +8,12 @@ from typing import cast
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
-from fidsync.changelog.shards import format_shard_name
 from fidsync.config import Config
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
+from fidsync.shards import format_shard_name
 from fidsync.sim import messages
 from fidsync.sim.client.driver import Driver
 from fidsync.sim.client.fid_api import FidApi

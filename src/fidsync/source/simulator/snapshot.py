@@ -17,10 +17,10 @@ from fidsync.changelog.columns import (
 )
 from fidsync.changelog.fid import ROOT_FID, slice_fids, union_bitmaps
 from fidsync.changelog.ranges import split_ranges
-from fidsync.changelog.shards import format_shard_name
 from fidsync.encoding import Buffer
 from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
+from fidsync.shards import format_shard_name
 from fidsync.sim import layout, messages
 from fidsync.sim.connections import FIDS_PER_REQUEST
 from fidsync.sim.layout import STRIPE_BYTES
