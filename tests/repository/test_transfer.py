@@ -7,11 +7,11 @@ import pytest
 
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.recovery.transfer import copy_repository
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.directory import DirectoryStore
 from fidsync.repository.store.keyring import create_key_file
-from fidsync.repository.transfer import copy_repository
 from tests.faults.wrapping import patch_function
 from tests.repository.model import History
 from tests.support.cli import run_fidsync_json

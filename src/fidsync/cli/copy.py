@@ -12,7 +12,7 @@ from fidsync.cli.recovery_options import (
     open_repository,
     show_progress,
 )
-from fidsync.repository.transfer import copy_repository
+from fidsync.recovery.transfer import copy_repository
 
 
 def run_command(
