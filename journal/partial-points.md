@@ -92,6 +92,14 @@ With a checkpoint of 60 s of link time, `/home` was 69 to 100 s behind, and the 
 | Move the job to any point that needs fewer bytes | Not built. With delete and recreate it prefers the cut just after the deletion, so no point would hold a whole checkpoint. |
 | **Move it only if open files account for the saving** | Chosen for 3. The remaining bytes only fall, so a job cannot be postponed forever. |
 
+| Maximum age in place, renamed, recreated | Complete point | `/home` |
+|---|---|---|
+| Before, two runs | 163–179, 267–316, 163–267 s | 69–100 s |
+| After, while other tests exhausted the host's memory twice | 264, 331, 123 s | 84, 90, 83 s |
+| After, on a host with a load of about 90 | 170, 195, 64 s | 12.3, 12.8, 15.0 s |
+
+In two of the three runs that lacked memory, the final `verify` failed because it lost its snapshot.
+
 A test of the last rule failed only on a freshly booted host. A job's start time came from a default
 factory that had bound the real clock, so the simulation had compared it with its virtual one.
 
