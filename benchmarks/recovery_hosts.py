@@ -98,5 +98,42 @@ def run_benchmark(
         remove_tree(path)
 
 
+@app.command("follow")
+def measure_mirror_age(
+    directory: Path, files: int = 200_000, rate: int = 40_000, seconds: int = 60, workers: int = 8
+):
+    """Sample the age of the point that a running mirror has, under the small-file load."""
+    with create_testbed(directory, ClusterOptions(senders=3, receivers=3)) as testbed:
+        mirror, restored = testbed.directory / "mirror", testbed.directory / "restored"
+        populate_files(testbed.config, WorkloadSettings(), files)
+        testbed.start_replicator()
+        testbed.run("sync")
+        arguments = "mirror", "-c", testbed.config_path, "--workers", workers, mirror
+        with start_fidsync(*arguments, stdout=subprocess.PIPE) as process:
+
+            def read_applied_point():
+                point_id, repository = int(process.stdout.readline().split()[2]), testbed.repository
+                return repository.catalog.find_point(repository.read_manifest(), point_id)
+
+            point = read_applied_point()
+            with testbed.generate_load(WorkloadSettings(), rate):
+                start_time = time.time()
+                while time.time() < start_time + seconds:
+                    base, point = point, read_applied_point()
+                    base_time = max(base.cut_time_ns / 1e9, start_time)
+                    now, count = time.time(), sum(point.indexes) - sum(base.indexes)
+                    print(
+                        f"at {now - start_time:.1f} s: {count:,} changes, age falls from "
+                        f"{now - base_time:.1f} to {now - point.cut_time_ns / 1e9:.1f} s",
+                        flush=True,
+                    )
+        testbed.run("sync")
+        testbed.stop()
+        testbed.run("mirror", "--once", mirror)
+        testbed.run("restore", restored)
+        assert_directories_equal(mirror / "jobs", restored / "jobs")
+        print("the mirror equals a restored tree")
+
+
 if __name__ == "__main__":
     app()

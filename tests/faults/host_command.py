@@ -1,6 +1,8 @@
 """Like `command`, with tasks, leases and checkpoints so small that a small tree has many."""
 
+import itertools
 import os
+import random
 import time
 
 import msgspec
@@ -57,9 +59,22 @@ def plant_bug(name):
             writer.checkpoint.damaged_fids.clear()
 
 
+def install_probes_later(plan):
+    """Otherwise most faults would occur while the command starts."""
+    first_index, task_indexes = random.Random(plan.seed).randrange(-2, 12), itertools.count()
+    if first_index < 0 or __name__ != "__main__":
+        install_probes(plan)
+
+    @wrap_function(WorkerPool, "submit_task")
+    def count_task(original, *arguments):
+        if next(task_indexes) == first_index:
+            install_probes(plan)
+        return original(*arguments)
+
+
 if __name__ in ("__main__", "__mp_main__"):
     shrink_limits()
     plant_bug(os.environ.get(BUG_VARIABLE))
-    install_probes(msgspec.json.decode(os.environ[PLAN_VARIABLE], type=KillPlan))
+    install_probes_later(msgspec.json.decode(os.environ[PLAN_VARIABLE], type=KillPlan))
 if __name__ == "__main__":
     run_fidsync()

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -19,6 +20,8 @@ from tests.support.cli import check_result
 
 HOST_COUNT = 3
 FAULTY_START_COUNT = 7  # Of each group. Later starts run to their end.
+# Python prints this in a worker whose parent was killed while it started that worker.
+SPAWN_ERROR_PATTERN = re.compile(r'Traceback.*\n  File "<string>".*\n(  .*\n){1,6}EOFError.*')
 
 
 class Host:
@@ -28,7 +31,7 @@ class Host:
         self.steps = procedure.enter_context((self.directory / "steps").open("w+"))
         self.plan = KillPlan(
             procedure.random.getrandbits(32),
-            is_faulty * choose([0.01, 0.02, 0.05]),
+            is_faulty * choose([0.02, 0.05, 0.1]),
             [step.removeprefix("pause at ") for name, step in procedure.kills[-6:]],
             self.steps.name,
             choose([signal.SIGKILL, signal.SIGSTOP]),
@@ -67,6 +70,7 @@ class Host:
     def read_result(self):
         outputs = ((self.directory / name).read_text() for name in ("stdout", "stderr"))
         result = subprocess.CompletedProcess(self.process.args, self.process.returncode, *outputs)
+        result.stderr = SPAWN_ERROR_PATTERN.sub("", result.stderr)
         return check_result(result, None)
 
 
