@@ -27,9 +27,9 @@ class _SignalEvent(ctypes.Structure):
 class Watchdog:
     """The deadline of a command and of its workers, which receive this object when they start."""
 
-    def __init__(self) -> None:
-        self.start_time_ns = time.time_ns()
-        self.restart_count = 0
+    def __init__(self, start_time_ns: int, restart_count: int) -> None:
+        self.start_time_ns = start_time_ns
+        self.restart_count = restart_count
         self._deadline = RawValue(ctypes.c_double)
 
     def set_deadline(self, deadline: float) -> None:
@@ -75,14 +75,15 @@ def start_supervisor() -> None:
     Call it before any thread starts. The calling process ends as the last child does.
     """
     global _watchdog
-    _watchdog, supervisor_pid = Watchdog(), os.getpid()
+    _watchdog, supervisor_pid = Watchdog(time.time_ns(), 0), os.getpid()
     # A terminal interrupts both processes, and `kill` only this one. Either must count once.
     signal.signal(signal.SIGUSR1, signal.default_int_handler)
     while child_pid := os.fork():
         signal.signal(signal.SIGINT, lambda *_: os.kill(child_pid, signal.SIGUSR1))
         exit_code = os.waitstatus_to_exitcode(os.waitpid(child_pid, 0)[1])
         if exit_code == -signal.SIGKILL and _watchdog.has_expired():
-            _watchdog.restart_count += 1
+            # The workers of the last child must keep its deadline.
+            _watchdog = Watchdog(_watchdog.start_time_ns, _watchdog.restart_count + 1)
             continue
         if exit_code == -signal.SIGKILL:
             signal.raise_signal(signal.SIGKILL)
@@ -91,7 +92,6 @@ def start_supervisor() -> None:
     _check_result(_LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL))
     if os.getppid() != supervisor_pid:
         os._exit(1)
-    _watchdog.set_deadline(0)
 
 
 def _set_timer(deadline: float) -> None:
