@@ -153,6 +153,10 @@ def _check_tree(handle: ViewHandle, pool: WorkerPool) -> Problems:
         problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
         problems[ORPHAN_DESCRIPTION] = inode_fids - named_fids
         unreachable_fids = parent_fids - _find_reachable_directories(handle, directory_fids, pool)
+        if any(item.metadata_servers for item in view.manifest.list_rollbacks(0, view.point_id)):
+            # The shard can have lost the name of a directory that another shard still has.
+            problems[ORPHAN_DESCRIPTION] |= unreachable_fids & directory_fids
+            unreachable_fids -= directory_fids
         problems["parent of an entry is not a reachable directory"] = unreachable_fids
     return {description: fids for description, fids in problems.items() if fids}
 
