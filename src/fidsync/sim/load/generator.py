@@ -20,7 +20,7 @@ from fidsync.config import Config
 from fidsync.errors import ConfigurationError
 from fidsync.sim.client.driver import Task
 from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
-from fidsync.sim.connections import Connections, broadcast_request, get_simulator_config
+from fidsync.sim.connections import broadcast_request, get_simulator_config
 from fidsync.sim.load.lab import PROJECT_COUNT, LabWorkload
 from fidsync.sim.load.workload import Profile, Workload, WorkloadSettings
 from fidsync.sim.messages import GetStats
@@ -164,7 +164,7 @@ def _run_jobs(
         worker.progress_counters[index] = 0
         while _NOT_READY in worker.progress_counters[:] and not worker.is_stopping:
             time.sleep(_TICK_SECONDS)
-        start_record_count = _count_records(worker.config) if index == 0 else 0
+        start_indexes = _read_log_indexes(worker) if index == 0 else Counter[str]()
         start_time = scheduled_time = time.monotonic()
         end_time = start_time + duration_seconds
         started_count = 0
@@ -181,14 +181,16 @@ def _run_jobs(
         result.duration_seconds = time.monotonic() - start_time
         result.written_bytes = workload.written_bytes
         if index == 0:
-            result.record_count = _count_records(worker.config) - start_record_count
+            result.record_count = (_read_log_indexes(worker) - start_indexes).total()
     return result
 
 
-def _count_records(config: Config) -> int:
-    with contextlib.closing(Connections(config)) as connections:
-        shards = broadcast_request(connections.metadata_servers, GetStats())
-    return sum(shard.current_index for shard in shards)
+def _read_log_indexes(worker: Worker) -> Counter[str]:
+    """Return them by address, for the shards that the file system has now."""
+    worker.client.run_task(worker.client.fids.refresh_membership())
+    shards = worker.client.servers.list_metadata_clients()
+    replies = zip(shards, broadcast_request(shards, GetStats()), strict=True)
+    return Counter({shard.address: stats.current_index for shard, stats in replies})
 
 
 def _compute_percentiles(histogram: Counter[int]) -> dict[str, float]:
