@@ -106,7 +106,7 @@ class ReplicationConfig(Section, frozen=True):
     barrier_timeout_seconds: Seconds = 2.0
     max_barrier_timeout_seconds: Seconds = 2.0  # The timeout grows to this if snapshots are slow.
     max_frozen_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.01
-    lease_timeout_seconds: Seconds = 4.0
+    lease_timeout_seconds: Seconds = 3.0
     backlog_cap_records: Count = 25_000_000
     clear_above_cap: bool = True
     walk_inodes_per_window: Count = 2_000_000
