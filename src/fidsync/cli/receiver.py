@@ -15,6 +15,7 @@ from fidsync.processes import BackgroundProcess, ErrorReporter
 from fidsync.receiver.node import Receiver
 from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.rpc.server import reduce_thread_switch_interval
 
@@ -49,6 +50,7 @@ def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorRe
             repository = Repository.open(config.repository)
             break
         time.sleep(1)
+    repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
     node_index, node_count = config.receivers.index(node), len(config.receivers)
     run_maintenance(
         repository, config.retention, node_index, node_count, threading.Event(), report_error

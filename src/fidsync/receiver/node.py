@@ -13,6 +13,7 @@ from fidsync.processes import ErrorReporter
 from fidsync.receiver import messages
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.repository.maintenance.scrub import report_damage
+from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import (
     ObjectMissingError,
@@ -32,6 +33,7 @@ _PROBE_PREFIX = "probes/"
 class Receiver:
     def __init__(self, config: Config, node: NodeConfig) -> None:
         self.repository = Repository(open_store(config.repository))
+        self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
         self._config = config
         self._node = node
         self._maintenance_error: str | None = None

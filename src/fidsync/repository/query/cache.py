@@ -6,9 +6,14 @@ from typing import Generic, TypeVar
 
 import cachetools
 
-from fidsync.repository.format.runs import Run
+from fidsync.repository.format.runs import RowGroup, Run
 
 T = TypeVar("T")
+
+
+def estimate_cached_bytes(rows: Run | RowGroup) -> int:
+    """`memory_bytes` omits a copy of the FIDs, two 16-byte binary views per row, and overhead."""
+    return rows.memory_bytes + 40 * rows.row_count + (16 << 10)
 
 
 class RunCache(Generic[T]):

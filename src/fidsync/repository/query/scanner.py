@@ -16,13 +16,16 @@ from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import PENDING, Key, Table
 from fidsync.repository.query.block_reader import BlockReader
-from fidsync.repository.query.cache import RunCache
+from fidsync.repository.query.cache import RunCache, estimate_cached_bytes
 from fidsync.repository.query.run_set import RunSet
 from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
 
 BATCH_MEMORY_BYTES = 16 << 20
 CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
+
+# Its lookups in compacted runs bypass that cache, and its sampling queries would only fill it.
+RECEIVER_ROW_CACHE_BYTES = 48 << 20
 
 _FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
 _ROW_CACHE_BYTES = 256 << 20
@@ -41,8 +44,7 @@ class CachedGroup:
         data = reader.fetch_groups([group])
         self.fids = reader.decode_fids([group], data)
         self.decode_rows = functools.cache(lambda: open_run().decode_rows([group], data))
-        # The estimate in `group` omits `fids`, two 16-byte binary views per row, and overhead.
-        self.memory_bytes = len(data) + group.memory_bytes + 40 * group.row_count + (16 << 10)
+        self.memory_bytes = len(data) + estimate_cached_bytes(group)
 
 
 class Scanner:
@@ -55,11 +57,14 @@ class Scanner:
         self._readers = RunCache[RunReader](
             _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
         )
-        self._groups = RunCache[CachedGroup](_ROW_CACHE_BYTES, lambda group: group.memory_bytes)
+        self.resize_row_cache(_ROW_CACHE_BYTES)
         self._child_fids = RunCache[BitMap64](_CHILD_FID_CACHE_BYTES, _measure_bitmap)
         self._run_sets = cachetools.LRUCache[object, RunSet](_CACHED_RUN_SET_COUNT)
         self._used_run_sets = weakref.WeakSet[RunSet]()  # Cached, or held by a view.
         self._lock = threading.Lock()
+
+    def resize_row_cache(self, max_bytes: int) -> None:
+        self._groups = RunCache[CachedGroup](max_bytes, lambda group: group.memory_bytes)
 
     def load_run_set(
         self, manifest: Manifest, list_runs: Callable[[Manifest], list[Run]]

@@ -13,12 +13,12 @@ from fidsync.errors import CorruptDataError
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.sections import Section, read_sections
 from fidsync.repository.format.tables import TABLES, Table
-from fidsync.repository.query.cache import RunCache
+from fidsync.repository.query.cache import RunCache, estimate_cached_bytes
 from fidsync.repository.store.base import Store, StoreError
 
 MAX_MERGED_BYTES = 32 << 20
 
-_CACHE_BYTES = 256 << 20
+_CACHE_BYTES = 128 << 20
 _READ_ERRORS = CorruptDataError, StoreError, pl.exceptions.PolarsError, pl.exceptions.PanicException
 
 
@@ -27,7 +27,7 @@ class SmallRunMerger:
 
     def __init__(self, store: Store) -> None:
         self.tables = RunCache[tuple[Sequence[Run], pl.DataFrame]](
-            _CACHE_BYTES, lambda item: sum(run.memory_bytes for run in item[0])
+            _CACHE_BYTES, lambda item: sum(map(estimate_cached_bytes, item[0]))
         )
         self._store = store
         self._locks = {name: threading.Lock() for name in TABLES}
