@@ -88,6 +88,9 @@ def run_scenario(procedure):
         Repository.open(target.config.repository).read_manifest().holds["end-of-epoch-1"]
         >= last_point_id
     )
+    if kind == "mirror":
+        target.run("mirror", "--once", "--workers", 1, live)
+        assert_trees_equal(live, read_source_tree(target.config))
     with contextlib.closing(open_source(target.config)) as source:
         assert not [name for name in source.list_snapshots() if "failback" in name]
 
