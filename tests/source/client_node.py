@@ -9,6 +9,7 @@ import os
 import pickle
 import subprocess
 import sys
+from pathlib import Path
 
 
 def run_command(*arguments):
@@ -16,6 +17,27 @@ def run_command(*arguments):
     if result.returncode:
         raise OSError(f"{arguments} exited with {result.returncode}: {result.stderr}")
     return result.stdout
+
+
+def run_fidsync(*arguments):
+    return run_command(sys.executable, "-m", "fidsync", *arguments)
+
+
+def start_fidsync(*arguments):
+    """Return the process ID once the command has printed a line."""
+    command = [sys.executable, "-m", "fidsync", *map(str, arguments)]
+    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    assert process.stdout.readline(), f"{arguments} exited with {process.wait()}"
+    return process.pid
+
+
+def list_agent_pids():
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):  # The process has exited.
+            if b"fidsync\0agent\0" in path.read_bytes():
+                pids.append(int(path.parent.name))
+    return pids
 
 
 def make_directory(path, shard_index=0):

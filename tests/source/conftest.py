@@ -15,7 +15,9 @@ from msgspec.structs import replace
 from fidsync.config import load_config
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.factory import open_source
+from fidsync.source.lustre.agent.node import list_mounts
 from tests.source import client_node
+from tests.support.waiting import wait_until
 
 
 class LustreClient:
@@ -61,6 +63,9 @@ class LustreClient:
         if " mdt " not in self.run_command("lctl", "device_list"):
             pytest.skip("the MDTs are not on the client's node")
 
+    def read_parameter(self, pattern):
+        return self.run_command("lctl", "get_param", "-n", pattern).strip()
+
     @contextmanager
     def inject_failure(self, location):
         self.require_local_servers()
@@ -96,8 +101,8 @@ class Site:
     def get_fid(self, path):
         return self.source.resolve_path(os.fsencode(path))
 
-    def create_snapshot(self):
-        name = f"{self.consumer}-{secrets.token_hex(4)}"
+    def create_snapshot(self, suffix=None):
+        name = f"{self.consumer}-{suffix or secrets.token_hex(4)}"
         barrier = self.source.freeze(120)
         try:
             self.source.create_snapshot(name, barrier)
@@ -105,6 +110,32 @@ class Site:
             has_held = self.source.thaw(barrier)
         assert has_held
         return name
+
+    def find_target(self, target):
+        """Return the mount of `target`, such as "OST0001" or "MGS"."""
+        self.client.require_local_servers()
+        names = (target, f"{self.config.source.file_system}-{target}")
+        return next(m for m in self.client.call(list_mounts) if m.options.get("svname") in names)
+
+    @contextmanager
+    def stop_target(self, target):
+        """Yield the name of the target's pool."""
+        mount = self.find_target(target)
+        self.client.run_command("umount", mount.path)
+        try:
+            yield mount.device.partition("/")[0]
+        finally:
+            self.client.run_command("mount", "-t", "lustre", mount.device, mount.path)
+            self.wait_for_connections(target)
+
+    def wait_for_connections(self, target):
+        pattern = f"*.{self.config.source.file_system}-{target}-*.*_server_uuid"
+
+        def is_connected():
+            lines = self.client.read_parameter(pattern).splitlines()
+            return {line.split()[1] for line in lines} <= {"FULL", "IDLE"}
+
+        wait_until(is_connected, 300, interval_seconds=1)
 
     def close(self):
         for name in self.source.list_snapshots():

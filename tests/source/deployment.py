@@ -15,6 +15,7 @@ from fidsync.cluster.topology import find_free_addresses
 from fidsync.config import load_config
 from fidsync.sender.client import hold_snapshot
 from fidsync.source.lustre.agent.node import RUNTIME_DIRECTORY
+from tests.source import client_node
 from tests.support.cli import build_command, run_fidsync, start_fidsync
 from tests.support.trees import assert_trees_equal, read_tree
 from tests.support.waiting import wait_until
@@ -25,7 +26,7 @@ TIMEOUT_SECONDS = 600
 class Deployment:
     """One sender and one receiver on this machine. A cut is taken at start-up and on request."""
 
-    def __init__(self, site, directory):
+    def __init__(self, site, directory, **replication_settings):
         self.site = site
         self.verified_point_ids = []
         self.directory = directory
@@ -33,7 +34,7 @@ class Deployment:
         addresses = find_free_addresses(set())
         settings = msgspec.to_builtins(site.config)
         settings["repository"] = str(directory / "repository")
-        settings["replication"]["min_interval_seconds"] = 3600
+        settings["replication"] |= {"min_interval_seconds": 3600} | replication_settings
         nodes = []
         for role in ("sender", "receiver"):
             settings[f"{role}s"] = [{"name": role, "address": (address := next(addresses))}]
@@ -52,6 +53,15 @@ class Deployment:
         self.config_path.write_text(tomli_w.dumps(remove_nulls(settings)))
         self.config = load_config(self.config_path)
 
+    def run(self, *arguments, **options):
+        return run_fidsync(*arguments, "-c", self.config_path, **options)
+
+    def run_json(self, *arguments, **options):
+        return json.loads(self.run(*arguments, "--json", **options).stdout)
+
+    def run_on_client(self, *arguments):
+        return self.site.client.call(client_node.run_fidsync, *arguments, "-c", self.config_path)
+
     def list_log_events(self, message):
         lines = self.sender.log_path.read_text().split("\n")[:-1]
         return [event for event in map(json.loads, lines) if event["message"] == message]
@@ -68,11 +78,15 @@ class Deployment:
     def read_live_tree(self):
         return self.site.client.call(read_tree, self.site.client.get_path("/"))
 
-    def read_snapshot_tree(self, name):
-        self.site.source.open_snapshot(name).read_inodes(BitMap64([ROOT_FID]))  # Mounts it.
+    def mount_snapshot(self, name):
+        """Return the path of the client agent's mount, and the name of its file system."""
+        self.site.source.open_snapshot(name).read_inodes(BitMap64([ROOT_FID]))
         path = RUNTIME_DIRECTORY / self.config.source.file_system / "client" / name
+        return path, self.site.client.run_command("lfs", "getname", path).partition("-")[0]
+
+    def read_snapshot_tree(self, name):
+        path, file_system = self.mount_snapshot(name)
         # Without its locks, the client repeats no stale attribute that it gave the agent.
-        file_system = self.site.client.run_command("lfs", "getname", path).partition("-")[0]
         parameter = f"ldlm.namespaces.{file_system}-*-mdc-*.lru_size"
         self.site.client.run_command("lctl", "set_param", f"{parameter}=clear")
         return self.site.client.call(read_tree, path)
@@ -122,9 +136,9 @@ def remove_lustre_xattrs(tree):
 
 
 @contextlib.contextmanager
-def start_deployment(site, directory):
+def start_deployment(site, directory, **replication_settings):
     """Yield a deployment that is past initial sync."""
-    deployment = Deployment(site, directory)
+    deployment = Deployment(site, directory, **replication_settings)
     deployment.receiver.start()
     deployment.sender.start()
     try:
