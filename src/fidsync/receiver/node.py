@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import math
 import time
 from collections.abc import Callable
 from typing import Any
@@ -28,6 +29,8 @@ logger = logging.getLogger(__name__)
 # Senders retry a failed request on another receiver, so only this receiver can report it.
 _ERROR_REPORT_SECONDS = 5.0
 _PROBE_PREFIX = "probes/"
+# Every sender probes every receiver. This counts from a probe's start, so a slow one is not reused.
+_PROBE_REUSE_SECONDS = 0.3
 
 
 class Receiver:
@@ -39,6 +42,7 @@ class Receiver:
         self._maintenance_error: str | None = None
         self._request_error: str | None = None
         self._request_error_time = 0.0
+        self._probe_time = -math.inf
 
     def run(
         self, extra_handlers: Handlers, supervise_maintenance: Callable[[ErrorReporter], None]
@@ -85,8 +89,10 @@ class Receiver:
             raise
 
     def _probe_storage(self, repository: Repository, _request: messages.ProbeStorage) -> None:
-        repository.read_manifest()
-        repository.store.put(f"{_PROBE_PREFIX}{self._node.name}", b"probe")
+        if (start_time := time.monotonic()) > self._probe_time + _PROBE_REUSE_SECONDS:
+            repository.read_manifest()
+            repository.store.put(f"{_PROBE_PREFIX}{self._node.name}", b"probe")
+            self._probe_time = start_time
 
     def _set_maintenance_error(self, error: str | None) -> None:
         self._maintenance_error = error
