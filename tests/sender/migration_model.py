@@ -25,7 +25,8 @@ class Directory:
 
 
 class MigrationModel:
-    def __init__(self, seed):
+    def __init__(self, seed, logs_stripes=False):
+        self._logs_stripes = logs_stripes  # As Lustre 2.15 does.
         self.directories = {ROOT_FID: Directory([Stripe(ROOT_FID)])}
         self._random = random.Random(seed)
         self._fids = itertools.count(10)
@@ -107,7 +108,8 @@ class MigrationModel:
             self.directories[stripe_fid] = self.directories.pop(fid)
 
     def _insert_entry(self, key, fid):
-        stripe = self._random.choice(self.directories[key[0]].stripes)
+        stripes = self.directories[key[0]].stripes
+        stripe = stripes[sum(key[1]) % len(stripes)]
         stripe.entries[key[1]] = fid
         return self._get_logged_fid(stripe, key[0])
 
@@ -117,6 +119,8 @@ class MigrationModel:
         return self._get_logged_fid(stripe, key[0])
 
     def _get_logged_fid(self, stripe, directory_fid):
+        if self._logs_stripes:
+            return stripe.fid
         stripe.logged_fid = stripe.logged_fid or directory_fid
         return stripe.logged_fid
 

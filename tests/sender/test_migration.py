@@ -74,10 +74,12 @@ def replicate_entries(base_entries, records, snapshot, aliases):
     """Return the entries and the aliases after one window."""
     base = create_position(base_entries, aliases)
     effects = find_migration_effects(snapshot, compute_dirty_set(records), base)
-    weights = compute_weights(records).filter(~is_in_bitmap(effects.directories, "parent_fid"))
+    directories = effects.add_striped_directories(effects.directories)
+    weights = compute_weights(records).with_columns(pl.col("parent_fid").replace(effects.stripes))
+    weights = weights.filter(~is_in_bitmap(directories, "parent_fid"))
     changes = merge_weights(substitute_fids(weights, effects.original_fids))
-    retained = {key: fid for key, fid in base_entries.items() if key[0] not in effects.directories}
-    listed = {key: fid for key, fid in snapshot.entries.items() if key[0] in effects.directories}
+    retained = {key: fid for key, fid in base_entries.items() if key[0] not in directories}
+    listed = {key: fid for key, fid in snapshot.entries.items() if key[0] in directories}
     return apply_changes(retained, changes) | listed, effects.aliases
 
 
@@ -116,6 +118,16 @@ def test_migration_that_began_before_the_first_cut_completes():
     assert entries == snapshot.entries
 
 
+def test_records_that_name_a_stripe_need_no_listing():
+    stripe, directory = 10, 11
+    records = build_records((RecordType.CREATE, 20, stripe, b"file"))
+    snapshot = ListingSnapshot({(directory, b"file"): 20}, [directory], {stripe: directory})
+    dirty = compute_dirty_set(records)
+    effects = find_migration_effects(snapshot, dirty, create_position({}, {}))
+    assert not effects.directories and list(effects.replace_stripes(dirty).fids) == [directory, 20]
+    assert replicate_entries({}, records, snapshot, {})[0] == snapshot.entries
+
+
 def test_old_parent_without_an_alias_is_resolved_in_the_snapshot():
     old, new = 10, 11
     records = build_records((RecordType.UNLINK, 20, old, b"file"))
@@ -143,8 +155,9 @@ def test_directory_that_is_replaced_with_its_stripe():
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_random_migrations_from_any_first_cut(seed):
-    model = MigrationModel(seed)
+@pytest.mark.parametrize("logs_stripes", [False, True])
+def test_random_migrations_from_any_first_cut(seed, logs_stripes):
+    model = MigrationModel(seed, logs_stripes)
     model.apply_operations(40)
     entries, aliases = model.list_entries(), {}
     for operation_count in (1, 2, 5, 10, 3, 30, 1, 8):

@@ -16,6 +16,7 @@ FILE_SCHEMA = {
     "size": pl.Int64,
     "size_base": pl.Int64,
     "data_version_base": pl.UInt64,
+    "layout_id_base": pl.UInt64,
 }
 TASK = SimpleNamespace(
     window=SimpleNamespace(point_id=1),
@@ -41,7 +42,7 @@ def compute_spans(files, is_tracked=True):
         list_extents=lambda _: create_ranges(2),
         list_changed_ranges=lambda _: create_ranges(3) if is_tracked else None,
     )
-    rows = [(fid, size, base_size, 1) for fid, (size, base_size, _, _) in enumerate(files)]
+    rows = [(fid, size, base_size, 1, None) for fid, (size, base_size, _, _) in enumerate(files)]
     frame = pl.DataFrame(rows, FILE_SCHEMA, orient="row")
     return list_spans(snapshot, TASK, frame, BitMap64())
 

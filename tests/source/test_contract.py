@@ -11,7 +11,7 @@ import polars as pl
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.columns import INODE_SCHEMA, OPTIONAL_INODE_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import compute_weights, merge_weights
@@ -175,7 +175,7 @@ def test_paths_and_fids_resolve(site, tree):
 
 def test_snapshot_has_the_attributes_at_the_cut(tree):
     inodes = tree.before.read_inodes(BitMap64([ROOT_FID, *tree.fids.values()]))
-    assert inodes.schema == INODE_SCHEMA
+    assert inodes.schema in (INODE_SCHEMA, INODE_SCHEMA | OPTIONAL_INODE_SCHEMA)
     expected_fids = {ROOT_FID, *tree.fids.values()} - {tree.fids["unlinked"]}
     assert inodes["fid"].to_list() == sorted(expected_fids)
     file = read_inode(tree.before, tree.fids["file"])

@@ -67,6 +67,7 @@ def captured_node(tmp_path, monkeypatch):
         "fld/srv-lab-MDT0000/fldb": read_capture("fldb.txt"),
         "zfs/version": "2.2.12-1",
         "zfs/parameters/zfs_send_unmodified_spill_blocks": "1",
+        "zfs/parameters/send_holes_without_birth_time": "1",
         "nodemap/active": "1",
         "nodemap/default/audit_mode": "1",
         "osd-zfs/lab-OST0000": "",
@@ -78,9 +79,7 @@ def captured_node(tmp_path, monkeypatch):
             f"mdd/{device_name}/changelog_users": read_capture("changelog-users.txt"),
             f"mdt/{device_name}/instance": "7",
             f"mdd/{device_name}/changelog_gc": "0",
-            f"mdd/{device_name}/enable_shard_pfid": "0",
             f"mdt/{device_name}/enable_dir_auto_split": "0",
-            f"lod/{device_name}-mdtlov/dom_stripesize": "0",
         }
     for name, value in parameters.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
@@ -118,9 +117,9 @@ def test_check_accepts_a_correct_setup(start_agents, captured_node):
     [
         ("osd-zfs/lab-OST0001", None, "--backfstype=zfs"),
         ("zfs/parameters/zfs_send_unmodified_spill_blocks", "0", "echo 1"),
-        ("version", "2.15.6", "upgrade"),
-        ("mdd/lab-MDT0002/enable_shard_pfid", "1", "mdd.lab-MDT*.enable_shard_pfid=0"),
-        ("lod/lab-MDT0001-mdtlov/dom_stripesize", "1048576", "dom_stripesize=0"),
+        ("zfs/parameters/send_holes_without_birth_time", "0", "echo 1"),
+        ("version", "2.14.0", "upgrade"),
+        ("mdt/lab-MDT0002/enable_dir_auto_split", "1", "mdt.lab-MDT*.enable_dir_auto_split=0"),
         ("nodemap/default/audit_mode", "0", "--name default --property audit_mode"),
         ("fld/srv-lab-MDT0000/fldb", "[0x10000000400-0x10040000400]:3:mdt", "not supported"),
     ],

@@ -5,19 +5,14 @@ import stat
 from types import SimpleNamespace
 from unittest import mock
 
-import polars as pl
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import INODE_SCHEMA
 from fidsync.changelog.fid import format_fid, parse_fid
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.agent.reader import (
-    SnapshotReader,
-    merge_nearest_extents,
-    stat_descriptor,
-)
+from fidsync.source.lustre.agent.files import MountedFiles, merge_nearest_extents, stat_descriptor
+from fidsync.source.lustre.agent.reader import SnapshotReader
 from tests.changelog.capture import CAPTURE_DIRECTORY
 
 FIDS = BitMap64(parse_fid(f"0x200000404:{object_id}:0") for object_id in (1, 2))
@@ -28,10 +23,11 @@ def reader(tmp_path, monkeypatch):
     """A reader of two directories, whose attributes are those of `reader.status`."""
     for fid in FIDS:
         (tmp_path / f".lustre/fid/[{format_fid(fid)}]").mkdir(parents=True)
-    reader, status = SnapshotReader(tmp_path, mock.Mock()), tmp_path.stat()
+    (tmp_path / ".lustre/lost+found").mkdir()
+    reader, status = SnapshotReader(MountedFiles(tmp_path, mock.Mock())), tmp_path.stat()
     fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
     reader.status = SimpleNamespace(**fields)
-    monkeypatch.setattr(reader, "_stat_inode", lambda _fid: reader.status)
+    monkeypatch.setattr(reader._files, "_stat_inode", lambda _fid: reader.status)
     yield reader
     reader.close()
 
@@ -40,8 +36,7 @@ def test_times_outside_64_bits_of_nanoseconds_are_clamped(reader):
     reader.status.st_mtime_ns = 13_569_465_600 * 10**9  # The year 2400.
     reader.status.st_atime_ns = -(2**62) * 10**9
     rows = reader.read_inodes(messages.ReadInodes("name", FIDS))
-    inodes = pl.DataFrame(rows, INODE_SCHEMA, orient="row")
-    assert inodes["atime_ns", "mtime_ns"].rows() == [(1 - 2**63, 2**63 - 1)] * 2
+    assert [(row.atime_ns, row.mtime_ns) for row in rows] == [(1 - 2**63, 2**63 - 1)] * 2
 
 
 def test_large_attributes_are_refused_only_in_a_batch(reader, monkeypatch):
@@ -56,12 +51,31 @@ def test_large_attributes_are_refused_only_in_a_batch(reader, monkeypatch):
 def test_links_name_the_directory_of_a_stripe(reader, monkeypatch):
     value = (CAPTURE_DIRECTORY / "node/link.bin").read_bytes()
     stripe_fid, parent_fid = parse_fid("0x2c0000405:0x1:0x0"), parse_fid("0x200000404:0x69:0x0")
-    monkeypatch.setattr(reader, "_find_visible_fid", lambda fid: 7 if fid == stripe_fid else fid)
+    monkeypatch.setattr(
+        MountedFiles, "find_visible_fid", lambda _, fid: 7 if fid == stripe_fid else fid
+    )
     monkeypatch.setattr(os, "getxattr", mock.Mock(side_effect=[value, value[:30]]))
     request = messages.ListLinks("name", FIDS[:1])
     assert reader.list_links(request) == [(7, b"f", FIDS[0]), (parent_fid, b"long-name", FIDS[0])]
     with pytest.raises(UnreadableFileError, match=format_fid(FIDS[0])):
         reader.list_links(request)
+
+
+def test_small_and_large_directories_are_listed_once(reader, tmp_path, monkeypatch):
+    monkeypatch.setattr("fidsync.source.lustre.agent.llapi.convert_inode_number", int)
+    for fid, count in zip(FIDS, (3, 1500), strict=True):
+        for index in range(count):
+            (tmp_path / f".lustre/fid/[{format_fid(fid)}]/{index}").touch()
+    page = reader.list_directories(messages.ListDirectories("name", FIDS))
+    assert len(set(page.entries)) == len(page.entries) == 1503
+
+
+def test_unaligned_ranges_are_read_and_padded(reader, tmp_path):
+    fid, data = FIDS.max() + 1, os.urandom((9 << 20) + 5)
+    (tmp_path / f".lustre/fid/[{format_fid(fid)}]").write_bytes(data)
+    ranges = [(0, 1), (4095, 2), (7, len(data)), (len(data) + 1, 3), (1 << 40, 2)]
+    expected = b"".join(data[start:][:length].ljust(length, b"\0") for start, length in ranges)
+    assert reader.read_data(messages.ReadData("name", [(fid, *r) for r in ranges])) == expected
 
 
 def test_merged_extents_keep_the_largest_holes():

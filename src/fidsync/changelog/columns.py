@@ -29,6 +29,13 @@ INODE_SCHEMA = pl.Schema(
         "xattrs": pl.Binary,  # MessagePack map of bytes to bytes, sorted by name. Null if empty.
     }
 )
+OPTIONAL_INODE_SCHEMA = pl.Schema(
+    {
+        "archive_version": pl.UInt64,  # A version of the data that survives its release by HSM.
+        "layout_id": pl.UInt64,  # Identifies the storage objects, if ranges are tracked by object.
+        "skip_reason": pl.String,  # A `SkipReason`.
+    }
+)
 
 
 def to_bitmap(fids: pl.Series) -> BitMap64:

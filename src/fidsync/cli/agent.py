@@ -9,8 +9,9 @@ from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import LustreConfig, find_node, load_config
 from fidsync.deployment.ownership import require_root_ownership
 from fidsync.errors import ConfigurationError
+from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
-from fidsync.rpc.server import Server
+from fidsync.rpc.server import Server, reduce_thread_switch_interval
 from fidsync.source.lustre.agent.node import Node
 from fidsync.source.lustre.agent.pools import PoolGuard
 from fidsync.source.lustre.agent.service import create_handlers
@@ -27,6 +28,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     for path in (config_path, *msgspec.structs.astuple(config.primary_tls)):
         require_root_ownership(Path(path))
     configure_logging(name)
+    reduce_thread_switch_interval()
+    retain_freed_buffers()
     local_node = Node(config.source.file_system)
     pools = PoolGuard(local_node)
     handlers = create_handlers(local_node, pools)

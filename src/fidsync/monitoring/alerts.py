@@ -191,10 +191,11 @@ def _check_missing_data(backup: BackupStatus) -> Iterator[Alert]:
             f"the source cannot read {paths}; points are partial until each is repaired, deleted "
             "or passed to `fidsync exclude`",
         )
-    if backup.excluded_file_count:
+    counts = {f"files that are {reason}": n for reason, n in backup.skipped_file_counts.items()}
+    counts = {"excluded files": backup.excluded_file_count, **counts}
+    if parts := [f"{files}: {count}" for files, count in counts.items() if count]:
         yield Alert(
-            AlertName.FILES_EXCLUDED,
-            f"the newest point lacks the data of excluded files: {backup.excluded_file_count}",
+            AlertName.FILES_EXCLUDED, f"the newest point lacks the data of {'; '.join(parts)}"
         )
 
 

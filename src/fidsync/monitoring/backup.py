@@ -45,6 +45,7 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     walk: WalkProgress | None = None
     is_promoted: bool = False
     excluded_file_count: int = 0
+    skipped_file_counts: dict[str, int] = {}  # By reason.
     mass_deletion: MassDeletion | None = None  # Until its hold is released.
     mass_changes: list[MassChange] = []
     damage: DamageSummary | None = None
@@ -150,6 +151,7 @@ class BackupObserver:
             walk=summarize_walk(walk) if walk else None,
             is_promoted=manifest.promoted,
             excluded_file_count=len(point.excluded_fids) if point else 0,
+            skipped_file_counts=manifest.position.skipped_file_counts if manifest.position else {},
             mass_deletion=deletion if deletion and deletion.hold_label in manifest.holds else None,
             mass_changes=list_unacknowledged_changes(manifest),
             damage=_summarize_damage(manifest),

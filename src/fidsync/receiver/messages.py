@@ -285,4 +285,6 @@ class ReduceTask(Request[ReduceResult]):
     weight_runs: list[Run]
     ignored_directories: BitMap64  # The weights do not apply under these.
     listed_directories: BitMap64  # The weights are all their entries.
-    original_fids: dict[int, int]  # Substituted in the weights; see `MigrationEffects`.
+    # Substituted in the weights; see `MigrationEffects`.
+    original_fids: dict[int, int] = {}
+    stripes: dict[int, int] = {}

@@ -78,6 +78,8 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
         weights = WEIGHTS.concat_rows(list(executor.map(read_weights, task.weight_runs)))
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
     weights = substitute_fids(weights, task.original_fids)
+    if task.stripes:
+        weights = weights.with_columns(pl.col("parent_fid").replace(task.stripes))
     if task.listed_directories:
         weights = weights.sort(WEIGHTS.key_columns)
         base = repository.open_plan_view(task.window.plan_id)

@@ -6,6 +6,7 @@ reports a failure as an absent file or an empty result.
 
 from __future__ import annotations
 
+import enum
 from collections.abc import Collection, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
@@ -19,6 +20,13 @@ if TYPE_CHECKING:
     import polars as pl
 
 MAX_VARIABLE_FIELD_BYTES = 32 << 20
+
+
+class SkipReason(enum.StrEnum):
+    """Why no snapshot can provide the data of a file."""
+
+    RELEASED = "released by HSM"
+    ENCRYPTED = "encrypted"
 
 
 class Consumer(msgspec.Struct, frozen=True):
@@ -106,6 +114,7 @@ class Snapshot(Protocol):
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         """Return `INODE_SCHEMA` rows by ascending FID, omitting absent and unlinked inodes.
 
+        A source may add all columns of `OPTIONAL_INODE_SCHEMA`.
         Raises `BatchTooLargeError` if the xattrs and symlink targets of more than one FID exceed
         about `MAX_VARIABLE_FIELD_BYTES`.
         """
@@ -155,6 +164,8 @@ class Snapshot(Protocol):
 
         `versions` has the `fid` and `data_version` of files in an earlier snapshot. The ranges
         cover every byte that was written or truncated since. They may overlap and pass the end.
+        It also has their present `size`, and their earlier `layout_id`, which is null unless they
+        had that version at the previous cut.
         """
 
     def read_data(self, ranges: pl.DataFrame) -> Buffer:

@@ -85,7 +85,13 @@ def write_links(
     inodes = tree.read_inodes(BitMap64(itertools.chain(added_links, kept_links)))
     # Only `fidsync exclude` gives an empty file. Path rules leave no included link.
     lacks_data = pl.col("data_version").is_null() & ~is_in_bitmap(tree.point.excluded_fids)
-    reason = pl.when(lacks_data).then(pl.lit("without data in the backup"))
+    reason = pl.when(lacks_data).then(
+        pl.concat_str(
+            ["skip_reason", pl.lit("without data in the backup")],
+            separator=", so ",
+            ignore_nulls=True,
+        )
+    )
     inodes = inodes.with_columns(pl.col("omission").fill_null(reason))
     for fid, omission in inodes.filter(~IS_AVAILABLE)["fid", "omission"].iter_rows():
         writer.discard_links(added_links[fid] + kept_links[fid], omission)

@@ -174,7 +174,8 @@ def compare_inodes(task: _CompareTask) -> Problems:
             snapshot.read_inodes(BitMap64([fid]))
         except UnreadableFileError:  # The backup has a placeholder.
             fids.remove(fid)
-    pairs = inodes.join(snapshot.read_inodes(fids), on="fid", suffix="_source")
+    source_inodes = snapshot.read_inodes(fids)
+    pairs = inodes.join(source_inodes, on="fid", suffix="_source")
     differences = {"existence": fids - to_bitmap(pairs["fid"])}
     for name in _COMPARED_COLUMNS:
         differences[name] = to_bitmap(
@@ -187,7 +188,9 @@ def compare_inodes(task: _CompareTask) -> Problems:
     differences["listing"] = BitMap64(fid for fid, _ in digests ^ source_digests)
 
     files = pairs.filter(
-        has_file_type(stat.S_IFREG, "mode_source") & ~is_in_bitmap(get_excluded_fids(pairs))
+        is_in_bitmap(
+            to_bitmap(_select_readable_files(source_inodes)["fid"]) - get_excluded_fids(pairs)
+        )
     )
     differences["data"] = BitMap64()
     for holes in _list_holes(view, snapshot, files.select("fid", size="size_source")):
@@ -197,10 +200,15 @@ def compare_inodes(task: _CompareTask) -> Problems:
     return differences
 
 
+def _select_readable_files(source_inodes: pl.DataFrame) -> pl.DataFrame:
+    files = source_inodes.filter(has_file_type(stat.S_IFREG))
+    return files.filter(pl.col("skip_reason").is_null()) if "skip_reason" in files else files
+
+
 def compare_chunks(task: _CompareTask) -> Problems:
     handle, snapshot, chunks = task.view, task.snapshot.open_snapshot(), task.rows
     # The inode comparison reports the files that are absent or shorter at the source.
-    inodes = snapshot.read_inodes(to_bitmap(chunks["fid"])).filter(has_file_type(stat.S_IFREG))
+    inodes = _select_readable_files(snapshot.read_inodes(to_bitmap(chunks["fid"])))
     chunks = chunks.join(inodes.select("fid", "size"), on="fid", maintain_order="left")
     chunks = chunks.filter(pl.col("size") >= END)
     expected = bytes(snapshot.read_data(chunks.select(*RANGE_SCHEMA)))

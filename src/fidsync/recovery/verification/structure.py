@@ -80,7 +80,8 @@ def add_problems(problems: Problems, found: Problems) -> None:
 
 def summarize_inodes(task: Partition) -> _InodeSummary:
     view, inodes = open_cached_view(task.view), _read_partition(task, INODES)
-    dataless_fids = get_excluded_fids(inodes) - view.point.excluded_fids - PendingTree(view).fids
+    dataless_fids = get_excluded_fids(inodes.filter(pl.col("skip_reason").is_null()))
+    dataless_fids -= view.point.excluded_fids | PendingTree(view).fids
     if dataless_fids:
         paths = LinkedPaths(functools.partial(read_links, view), dataless_fids)
         dataless_fids -= paths.select_excluded(view.point.exclude_patterns)

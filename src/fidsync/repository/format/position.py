@@ -86,6 +86,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     # By the key of a damaged object: the next FID to rebuild, or None once all are rebuilt.
     rebuild_cursors: dict[str, int | None] = {}
     rollback: RollbackProgress | None = None
+    skipped_file_counts: dict[str, int] = {}  # By the `skip_reason` of their `inodes` rows.
     orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.
 
     @property

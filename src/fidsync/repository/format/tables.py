@@ -17,7 +17,13 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, WEIGHT_SCHEMA
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    INODE_SCHEMA,
+    OPTIONAL_INODE_SCHEMA,
+    RANGE_SCHEMA,
+    WEIGHT_SCHEMA,
+)
 
 # The values of a table's key columns. As a range bound, a prefix of them is valid too.
 Key = tuple[int | bytes, ...]
@@ -122,6 +128,7 @@ INODES = Table(
     pl.Schema(
         {
             **INODE_SCHEMA,
+            **OPTIONAL_INODE_SCHEMA,
             "tail_hash": pl.Binary(),  # Optional. Lets a sender prove that a change is an append.
             "fingerprint": pl.UInt64(),  # Optional. The file's key in `contents`.
             **_VERSION_SCHEMA,

@@ -66,6 +66,7 @@ def find_changes(
             unrecorded_fids |= recorded_fids
     [dirty] = scan.dirty_sets
     migration = find_migration_effects(snapshot, dirty, base)
+    dirty = migration.replace_stripes(dirty)
     rebuild, walk = select_rebuild(steps, state), get_walk(plan, base.walk if base else None)
     unrecorded_fids |= migration.directories
 
@@ -99,6 +100,7 @@ def find_changes(
         truncated_fids=dirty.truncated,
         written_fids=dirty.written - plan.excluded_fids,
         compared_fids=compared_fids,
+        tracked_fids=fids - base.unread_fids if base and not plan.rollback else BitMap64(),
         open_fids=plan.cut.open_fids,
         excluded_fids=plan.excluded_fids,
         damaged_fids=rebuild.unverified_fids,
@@ -107,6 +109,7 @@ def find_changes(
         exclude_patterns=plan.exclude_patterns,
         priority_patterns=plan.priority_patterns,
         walk_point_id=walk.start_point_id,
+        has_skipped_files=bool(base and base.skipped_file_counts),
         max_data_seconds=budget.small_file_seconds,
     )
     return Changes(
@@ -117,7 +120,10 @@ def find_changes(
         walk=walk,
         included=included,
         hints=InodeHints(template, rebuild.has_lost_inodes),
-        listed_directories=scan.flagged_directories | unrecorded_fids | rebuild.directories,
+        listed_directories=migration.add_striped_directories(
+            scan.flagged_directories | unrecorded_fids
+        )
+        | rebuild.directories,
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,

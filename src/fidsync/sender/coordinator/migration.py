@@ -7,11 +7,15 @@ The window lists the affected directories instead of applying their weights.
 No record links the two FIDs if the migration began before the first cut or while records were
 lost, or if it ends by replacing the directory with its only stripe. The records then name a FID
 that is gone without a reason, and the source must report what changed.
+
+Lustre 2.15 names a stripe of a striped directory as the parent. Outside a migration each name
+stays in one stripe, so the weights apply to the directory.
 """
 
 import stat
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type, to_bitmap
@@ -28,13 +32,22 @@ class MigrationEffects(NamedTuple):
     # New FID to the FID before the window. A hard link can be added under one FID and removed
     # under the next, and those weights cancel only after this substitution.
     original_fids: dict[int, int]
+    stripes: dict[int, int]  # The FID of each stripe in the records to that of its directory.
+
+    def add_striped_directories(self, fids: BitMap64) -> BitMap64:
+        return fids | BitMap64(owner for fid, owner in self.stripes.items() if fid in fids)
+
+    def replace_stripes(self, dirty: DirtySet) -> DirtySet:
+        stripes, owners = BitMap64(self.stripes), BitMap64(self.stripes.values())
+        fids, directories = ((fids - stripes) | owners for fids in (dirty.fids, dirty.directories))
+        return replace(dirty, fids=fids, directories=directories)
 
 
 def find_migration_effects(
     snapshot: Snapshot, dirty: DirtySet, base: ResumePosition | None
 ) -> MigrationEffects:
     if base is None:
-        return MigrationEffects(BitMap64(), {}, {})
+        return MigrationEffects(BitMap64(), {}, {}, {})
     aliases, directories, file_fids = base.directory_aliases, BitMap64(), BitMap64()
     if new_fids := BitMap64(dirty.migrations.values()):
         directories |= to_bitmap(snapshot.list_links(new_fids)["parent_fid"])
@@ -49,7 +62,10 @@ def find_migration_effects(
     named_fids -= dirty.created | dirty.removed | BitMap64([*aliases, *dirty.migrations])
     resolved = snapshot.resolve_migrations(named_fids | BitMap64(aliases.values()))
     unlogged = {old: new for old, new in resolved.items() if old != new and old in named_fids}
-    aliases = aliases | {old: new for old, new in unlogged.items() if new}
+    owners = BitMap64(filter(None, unlogged.values())) - dirty.touched - BitMap64(aliases.values())
+    owners -= BitMap64(snapshot.resolve_migrations(owners) if owners else ())
+    stripes = {old: new for old, new in unlogged.items() if new in owners}
+    aliases = aliases | {old: new for old, new in unlogged.items() if new and new not in owners}
     if absent_fids := [old for old, new in unlogged.items() if not new]:
         if (changed_fids := snapshot.list_changed_inodes(base.cut.unlogged_cursor)) is None:
             raise MissingRecordsError(
@@ -65,6 +81,7 @@ def find_migration_effects(
         directories,
         {old: new for old, new in aliases.items() if resolved.get(new) == new},
         _find_original_fids(dirty.migrations),
+        stripes,
     )
 
 

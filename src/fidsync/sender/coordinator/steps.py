@@ -174,7 +174,6 @@ class WindowSteps:
         weights: WeightsResult,
         ignored_directories: BitMap64,
         listed_directories: BitMap64,
-        original_fids: dict[int, int],
     ) -> list[ReduceTask]:
         if not weights.runs and not listed_directories:
             return []
@@ -192,7 +191,6 @@ class WindowSteps:
                     weight_runs=[run for run in weights.runs if run.overlaps_range(start, end)],
                     ignored_directories=slice_fids(ignored_directories, *bounds),
                     listed_directories=slice_fids(listed_directories, *bounds),
-                    original_fids=original_fids,
                 )
             )
         return tasks
@@ -205,7 +203,7 @@ class WindowSteps:
             for partition in self._partition_fids(directories, _DIRECTORIES_PER_TASK)
         ]
         listing = ListResult().merge_results(collect_results(self.executor, list_tasks))
-        tasks = self.create_reduce_tasks(listing, BitMap64(), directories, {})
+        tasks = self.create_reduce_tasks(listing, BitMap64(), directories)
         entries = ReduceResult(stats=listing.stats)
         entries = entries.merge_results(collect_results(self.executor, tasks))
         return entries, listing.child_fids

@@ -1,7 +1,9 @@
 """Replicates one window: everything that changed between the base's cut and the plan's cut."""
 
+from collections import Counter
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
@@ -73,6 +75,9 @@ def replicate_window(
     unwalked_fids = inodes.unreadable_fids
     if base and not (is_active(changes.walk) or metadata.listed_directories or state.damage):
         unwalked_fids = unwalked_fids & (base.unwalked_fids | changes.dirty.renamed)
+    skipped_counts = Counter(base.skipped_file_counts if base else {})
+    for reason, change in inodes.skipped_count_changes:
+        skipped_counts[reason] += change
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -89,6 +94,7 @@ def replicate_window(
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
         rollback=rollback,
+        skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
     )
     return WindowResult(
@@ -108,10 +114,14 @@ def _copy_metadata(
     hints, dirty, walk = changes.hints, changes.dirty, changes.walk
 
     def apply_records(ignored_directories: BitMap64) -> list[ReduceTask]:
-        original_fids = changes.migration.original_fids
-        return steps.create_reduce_tasks(
-            changes.scan, ignored_directories, BitMap64(), original_fids
-        )
+        migration = changes.migration
+        stripes = (fid for fid, owner in migration.stripes.items() if owner in ignored_directories)
+        ignored_directories = ignored_directories | BitMap64(stripes)
+        tasks = steps.create_reduce_tasks(changes.scan, ignored_directories, BitMap64())
+        return [
+            replace(task, original_fids=migration.original_fids, stripes=migration.stripes)
+            for task in tasks
+        ]
 
     # The records do not apply to a directory that is listed, now or later. Without a walk those
     # are usually known at the start, and receivers can reduce while senders copy.

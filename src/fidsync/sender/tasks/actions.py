@@ -6,7 +6,13 @@ import stat
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import INODE_SCHEMA, has_file_type, is_in_bitmap, select_fids
+from fidsync.changelog.columns import (
+    INODE_SCHEMA,
+    OPTIONAL_INODE_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    select_fids,
+)
 from fidsync.receiver.lookups import hash_xattrs
 from fidsync.sender.tasks.messages import InodeTask
 
@@ -40,6 +46,10 @@ def select_lookup_fids(task: InodeTask, inodes: pl.DataFrame) -> BitMap64:
     )
     if task.exclude_patterns:
         fids |= select_fids(inodes, _IS_EXCLUDED)
+    if task.has_skipped_files:  # A change of any inode may reduce their number.
+        fids = task.fids
+    elif inodes["skip_reason"].count():
+        fids |= select_fids(inodes, pl.col("skip_reason").is_not_null())
     return (fids | task.damaged_fids) - task.created_fids
 
 
@@ -58,7 +68,7 @@ def choose_actions(
     rows = inodes.with_columns(xattrs_hash=hash_xattrs(inodes)).join(
         base, on="fid", how="left", suffix="_base", coalesce=False, maintain_order="left"
     )
-    columns = {name: name for name in INODE_SCHEMA} | {"xattrs": "xattrs_hash"}
+    columns = {name: name for name in (*INODE_SCHEMA, "skip_reason")} | {"xattrs": "xattrs_hash"}
     is_equal = pl.all_horizontal(
         pl.col(column).eq_missing(pl.col(f"{name}_base")) for name, column in columns.items()
     )
@@ -86,13 +96,19 @@ def choose_actions(
         .then(int(Action.REPLACE_DATA))
         .otherwise(int(Action.COPY_RANGES))
     )
+    is_current = pl.lit(False)
+    if base["layout_id"].count():
+        is_current = is_in_bitmap(task.tracked_fids - task.damaged_fids)
+        is_current &= pl.col("point_id") >= (task.walk_point_id or 1)
     return (
         rows.lazy()
         .select(
             *INODE_SCHEMA,
+            *OPTIONAL_INODE_SCHEMA,
             "size_base",
             "data_version_base",
             action=action,
+            layout_id_base=pl.when(is_current).then("layout_id_base"),
             tail_hash_base="tail_hash",
             fingerprint_base="fingerprint",
         )

@@ -7,7 +7,14 @@ import polars as pl
 from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import INODE_SCHEMA, is_in_bitmap, select_fids, to_bitmap, to_series
+from fidsync.changelog.columns import (
+    INODE_SCHEMA,
+    OPTIONAL_INODE_SCHEMA,
+    is_in_bitmap,
+    select_fids,
+    to_bitmap,
+    to_series,
+)
 from fidsync.changelog.matching import LinkedPaths
 from fidsync.receiver.messages import LookupInodes
 from fidsync.receiver.tasks import decode_frame, encode_frame
@@ -25,6 +32,7 @@ from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_r
 from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects, restrict_spans
+from fidsync.sender.tasks.skipped import count_skipped_changes, mark_skipped_files
 from fidsync.sender.tasks.spans import list_spans, subtract_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
@@ -69,6 +77,7 @@ def _create_placeholders(context: TaskContext, fids: BitMap64) -> pl.DataFrame:
 def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -> InodeResult:
     absent_fids = task.fids - to_bitmap(inodes["fid"])
     directories = select_fids(inodes, IS_DIRECTORY)
+    inodes = pl.concat([inodes, OPTIONAL_INODE_SCHEMA.to_frame()], how="diagonal")
     inodes, priority_fids = _apply_path_rules(context, task, inodes, directories)
 
     lookup_fids = select_lookup_fids(task, inodes)
@@ -83,6 +92,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         found_directories = directories & lookup_fids
         found_directories -= select_fids(base, pl.col("point_id") >= task.walk_point_id)
 
+    inodes = mark_skipped_files(task, inodes, base, reply.pending_fids)
     changed = choose_actions(task, inodes, base, new_fids, reply.pending_fids, found_directories)
     # The loss of an inode's row can have left its chunks behind.
     deleted_fids = absent_fids - (new_fids - task.damaged_fids)
@@ -122,6 +132,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         job_fids=reply.job_fids,
         obsolete_fids=(emptied_fids & reply.pending_fids) | rewritten_fids,
         priority_fids=priority_fids,
+        skipped_count_changes=count_skipped_changes(inodes, base),
     )
 
 

@@ -58,6 +58,7 @@ class InodeResult(TaskResult, frozen=True):
     job_fids: BitMap64 = default_to_empty()
     obsolete_fids: BitMap64 = default_to_empty()  # Their pending ranges no longer apply.
     priority_fids: BitMap64 = default_to_empty()
+    skipped_count_changes: list[tuple[str, int]] = []  # With their `SkipReason`.
 
 
 class InodeTask(Request[InodeResult], kw_only=True):
@@ -69,6 +70,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     truncated_fids: BitMap64  # Presumably, all their data is new.
     written_fids: BitMap64  # Presumably, some of their data is new.
     compared_fids: BitMap64  # Their attributes and data may or may not differ.
+    tracked_fids: BitMap64  # The base has their version of the previous cut, unless it is walked.
     open_fids: BitMap64  # They will probably be appended to again.
     excluded_fids: BitMap64
     damaged_fids: BitMap64  # Their `inodes` row in the base may be outdated.
@@ -77,6 +79,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     exclude_patterns: list[str]
     priority_patterns: list[str]
     walk_point_id: int | None  # The `start_point_id` of a full walk.
+    has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
 

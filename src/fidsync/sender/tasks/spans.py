@@ -38,11 +38,13 @@ def list_spans(
 ) -> pl.DataFrame:
     """Return the possibly changed ranges of `files`, split where data and holes meet.
 
-    `files` has the columns `fid`, `size`, `size_base` and `data_version_base`.
+    `files` has the columns `fid`, `size`, `size_base`, `data_version_base` and `layout_id_base`.
     """
     size, base_size = pl.col("size"), pl.col("size_base").fill_null(0)
     is_tracked = pl.col("data_version_base").is_not_null()
-    versions = files.filter(is_tracked).select("fid", data_version="data_version_base")
+    versions = files.filter(is_tracked).select(
+        "fid", "size", data_version="data_version_base", layout_id="layout_id_base"
+    )
     changed_ranges = snapshot.list_changed_ranges(versions) if len(versions) else None
     untracked_files = files if changed_ranges is None else files.filter(~is_tracked)
     # The pending ranges of a file cover any data past its size in the base. Nothing does if the

@@ -203,7 +203,7 @@ class LustreSource:
         if not cursor:
             return UnloggedChanges(BitMap64(), next_cursor)
         rolled_back_targets = self._changes.list_rolled_back_targets(cursor, barrier.targets)
-        fids = self._changes.list_storage_changes(cursor, next_cursor, *rolled_back_targets)
+        fids = self._changes.list_written_files(cursor, next_cursor, *rolled_back_targets)
         return UnloggedChanges(fids, next_cursor, rolled_back_targets)
 
     def release_unlogged_changes(self, cursor: bytes | None) -> None:

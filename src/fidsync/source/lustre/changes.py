@@ -77,29 +77,37 @@ class ChangeTracker:
         lacking = {target for target, names in pairs if base_names[target] not in names}
         return [] if metadata_targets <= lacking else sorted(lacking)
 
-    def list_storage_changes(
+    def list_written_files(
         self, start_cursor: bytes, end_cursor: bytes, *omitted_targets: str
     ) -> BitMap64 | None:
         start, end = _decode_cursor(start_cursor), _decode_cursor(end_cursor)
         targets = (target for target in end.storage_targets if target not in omitted_targets)
         base_names = {target: start.get_base_name(target) for target in targets}
-        return self._list_changes(base_names, end.snapshot_name)
+        base_names |= self._get_metadata_bases(start, omitted_targets)  # For Data-on-MDT.
+        return self._list_changes(messages.ListWrittenFiles, base_names, end.snapshot_name)
 
     def list_metadata_changes(
         self, start_cursor: bytes, snapshot_name: str, *omitted_targets: str
     ) -> BitMap64 | None:
-        start = _decode_cursor(start_cursor)
+        base_names = self._get_metadata_bases(_decode_cursor(start_cursor), omitted_targets)
+        return self._list_changes(messages.ListChangedInodes, base_names, snapshot_name)
+
+    def _get_metadata_bases(
+        self, start: _Cursor, omitted_targets: Collection[str]
+    ) -> dict[str, str | None]:
         targets = [name for name in self._router.metadata_targets if name not in omitted_targets]
         known_targets = start.metadata_targets or targets
-        base_names = {t: start.snapshot_name if t in known_targets else None for t in targets}
-        return self._list_changes(base_names, snapshot_name)
+        return {t: start.snapshot_name if t in known_targets else None for t in targets}
 
-    def _list_changes(self, base_names: dict[str, str | None], name: str) -> BitMap64 | None:
+    def _list_changes(
+        self,
+        request_type: type[messages.ListChangedInodes | messages.ListWrittenFiles],
+        base_names: dict[str, str | None],
+        name: str,
+    ) -> BitMap64 | None:
         replies = self._router.call_targets(
             base_names,
-            lambda target: messages.ListChangedInodes(
-                target, self._consumer, base_names[target], name
-            ),
+            lambda target: request_type(target, self._consumer, base_names[target], name),
         )
         fids = BitMap64()
         for target, target_fids in zip(base_names, replies, strict=True):

@@ -3,7 +3,7 @@
 A string that reaches a command line or a path is validated by its type when it is decoded.
 """
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from pyroaring import BitMap64
@@ -22,8 +22,29 @@ Unsigned = Annotated[int, msgspec.Meta(ge=0)]
 BarrierTimeout = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 ByteRange = tuple[Unsigned, Unsigned, Unsigned]  # FID, offset, length.
 Entry = tuple[int, bytes, int]  # Parent FID, name, FID.
-# The columns of INODE_SCHEMA.
-Inode = tuple[int, int, int, int, int, int, int, int, int, int, int, bytes | None, bytes | None]
+# By FID and object ID, the start and end of each changed part. None if they are unknown.
+ObjectChanges = dict[int, dict[int, list[tuple[int, int]]] | None]
+
+
+class Inode(NamedTuple):
+    """The columns of `INODE_SCHEMA` and `OPTIONAL_INODE_SCHEMA`."""
+
+    fid: int
+    mode: int
+    uid: int
+    gid: int
+    link_count: int
+    size: int
+    device: int
+    atime_ns: int
+    mtime_ns: int
+    ctime_ns: int
+    data_version: int
+    symlink_target: bytes | None
+    xattrs: bytes | None
+    archive_version: int | None = None
+    layout_id: int | None = None
+    skip_reason: str | None = None
 
 
 class NotMountedError(UnreachableError):
@@ -216,6 +237,23 @@ class ListChangedInodes(Request[BitMap64 | None]):
     snapshot_name: SnapshotName
 
 
+class ListWrittenFiles(Request[BitMap64 | None]):
+    """Like `ListChangedInodes`, for file data. The agent keeps the result in memory."""
+
+    target: Target
+    consumer: ConsumerName
+    base_snapshot_name: SnapshotName | None
+    snapshot_name: SnapshotName
+
+
+class ListObjectChanges(Request[ObjectChanges]):
+    """Returns details of the last `ListWrittenFiles`. It omits the FIDs that did not change."""
+
+    target: Target
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
 class CreateBookmark(Request[None]):
     target: Target
     consumer: ConsumerName
@@ -317,6 +355,11 @@ class SelectFilesOnTargets(CrossSiteRequest[BitMap64]):
     snapshot_name: SnapshotName
     fids: BitMap64
     targets: list[Target]
+
+
+class ReadLayouts(CrossSiteRequest[dict[int, bytes]]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
 
 
 class ListExtents(CrossSiteRequest[list[ByteRange]]):

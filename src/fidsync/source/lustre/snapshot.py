@@ -8,16 +8,25 @@ from itertools import chain, islice
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    INODE_SCHEMA,
+    OPTIONAL_INODE_SCHEMA,
+    RANGE_SCHEMA,
+    to_bitmap,
+)
 from fidsync.changelog.fid import pack_fid, slice_fids, union_bitmaps
+from fidsync.changelog.ranges import END, MAX_FILE_BYTES
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
 from fidsync.shards import format_shard_name
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
+from fidsync.source.lustre.layouts import Layout
 from fidsync.source.lustre.messages import SnapshotNotMountedError
 from fidsync.source.lustre.mounts import SnapshotMounter
+from fidsync.source.lustre.ranges import TrackedFile, list_file_changes, list_stored_ranges
 from fidsync.source.lustre.routing import Router
 
 _REMOUNT_INTERVAL_SECONDS = 30.0
@@ -41,7 +50,7 @@ class LustreSnapshot:
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         rows = list(chain.from_iterable(self._read_batches(messages.ReadInodes, fids)))
-        return pl.DataFrame(rows, INODE_SCHEMA, orient="row")
+        return pl.DataFrame(rows, INODE_SCHEMA | OPTIONAL_INODE_SCHEMA, orient="row")
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
         if not fids:
@@ -82,7 +91,13 @@ class LustreSnapshot:
     def select_stored_ranges(
         self, ranges: pl.DataFrame, server_names: Collection[str]
     ) -> pl.DataFrame:
-        return ranges  # A file is read whole if it has any object there.
+        layouts = self._read_layouts(to_bitmap(ranges["fid"]))
+        rows = [
+            row
+            for fid, end in ranges.group_by("fid").agg(END.max()).iter_rows()
+            for row in list_stored_ranges(fid, layouts[fid], end, server_names)
+        ]
+        return pl.DataFrame(rows, RANGE_SCHEMA, orient="row")
 
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         replies = self._read_batches(messages.ResolveMigrations, fids)
@@ -96,11 +111,23 @@ class LustreSnapshot:
         return pl.DataFrame(rows, RANGE_SCHEMA, orient="row")
 
     def list_changed_ranges(self, versions: pl.DataFrame) -> pl.DataFrame | None:
-        return None
+        layouts = self._read_layouts(to_bitmap(versions.drop_nulls("layout_id")["fid"]))
+        files, rows = [], []
+        for fid, size, layout_id in versions["fid", "size", "layout_id"].iter_rows():
+            if fid in layouts and (mirror := layouts[fid].find_continued_mirror(layout_id)):
+                files.append(TrackedFile(fid, size, mirror))
+            else:
+                rows.append((fid, 0, MAX_FILE_BYTES))
+        rows += list_file_changes(self._router, self._name, files)
+        return pl.DataFrame(rows, RANGE_SCHEMA, orient="row")
 
     def read_data(self, ranges: pl.DataFrame) -> Buffer:
         rows = ranges.select(RANGE_SCHEMA.names()).rows()
         return self._call_client(messages.ReadData(self._name, rows))[1] if rows else b""
+
+    def _read_layouts(self, fids: BitMap64) -> dict[int, Layout]:
+        replies = self._read_batches(messages.ReadLayouts, fids)
+        return {fid: Layout(value) for reply in replies for fid, value in reply.items()}
 
     def _read_batches(
         self,

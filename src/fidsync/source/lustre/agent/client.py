@@ -1,6 +1,7 @@
 """Operations on a client node: the change log devices, paths, and snapshot mounts."""
 
 import errno
+import functools
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Protocol, TypeVar
 
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
+from fidsync.source.lustre.agent.files import MountedFiles
 from fidsync.source.lustre.agent.node import (
     Node,
     find_parameters,
@@ -29,6 +31,11 @@ class _SnapshotRequest(Protocol):
 
 RequestT = TypeVar("RequestT", bound=_SnapshotRequest)
 ReplyT = TypeVar("ReplyT")
+
+
+def _cancel_locks(file_system: str) -> None:
+    for path in find_parameters(f"ldlm/namespaces/{file_system}-*-mdc-*/lru_size"):
+        path.write_text("clear")
 
 
 class ClientService:
@@ -83,9 +90,9 @@ class ClientService:
             if name not in self._readers:
                 self._unmount_client(name)  # A previous process may have deactivated the mount.
                 mount_device(device, self._mount_directory / name, "lustre", options)
-                self._readers[name] = SnapshotReader(
-                    self._mount_directory / name, lambda: self._cancel_locks(name)
-                )
+                cancel_locks = functools.partial(_cancel_locks, file_system)
+                files = MountedFiles(self._mount_directory / name, cancel_locks)
+                self._readers[name] = SnapshotReader(files)
 
     def unmount_snapshot(self, request: messages.UnmountClient) -> None:
         with self._node.lock_for_destruction(_CLIENT, request.snapshot_name):
@@ -109,11 +116,6 @@ class ClientService:
     def count_inodes(self, _request: messages.CountInodes) -> int:
         statistics = os.statvfs(self._node.get_client_mount().path)
         return statistics.f_files - statistics.f_ffree
-
-    def _cancel_locks(self, name: str) -> None:
-        file_system = self._node.get_snapshot_file_system(name)
-        for path in find_parameters(f"ldlm/namespaces/{file_system}-*-mdc-*/lru_size"):
-            path.write_text("clear")
 
     def _unmount_client(self, name: str) -> None:
         reader = self._readers.pop(name, None)

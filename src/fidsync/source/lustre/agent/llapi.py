@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import functools
 import os
 import struct
@@ -22,13 +23,7 @@ _DIRECTORY_BUFFER_BYTES = 64 << 10
 _LINK_HEADER = struct.Struct("<4xI16x")  # Entry count.
 _LINK_ENTRY = struct.Struct(">HQI4x")  # Entry length, parent FID. The name follows.
 
-_COMPOSITE_LAYOUT_MAGIC = 0x0BD60BD0
-_COMPOSITE_HEADER = struct.Struct("<I10xH16x")  # Magic, component count.
-_COMPONENT_ENTRY = struct.Struct("<24xII16x")  # Offset and size of the component's layout.
-_LAYOUT_PATTERN = struct.Struct("<4xI")
-_OBJECT_LIST_OFFSETS = {0x0BD10BD0: 32, 0x0BD30BD0: 48}  # By magic. Version 3 has a pool name.
-_OBJECT_ENTRY = struct.Struct("<16s4xI")  # Object ID, OST index.
-_PATTERN_MDT = 0x100
+_IOCTL_SET_MIRROR = 0x400866B1
 _HASH_FLAG_MIGRATION = 0x80000000
 _STRIPE_LAYOUT_MAGIC = 0x0CD40CD0
 
@@ -68,34 +63,9 @@ def is_stripe(directory_layout: bytes) -> bool:
     return int.from_bytes(directory_layout[:4], "little") == _STRIPE_LAYOUT_MAGIC
 
 
-def has_data_on_mdt(layout: bytes) -> bool:
-    """Return whether the attribute `lustre.lov` has a Data-on-MDT component."""
-    return any(
-        _LAYOUT_PATTERN.unpack_from(component)[0] & _PATTERN_MDT
-        for component in _list_components(layout)
-    )
-
-
-def list_storage_indexes(layout: bytes) -> set[int]:
-    """Return the index of each OST that has an object of the layout. A default layout has none."""
-    indexes = set()
-    for component in _list_components(layout):
-        if offset := _OBJECT_LIST_OFFSETS.get(int.from_bytes(component[:4], "little")):
-            for start in range(offset, len(component) - _OBJECT_ENTRY.size + 1, _OBJECT_ENTRY.size):
-                object_id, index = _OBJECT_ENTRY.unpack_from(component, start)
-                if any(object_id):
-                    indexes.add(index)
-    return indexes
-
-
-def _list_components(layout: bytes) -> list[bytes]:
-    if len(layout) < _COMPOSITE_HEADER.size:
-        return []
-    magic, component_count = _COMPOSITE_HEADER.unpack_from(layout)
-    if magic != _COMPOSITE_LAYOUT_MAGIC:
-        return [layout]
-    entries = layout[_COMPOSITE_HEADER.size :][: component_count * _COMPONENT_ENTRY.size]
-    return [layout[start : start + size] for start, size in _COMPONENT_ENTRY.iter_unpack(entries)]
+def parse_archived_version(value: bytes) -> int:
+    """Return the data version of the archived copy, from the attribute `trusted.hsm`."""
+    return int.from_bytes(value[16:24], "little")
 
 
 def read_directory(path: str) -> Generator[tuple[bytes, int]]:
@@ -128,6 +98,11 @@ def get_data_version(descriptor: int) -> int:
     version = ctypes.c_uint64()
     _call_function("llapi_get_data_version", descriptor, ctypes.byref(version), ctypes.c_uint64(0))
     return version.value
+
+
+def select_mirror(descriptor: int, mirror_id: int) -> None:
+    """`descriptor` must have `O_DIRECT`."""
+    fcntl.ioctl(descriptor, _IOCTL_SET_MIRROR, mirror_id)
 
 
 def resolve_fid(mount_path: Path, fid: int) -> bytes | None:

@@ -1,48 +1,45 @@
-"""Reads a mounted snapshot by FID, through the directory `.lustre/fid`."""
+"""Executes the requests for a mounted snapshot, with many files at a time.
 
-import errno
+Each system call waits for a server, so threads overlap them. One interpreter can make only about
+30,000 such calls per second, so large requests are divided among processes.
+"""
+
 import functools
-import hashlib
 import itertools
 import os
 import secrets
-import stat
-import struct
-from collections.abc import Callable, Generator, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from pathlib import Path
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from concurrent.futures import BrokenExecutor, Executor, ThreadPoolExecutor
+from typing import TypeVar
 
-import msgspec
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import ROOT_FID, InvalidFidError, format_fid
 from fidsync.errors import UnreachableError
-from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
+from fidsync.processes import create_process_pool, reduce_garbage_collection
+from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.agent import llapi
+from fidsync.source.lustre.agent.files import MAX_READ_BYTES, MountedFiles
+from fidsync.source.lustre.layouts import Layout
 from fidsync.source.lustre.messages import ByteRange, Entry, EntryPage, Inode
 
-_THREAD_COUNT = 16  # Each system call waits for a server.
-_PAGE_ENTRY_COUNT = 50_000
-_STAT_ATTEMPT_COUNT = 5  # Another thread can use or take a lock while it should be cancelled.
-_MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the OST for its holes.
-_MAX_TIME_NS = 2**63 - 1  # The year 2262. Lustre stores 64 bits of seconds.
-_MAX_FILE_EXTENT_COUNT = 1_000_000  # At most 28 MB in a reply.
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
 
-# These describe where Lustre stores the inode, and are meaningless on another file system.
-_INTERNAL_XATTRS = {
-    f"trusted.{name}"
-    for name in ("dataver", "dmv", "hsm", "lfsck_ns", "link", "lma", "lmv", "lov", "som", "version")
-}
+_PROCESS_COUNT = min(len(os.sched_getaffinity(0)) // 2, 16)
+_THREAD_COUNT = 16  # In each process.
+_ITEMS_PER_BATCH = 128
+_PAGE_ENTRY_COUNT = 50_000
+_DIRECTORIES_PER_ROUND = 2048
+_MAX_BUFFERED_ENTRY_COUNT = 1024  # A larger directory is listed again, as a stream.
+
+_threads = ThreadPoolExecutor(_THREAD_COUNT)
 
 
 class SnapshotReader:
-    def __init__(self, mount_path: Path, cancel_locks: Callable[[], None]) -> None:
-        self._mount_path = mount_path
-        self._cancel_locks = cancel_locks
-        self._executor = ThreadPoolExecutor(_THREAD_COUNT)
+    def __init__(self, files: MountedFiles) -> None:
+        self._files = files
+        self._executor = ThreadPoolExecutor(2 * _THREAD_COUNT)
         self._listings: dict[str, Generator[Entry]] = {}
 
     def close(self) -> None:
@@ -54,9 +51,8 @@ class SnapshotReader:
     def read_inodes(self, request: messages.ReadInodes) -> list[Inode]:
         inodes, variable_bytes = [], 0
         # Leaving the loop cancels the reads that have not started.
-        for inode in filter(None, self._executor.map(self._read_inode, request.fids)):
-            *_, symlink_target, xattrs = inode
-            variable_bytes += len(symlink_target or b"") + len(xattrs or b"")
+        for inode in filter(None, self._map_items(MountedFiles.read_inode, request.fids)):
+            variable_bytes += len(inode.symlink_target or b"") + len(inode.xattrs or b"")
             if variable_bytes > MAX_VARIABLE_FIELD_BYTES and len(request.fids) > 1:
                 raise BatchTooLargeError(
                     f"attributes of {len(request.fids)} inodes exceed "
@@ -74,130 +70,56 @@ class SnapshotReader:
         return self._read_page(entries)
 
     def list_links(self, request: messages.ListLinks) -> list[Entry]:
-        links = list(itertools.chain(*self._executor.map(self._read_links, request.fids)))
+        links = list(itertools.chain(*self._map_items(MountedFiles.read_links, request.fids)))
         parents = {parent_fid for parent_fid, _, _ in links}
-        visible = dict(
-            zip(parents, self._executor.map(self._find_visible_fid, parents), strict=True)
-        )
+        visible = self._map_fids(MountedFiles.find_visible_fid, parents)
         # A stripe without a path stands for itself, and `resolve_migrations` reports it as absent.
         return [(visible[parent_fid] or parent_fid, name, fid) for parent_fid, name, fid in links]
 
     def resolve_migrations(self, request: messages.ResolveMigrations) -> dict[int, int]:
-        new_fids = self._executor.map(self._resolve_migration, request.fids)
-        pairs = zip(request.fids, new_fids, strict=True)
-        return {fid: new_fid for fid, new_fid in pairs if new_fid is not None}
+        new_fids = self._map_fids(MountedFiles.resolve_migration, request.fids)
+        return {fid: new_fid for fid, new_fid in new_fids.items() if new_fid is not None}
+
+    def read_layouts(self, request: messages.ReadLayouts) -> dict[int, bytes]:
+        return self._map_fids(MountedFiles.read_layout, request.fids)
 
     def select_files_on_targets(self, request: messages.SelectFilesOnTargets) -> BitMap64:
-        indexes = {int(target[3:], 16) for target in request.targets}
-
-        def has_object(fid: int) -> bool:
-            with _report_unreadable(fid):
-                is_visible = self._find_visible_fid(fid) == fid
-                layout = self._read_xattr(fid, "trusted.lov") if is_visible else b""
-                return not indexes.isdisjoint(llapi.list_storage_indexes(layout))
-
+        targets, layouts = request.targets, self._map_fids(MountedFiles.read_layout, request.fids)
         return BitMap64(
-            itertools.compress(request.fids, self._executor.map(has_object, request.fids))
+            fid for fid in layouts if not Layout(layouts[fid]).list_targets().isdisjoint(targets)
         )
 
     def list_extents(self, request: messages.ListExtents) -> list[ByteRange]:
-        return list(itertools.chain(*self._executor.map(self._list_file_extents, request.fids)))
+        return list(itertools.chain(*self._map_items(MountedFiles.list_extents, request.fids)))
 
     def read_data(self, request: messages.ReadData) -> bytes:
-        files = [list(group) for _, group in itertools.groupby(request.ranges, lambda row: row[0])]
-        return b"".join(itertools.chain(*self._executor.map(self._read_file_ranges, files)))
+        parts = [
+            (fid, offset, min(start + length - offset, MAX_READ_BYTES))
+            for fid, start, length in request.ranges
+            for offset in range(start, start + length, MAX_READ_BYTES)
+        ]
+        return b"".join(self._map_items(MountedFiles.read_range, parts))
 
-    def _get_path(self, fid: int) -> str:
-        if fid == ROOT_FID:
-            return str(self._mount_path)
-        return f"{self._mount_path}/.lustre/fid/[{format_fid(fid)}]"
+    def _map_fids(
+        self, method: Callable[[MountedFiles, int], ResultT], fids: set[int] | BitMap64
+    ) -> dict[int, ResultT]:
+        return dict(zip(fids, self._map_items(method, fids), strict=True))
 
-    @functools.cached_property
-    def _lost_and_found_fids(self) -> set[int]:
-        """LFSCK's directories have normal FIDs, although no listing of the root leads to them."""
-        entries = llapi.read_directory(f"{self._mount_path}/.lustre/lost+found")
-        return {llapi.convert_inode_number(inode_number) for _, inode_number in entries}
-
-    @contextmanager
-    def _open_inode(self, fid: int) -> Iterator[tuple[int, int | None]]:
-        """Yield `fid` and its descriptor, the directory of a stripe and None, or 0 and None."""
-        if llapi.is_reserved_fid(fid) or fid in self._lost_and_found_fids:
-            yield 0, None
-            return
-        try:
-            descriptor = os.open(self._get_path(fid), os.O_PATH | os.O_NOFOLLOW)
-        except FileNotFoundError:
-            yield 0, None
-        except PermissionError:
-            # Lustre refuses to look up a stripe, which includes the old FID of a partly migrated
-            # directory, and gives it the path of its directory.
-            path = llapi.resolve_fid(self._mount_path, fid)
-            if (directory_fid := llapi.resolve_path(self._mount_path, path) if path else 0) == fid:
-                raise
-            yield directory_fid, None
-        else:
-            try:
-                yield fid, descriptor
-            finally:
-                os.close(descriptor)
-
-    def _find_visible_fid(self, fid: int) -> int:
-        with self._open_inode(fid) as (visible_fid, _):
-            return visible_fid
-
-    def _stat_inode(self, fid: int) -> os.stat_result | None:
-        """Return None unless a directory entry names `fid`."""
-        # A single lstat would also report ENOENT for a file whose OST object is lost.
-        with self._open_inode(fid) as (_, descriptor):
-            if descriptor is None:
-                return None
-            status = stat_descriptor(descriptor, self._cancel_locks)
-        if llapi.convert_inode_number(status.st_ino) != fid:
-            raise InvalidFidError(f"inode number {status.st_ino:#x} is not FID {format_fid(fid)}")
-        return status if status.st_nlink else None
-
-    def _read_inode(self, fid: int) -> Inode | None:
-        with _report_unreadable(fid):
-            if (status := self._stat_inode(fid)) is None:
-                return None
-            path = os.fsencode(self._get_path(fid))
-            xattrs = sorted(
-                (os.fsencode(name), os.getxattr(path, name, follow_symlinks=False))
-                for name in os.listxattr(path, follow_symlinks=False)
-                if name not in _INTERNAL_XATTRS and not name.startswith("lustre.")
-            )
-            return (
-                fid,
-                status.st_mode,
-                status.st_uid,
-                status.st_gid,
-                status.st_nlink,
-                status.st_size,
-                status.st_rdev,
-                _clamp_time(status.st_atime_ns),
-                _clamp_time(status.st_mtime_ns),
-                _clamp_time(status.st_ctime_ns),
-                self._compute_version(fid, status.st_size) if stat.S_ISREG(status.st_mode) else 0,
-                os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
-                msgspec.msgpack.encode(dict(xattrs)) if xattrs else None,
-            )
-
-    def _compute_version(self, fid: int, size: int) -> int:
-        """Lustre's version sums per-OST counters, so it is comparable only within one layout."""
-        try:
-            with self._open_file(fid) as (descriptor, layout):
-                identity = b"%d %d %b" % (llapi.get_data_version(descriptor), size, layout)
-        except UnreadableFileError:
-            return secrets.randbits(63)  # Reading the data reports the error, unless excluded.
-        return int.from_bytes(hashlib.blake2b(identity, digest_size=8).digest()) >> 1
+    def _map_items(
+        self, method: Callable[[MountedFiles, ItemT], ResultT], items: Iterable[ItemT]
+    ) -> Iterator[ResultT]:
+        function, batches = functools.partial(method, self._files), _split_items(list(items))
+        if len(batches) < 2 or _PROCESS_COUNT < 2:
+            return self._executor.map(function, itertools.chain(*batches))
+        results = self._executor.map(functools.partial(_map_in_process, function), batches)
+        return itertools.chain.from_iterable(results)
 
     def _iterate_entries(self, fids: BitMap64) -> Generator[Entry]:
-        for fid in fids:
-            with _report_unreadable(fid):
-                status = self._stat_inode(fid)
-                if status and stat.S_ISDIR(status.st_mode):
-                    for name, inode_number in llapi.read_directory(self._get_path(fid)):
-                        yield fid, name, llapi.convert_inode_number(inode_number)
+        for batch in _split_items(list(fids), _DIRECTORIES_PER_ROUND):
+            listings = self._map_items(_list_first_entries, batch)
+            for fid, entries in zip(batch, listings, strict=True):
+                is_complete = len(entries) < _MAX_BUFFERED_ENTRY_COUNT
+                yield from entries if is_complete else self._files.iterate_entries(fid)
 
     def _read_page(self, entries: Generator[Entry]) -> EntryPage:
         page = list(itertools.islice(entries, _PAGE_ENTRY_COUNT))
@@ -207,115 +129,28 @@ class SnapshotReader:
         self._listings[cursor] = entries
         return EntryPage(page, cursor)
 
-    def _read_links(self, fid: int) -> list[Entry]:
-        with _report_unreadable(fid):
-            has_links = fid != ROOT_FID and self._stat_inode(fid)
-            value = self._read_xattr(fid, "trusted.link") if has_links else b""
-            return [(*link, fid) for link in llapi.parse_links(value)] if value else []
 
-    def _read_xattr(self, fid: int, name: str) -> bytes:
-        """Return an empty value if the inode or the attribute is absent."""
-        try:
-            return os.getxattr(self._get_path(fid), name, follow_symlinks=False)
-        except OSError as error:
-            if error.errno in (errno.ENOENT, errno.ENODATA):
-                return b""
-            raise
-
-    def _resolve_migration(self, fid: int) -> int | None:
-        with _report_unreadable(fid):
-            if (visible_fid := self._find_visible_fid(fid)) != fid:
-                return visible_fid
-            return fid if llapi.is_migrating(self._read_xattr(fid, "trusted.lmv")) else None
-
-    def _list_file_extents(self, fid: int) -> list[ByteRange]:
-        with _report_unreadable(fid):
-            status = self._stat_inode(fid)
-        if status is None or not stat.S_ISREG(status.st_mode) or not status.st_size:
-            return []
-        if status.st_size <= _MIN_SPARSE_BYTES:
-            return [(fid, 0, status.st_size)]
-        extents, end = [], 0
-        with self._open_file(fid) as (descriptor, _):
-            while end < status.st_size:
-                try:
-                    start = os.lseek(descriptor, end, os.SEEK_DATA)
-                except OSError as error:
-                    if error.errno == errno.ENXIO:
-                        break
-                    raise
-                end = os.lseek(descriptor, start, os.SEEK_HOLE)
-                extents.append((fid, start, end - start))
-                if len(extents) > _MAX_FILE_EXTENT_COUNT:
-                    extents = merge_nearest_extents(extents)
-        return extents
-
-    def _read_file_ranges(self, ranges: list[ByteRange]) -> list[bytes]:
-        parts = []
-        with self._open_file(ranges[0][0]) as (descriptor, _):
-            for _, start, length in ranges:
-                offset, end = start, start + length
-                while offset < end:
-                    parts.append(os.pread(descriptor, end - offset, offset) or bytes(end - offset))
-                    offset += len(parts[-1])
-        return parts
-
-    @contextmanager
-    def _open_file(self, fid: int) -> Iterator[tuple[int, bytes]]:
-        """Yield a descriptor and the layout of a regular file."""
-        with _report_unreadable(fid):
-            descriptor = os.open(self._get_path(fid), os.O_RDONLY | os.O_NOFOLLOW)
-            try:
-                layout = self._read_xattr(fid, "lustre.lov")
-                if llapi.has_data_on_mdt(layout):
-                    raise UnreadableFileError(
-                        f"file {format_fid(fid)} has data on an MDT, where changes are not "
-                        "tracked; move it with `lfs migrate -c 1`"
-                    )
-                yield descriptor, layout
-            finally:
-                os.close(descriptor)
+def _list_first_entries(files: MountedFiles, fid: int) -> list[Entry]:
+    return list(itertools.islice(files.iterate_entries(fid), _MAX_BUFFERED_ENTRY_COUNT))
 
 
-def _clamp_time(time_ns: int) -> int:
-    return max(-_MAX_TIME_NS, min(time_ns, _MAX_TIME_NS))
+def _split_items(items: list[ItemT], size: int = _ITEMS_PER_BATCH) -> list[list[ItemT]]:
+    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
-def merge_nearest_extents(extents: list[ByteRange]) -> list[ByteRange]:
-    """Cover the sorted `extents` of one file with half as many, by including the smaller holes."""
-    holes = [start - sum(previous[1:]) for previous, (_, start, _) in itertools.pairwise(extents)]
-    max_hole_length = sorted(holes)[len(holes) // 2]
-    merged = extents[:1]
-    for hole_length, extent in zip(holes, extents[1:], strict=True):
-        if hole_length <= max_hole_length:
-            fid, start, length = merged[-1]
-            merged[-1] = fid, start, length + hole_length + extent[2]
-        else:
-            merged.append(extent)
-    return merged
+@functools.cache
+def _get_processes() -> Executor:
+    return create_process_pool(_PROCESS_COUNT, reduce_garbage_collection)
 
 
-def stat_descriptor(descriptor: int, cancel_locks: Callable[[], None]) -> os.stat_result:
-    """Like `os.fstat`, but with the attributes of every stripe of a directory.
-
-    A client does not fetch those of a stripe whose lock it has cached, as after a refused lookup
-    or the eviction of the inode. The stripe's times then count as 0, and the link count is 1.
-    """
-    for _ in range(_STAT_ATTEMPT_COUNT):
-        status = os.fstat(descriptor)
-        if not stat.S_ISDIR(status.st_mode) or status.st_nlink != 1:
-            return status
-        cancel_locks()
-    if not status.st_ctime_ns:
-        raise OSError(errno.ESTALE, "the directory's stripes report no attributes")
-    return status  # The stored link count is wrong.
-
-
-@contextmanager
-def _report_unreadable(fid: int) -> Iterator[None]:
+def _map_in_process(function: Callable[[ItemT], ResultT], items: Sequence[ItemT]) -> list[ResultT]:
     try:
-        yield
-    except OSError as error:
-        raise UnreadableFileError(f"cannot read {format_fid(fid)}: {error.strerror}") from error
-    except (InvalidFidError, struct.error) as error:  # A malformed layout or link attribute.
-        raise UnreadableFileError(f"cannot read {format_fid(fid)}: {error}") from error
+        return _get_processes().submit(_map_in_threads, function, items).result()
+    except BrokenExecutor as error:
+        _get_processes.cache_clear()
+        raise UnreachableError("a worker process of the agent was killed") from error
+
+
+def _map_in_threads(function: Callable[[ItemT], ResultT], items: Sequence[ItemT]) -> list[ResultT]:
+    parts = _split_items(list(items), -(-len(items) // _THREAD_COUNT))
+    return list(itertools.chain(*_threads.map(lambda part: list(map(function, part)), parts)))

@@ -35,6 +35,7 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.ListLinks: SnapshotReader.list_links,
         messages.ResolveMigrations: SnapshotReader.resolve_migrations,
         messages.SelectFilesOnTargets: SnapshotReader.select_files_on_targets,
+        messages.ReadLayouts: SnapshotReader.read_layouts,
         messages.ListExtents: SnapshotReader.list_extents,
         messages.ReadData: SnapshotReader.read_data,
     }
@@ -68,6 +69,8 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.MountSnapshot: snapshots.mount_snapshot,
         messages.DestroySnapshot: snapshots.destroy_snapshot,
         messages.ListChangedInodes: snapshots.list_changed_inodes,
+        messages.ListWrittenFiles: snapshots.list_written_files,
+        messages.ListObjectChanges: snapshots.list_object_changes,
         messages.CreateBookmark: snapshots.create_bookmark,
         messages.ListBookmarks: snapshots.list_bookmarks,
         messages.DestroyBookmarks: snapshots.destroy_bookmarks,

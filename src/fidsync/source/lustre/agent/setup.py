@@ -14,13 +14,11 @@ from fidsync.source.lustre.agent.sequences import list_sequence_ranges
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SetupProblem
 
 _ZFS_MODULE_DIRECTORY = Path("/sys/module/zfs")
-_MIN_VERSION = (2, 16)  # Older records name a stripe, not its directory, as the parent.
+_MIN_VERSION = (2, 15)  # Older change log users have no name and no mask.
 
 # Parameter, effect of a value other than 0, and whether that effect is fatal.
 _ZERO_PARAMETERS = (
-    ("mdd/{}/enable_shard_pfid", "records name directory stripes as parents", True),
     ("mdt/{}/enable_dir_auto_split", "automatic directory splits are not supported", True),
-    ("lod/{}-mdtlov/dom_stripesize", "writes to Data-on-MDT files would be missed", True),
     ("mdd/{}/changelog_gc", "Lustre can deregister fidsync and discard its records", False),
 )
 
@@ -44,7 +42,7 @@ def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[S
     device_name = node.get_device_name(target)
     version = read_parameter("version")
     if _parse_version(version) < _MIN_VERSION:
-        yield SetupProblem(f"{target} runs Lustre {version}", "upgrade to 2.16 or later")
+        yield SetupProblem(f"{target} runs Lustre {version}", "upgrade to 2.15 or later")
     for template, effect, is_fatal in _ZERO_PARAMETERS:
         parameter = template.format(device_name)
         if (value := read_parameter(parameter)) != "0":
@@ -78,9 +76,13 @@ def _check_dataset(node: Node, target: str) -> Iterator[SetupProblem]:
             f"{dataset} does not have xattr=sa: {effect}",
             f"run `zfs set xattr=sa {dataset}`, and rewrite its existing files with `lfs migrate`",
         )
-    path = _ZFS_MODULE_DIRECTORY / "parameters/zfs_send_unmodified_spill_blocks"
-    if path.read_text().strip() != "1":
-        yield SetupProblem(f"{path.name} is 0: {effect}", f"run `echo 1 > {path}` on its server")
+    effects = {
+        "zfs_send_unmodified_spill_blocks": effect,
+        "send_holes_without_birth_time": f"new holes on {target} can be missed",
+    }
+    for name, effect in effects.items():
+        if (path := _ZFS_MODULE_DIRECTORY / "parameters" / name).read_text().strip() != "1":
+            yield SetupProblem(f"{name} is 0: {effect}", f"run `echo 1 > {path}` on its server")
 
 
 def _check_management_server(node: Node) -> Iterator[SetupProblem]:

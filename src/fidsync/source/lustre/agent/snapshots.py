@@ -5,10 +5,10 @@ remote root shell, and leaves one command per target inside the barrier.
 """
 
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import IO
+from typing import IO, TypeVar
 
 from pyroaring import BitMap64
 
@@ -25,17 +25,26 @@ from fidsync.source.lustre.agent.node import (
     unmount_path,
 )
 from fidsync.source.lustre.agent.pools import PoolGuard
-from fidsync.source.lustre.agent.send_stream import list_stream_files, list_stream_inodes
+from fidsync.source.lustre.agent.send_stream import (
+    DataChanges,
+    list_stream_inodes,
+    read_data_on_mdt_changes,
+    read_storage_changes,
+)
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET
+
+T = TypeVar("T")
 
 # The agent neither lists nor destroys a snapshot or a bookmark without this prefix.
 _NAME_PREFIX = "fidsync."
+_PIPE_BYTES = 1 << 20  # One record.
 
 
 class SnapshotService:
     def __init__(self, node: Node, pools: PoolGuard) -> None:
         self._pools = pools
         self._node = node
+        self._data_changes: dict[tuple[str, str], DataChanges] = {}  # By target and snapshot.
 
     def create_snapshot(self, request: messages.CreateSnapshot) -> None:
         prefix = self._get_snapshot_prefix(request.target)
@@ -55,6 +64,7 @@ class SnapshotService:
                 mount_device(snapshot, mount_path, "lustre", options)
 
     def destroy_snapshot(self, request: messages.DestroySnapshot) -> None:
+        self._data_changes.pop((request.target, request.snapshot_name), None)
         prefix = self._get_snapshot_prefix(request.target)
         with (
             self._node.lock_for_destruction(request.target, request.snapshot_name),
@@ -65,7 +75,29 @@ class SnapshotService:
                 run_tool("zfs", "destroy", prefix + request.snapshot_name)
 
     def list_changed_inodes(self, request: messages.ListChangedInodes) -> BitMap64 | None:
-        parse_stream = list_stream_files if request.target.startswith("OST") else list_stream_inodes
+        return self._parse_stream(request, list_stream_inodes)
+
+    def list_written_files(self, request: messages.ListWrittenFiles) -> BitMap64 | None:
+        is_storage = request.target.startswith("OST")
+        parse_stream = read_storage_changes if is_storage else read_data_on_mdt_changes
+        if not (changes := self._parse_stream(request, parse_stream)) or not changes.is_complete:
+            return None
+        # Only the newest cut can get a window. A target that fails over destroys no snapshot here.
+        for key in [key for key in list(self._data_changes) if key[0] == request.target]:
+            if key[1].startswith(f"{request.consumer}-"):
+                self._data_changes.pop(key, None)
+        self._data_changes[request.target, request.snapshot_name] = changes
+        return changes.fids
+
+    def list_object_changes(self, request: messages.ListObjectChanges) -> messages.ObjectChanges:
+        changes = self._data_changes.get((request.target, request.snapshot_name))
+        return changes.select_files(request.fids) if changes else dict.fromkeys(request.fids)
+
+    def _parse_stream(
+        self,
+        request: messages.ListChangedInodes | messages.ListWrittenFiles,
+        parse_stream: Callable[[IO[bytes]], T],
+    ) -> T | None:
         arguments = ["zfs", "send", "--large-block", "--compressed"]
         if request.base_snapshot_name is not None:
             prefix = self._get_bookmark_prefix(request.target, request.consumer)
@@ -102,7 +134,9 @@ class SnapshotService:
         """Yield the output of `zfs send`, which a cancellation or the target's failover ends."""
         with (
             self._pools.use_pool(target),
-            subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process,
+            subprocess.Popen(
+                arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, pipesize=_PIPE_BYTES
+            ) as process,
             interrupt_on_cancellation(process.kill),
             self._pools.interrupt_on_release(target, process.kill),
         ):

@@ -1,0 +1,274 @@
+"""Reads single inodes of a mounted snapshot by FID, through the directory `.lustre/fid`."""
+
+import errno
+import itertools
+import mmap
+import os
+import secrets
+import stat
+import struct
+import threading
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from fidsync.changelog.fid import ROOT_FID, InvalidFidError, format_fid
+from fidsync.source.errors import UnreadableFileError
+from fidsync.source.interface import SkipReason
+from fidsync.source.lustre.agent import llapi
+from fidsync.source.lustre.layouts import Layout, hash_identity
+from fidsync.source.lustre.messages import ByteRange, Entry, Inode
+
+MAX_READ_BYTES = 4 << 20
+
+_PAGE_BYTES = mmap.PAGESIZE
+_STAT_ATTEMPT_COUNT = 5  # Another thread can use or take a lock while it should be cancelled.
+_MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the OST for its holes.
+_MIN_TRACKED_BYTES = 128 << 10  # A smaller file has one ZFS record.
+_MAX_TIME_NS = 2**63 - 1  # The year 2262. Lustre stores 64 bits of seconds.
+_MAX_FILE_EXTENT_COUNT = 1_000_000  # At most 28 MB in a reply.
+
+# These describe where Lustre stores the inode, and are meaningless on another file system.
+_INTERNAL_XATTRS = {
+    f"trusted.{name}"
+    for name in ("dataver", "dmv", "hsm", "lfsck_ns", "link", "lma", "lmv", "lov", "som", "version")
+}
+
+
+class _Buffers(threading.local):
+    def __init__(self) -> None:
+        self.aligned = memoryview(mmap.mmap(-1, MAX_READ_BYTES + 2 * _PAGE_BYTES))
+
+
+_buffers = _Buffers()
+
+
+class MountedFiles:
+    """Thread-safe and picklable. It has no open descriptor between calls."""
+
+    def __init__(self, mount_path: Path, cancel_locks: Callable[[], None]) -> None:
+        self._mount_path = mount_path
+        self._cancel_locks = cancel_locks
+        # LFSCK's directories have normal FIDs, although no listing of the root leads to them.
+        entries = llapi.read_directory(f"{mount_path}/.lustre/lost+found")
+        self._lost_and_found_fids = {llapi.convert_inode_number(number) for _, number in entries}
+
+    def _get_path(self, fid: int) -> str:
+        if fid == ROOT_FID:
+            return str(self._mount_path)
+        return f"{self._mount_path}/.lustre/fid/[{format_fid(fid)}]"
+
+    @contextmanager
+    def _open_inode(self, fid: int) -> Iterator[tuple[int, int | None]]:
+        """Yield `fid` and its descriptor, the directory of a stripe and None, or 0 and None."""
+        if llapi.is_reserved_fid(fid) or fid in self._lost_and_found_fids:
+            yield 0, None
+            return
+        try:
+            descriptor = os.open(self._get_path(fid), os.O_PATH | os.O_NOFOLLOW)
+        except FileNotFoundError:
+            yield 0, None
+        except PermissionError:
+            # Lustre refuses to look up a stripe, which includes the old FID of a partly migrated
+            # directory, and gives it the path of its directory.
+            path = llapi.resolve_fid(self._mount_path, fid)
+            if (directory_fid := llapi.resolve_path(self._mount_path, path) if path else 0) == fid:
+                raise
+            yield directory_fid, None
+        else:
+            try:
+                yield fid, descriptor
+            finally:
+                os.close(descriptor)
+
+    def find_visible_fid(self, fid: int) -> int:
+        with self._open_inode(fid) as (visible_fid, _):
+            return visible_fid
+
+    def _stat_inode(self, fid: int) -> os.stat_result | None:
+        """Return None unless a directory entry names `fid`."""
+        # A single lstat would also report ENOENT for a file whose OST object is lost.
+        with self._open_inode(fid) as (_, descriptor):
+            if descriptor is None:
+                return None
+            status = stat_descriptor(descriptor, self._cancel_locks)
+        if llapi.convert_inode_number(status.st_ino) != fid:
+            raise InvalidFidError(f"inode number {status.st_ino:#x} is not FID {format_fid(fid)}")
+        return status if status.st_nlink else None
+
+    def read_inode(self, fid: int) -> Inode | None:
+        with _report_unreadable(fid):
+            if (status := self._stat_inode(fid)) is None:
+                return None
+            path = os.fsencode(self._get_path(fid))
+            xattrs = sorted(
+                (os.fsencode(name), os.getxattr(path, name, follow_symlinks=False))
+                for name in os.listxattr(path, follow_symlinks=False)
+                if name not in _INTERNAL_XATTRS and not name.startswith("lustre.")
+            )
+            inode = Inode(
+                fid,
+                status.st_mode,
+                status.st_uid,
+                status.st_gid,
+                status.st_nlink,
+                status.st_size,
+                status.st_rdev,
+                _clamp_time(status.st_atime_ns),
+                _clamp_time(status.st_mtime_ns),
+                _clamp_time(status.st_ctime_ns),
+                0,
+                os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
+                msgspec.msgpack.encode(dict(xattrs)) if xattrs else None,
+            )
+            return self._describe_data(inode) if stat.S_ISREG(inode.mode) else inode
+
+    def _describe_data(self, inode: Inode) -> Inode:
+        """Lustre's version sums per-OST counters, so it is comparable only within one layout."""
+        value = self._read_xattr(inode.fid, "lustre.lov")
+        layout, reason = Layout(value), None
+        if layout.is_released:
+            version = llapi.parse_archived_version(self._read_xattr(inode.fid, "trusted.hsm"))
+            reason = SkipReason.RELEASED
+        else:
+            try:
+                version = self._read_version(inode.fid, layout)
+            except OSError as error:
+                if error.errno != errno.ENOKEY:  # Reading the data reports it, unless excluded.
+                    return inode._replace(data_version=secrets.randbits(63))
+                version, reason = 0, SkipReason.ENCRYPTED
+        return inode._replace(
+            data_version=hash_identity(b"%d %d %b" % (version, inode.size, value)),
+            archive_version=version,
+            layout_id=layout.compute_id() if inode.size > _MIN_TRACKED_BYTES else None,
+            skip_reason=reason if inode.size else None,
+        )
+
+    def _read_version(self, fid: int, layout: Layout) -> int:
+        with self._open_file(fid) as descriptor:
+            if len(layout.valid_mirrors) > 1:  # Each has its own version, and Lustre picks any.
+                llapi.select_mirror(descriptor, layout.valid_mirrors[0][0].mirror_id)
+            return llapi.get_data_version(descriptor)
+
+    def read_layout(self, fid: int) -> bytes:
+        with _report_unreadable(fid):
+            return (
+                self._read_xattr(fid, "trusted.lov") if self.find_visible_fid(fid) == fid else b""
+            )
+
+    def iterate_entries(self, fid: int) -> Generator[Entry]:
+        with _report_unreadable(fid):
+            status = self._stat_inode(fid)
+            if status and stat.S_ISDIR(status.st_mode):
+                for name, inode_number in llapi.read_directory(self._get_path(fid)):
+                    yield fid, name, llapi.convert_inode_number(inode_number)
+
+    def read_links(self, fid: int) -> list[Entry]:
+        with _report_unreadable(fid):
+            has_links = fid != ROOT_FID and self._stat_inode(fid)
+            value = self._read_xattr(fid, "trusted.link") if has_links else b""
+            return [(*link, fid) for link in llapi.parse_links(value)] if value else []
+
+    def _read_xattr(self, fid: int, name: str) -> bytes:
+        """Return an empty value if the inode or the attribute is absent."""
+        try:
+            return os.getxattr(self._get_path(fid), name, follow_symlinks=False)
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.ENODATA):
+                return b""
+            raise
+
+    def resolve_migration(self, fid: int) -> int | None:
+        with _report_unreadable(fid):
+            if (visible_fid := self.find_visible_fid(fid)) != fid:
+                return visible_fid
+            return fid if llapi.is_migrating(self._read_xattr(fid, "trusted.lmv")) else None
+
+    def list_extents(self, fid: int) -> list[ByteRange]:
+        with _report_unreadable(fid):
+            status = self._stat_inode(fid)
+        if status is None or not stat.S_ISREG(status.st_mode) or not status.st_size:
+            return []
+        if status.st_size <= _MIN_SPARSE_BYTES:
+            return [(fid, 0, status.st_size)]
+        extents, end = [], 0
+        with _report_unreadable(fid), self._open_file(fid) as descriptor:
+            while end < status.st_size:
+                try:
+                    start = os.lseek(descriptor, end, os.SEEK_DATA)
+                except OSError as error:
+                    if error.errno == errno.ENXIO:
+                        break
+                    raise
+                end = os.lseek(descriptor, start, os.SEEK_HOLE)
+                extents.append((fid, start, end - start))
+                if len(extents) > _MAX_FILE_EXTENT_COUNT:
+                    extents = merge_nearest_extents(extents)
+        return extents
+
+    def read_range(self, byte_range: ByteRange) -> bytes:
+        """Read at most `MAX_READ_BYTES`."""
+        fid, offset, length = byte_range
+        start = offset % _PAGE_BYTES
+        buffer, end = _buffers.aligned[: start + length + -(start + length) % _PAGE_BYTES], 0
+        with _report_unreadable(fid), self._open_file(fid) as descriptor:
+            while end < start + length and end % _PAGE_BYTES == 0:
+                if not (count := os.preadv(descriptor, [buffer[end:]], offset - start + end)):
+                    break
+                end += count
+        return bytes(buffer[start : min(end, start + length)]).ljust(length, b"\0")
+
+    @contextmanager
+    def _open_file(self, fid: int) -> Iterator[int]:
+        # With the page cache, readahead would fetch megabytes of unchanged data.
+        descriptor = os.open(self._get_path(fid), os.O_RDONLY | os.O_NOFOLLOW | os.O_DIRECT)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+
+def _clamp_time(time_ns: int) -> int:
+    return max(-_MAX_TIME_NS, min(time_ns, _MAX_TIME_NS))
+
+
+def merge_nearest_extents(extents: list[ByteRange]) -> list[ByteRange]:
+    """Cover the sorted `extents` of one file with half as many, by including the smaller holes."""
+    holes = [start - sum(previous[1:]) for previous, (_, start, _) in itertools.pairwise(extents)]
+    max_hole_length = sorted(holes)[len(holes) // 2]
+    merged = extents[:1]
+    for hole_length, extent in zip(holes, extents[1:], strict=True):
+        if hole_length <= max_hole_length:
+            fid, start, length = merged[-1]
+            merged[-1] = fid, start, length + hole_length + extent[2]
+        else:
+            merged.append(extent)
+    return merged
+
+
+def stat_descriptor(descriptor: int, cancel_locks: Callable[[], None]) -> os.stat_result:
+    """Like `os.fstat`, but with the attributes of every stripe of a directory.
+
+    A client does not fetch those of a stripe whose lock it has cached, as after a refused lookup
+    or the eviction of the inode. The stripe's times then count as 0, and the link count is 1.
+    """
+    for _ in range(_STAT_ATTEMPT_COUNT):
+        status = os.fstat(descriptor)
+        if not stat.S_ISDIR(status.st_mode) or status.st_nlink != 1:
+            return status
+        cancel_locks()
+    if not status.st_ctime_ns:
+        raise OSError(errno.ESTALE, "the directory's stripes report no attributes")
+    return status  # The stored link count is wrong.
+
+
+@contextmanager
+def _report_unreadable(fid: int) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnreadableFileError(f"cannot read {format_fid(fid)}: {error.strerror}") from error
+    except (InvalidFidError, struct.error) as error:  # A malformed layout or link attribute.
+        raise UnreadableFileError(f"cannot read {format_fid(fid)}: {error}") from error

@@ -1,0 +1,57 @@
+"""Files that HSM has released, or that are encrypted."""
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.source.interface import SkipReason
+from tests.faults.simulation.run import create_simulation
+from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
+from tests.faults.simulation.source import MemorySnapshot
+
+
+def test_only_a_copy_of_the_archived_version_is_kept(monkeypatch):
+    reasons, read_inodes = {}, MemorySnapshot.read_inodes
+
+    def add_columns(snapshot, fids):
+        inodes = read_inodes(snapshot, fids)
+        reason = pl.Series(list(map(reasons.get, inodes["fid"])), dtype=pl.String)
+        return inodes.with_columns(
+            data_version=pl.col("data_version") + reason.is_not_null().cast(pl.UInt64) * 10**9,
+            archive_version="data_version",
+            layout_id=None,
+            skip_reason=reason,
+        ).cast({"data_version": pl.UInt64, **OPTIONAL_INODE_SCHEMA})
+
+    def replicate_changes():
+        simulation.finish_replication()
+        manifest = simulation.repository.read_manifest()
+        assert manifest.last_point.is_complete
+        view = simulation.repository.open_view(manifest, manifest.last_point_id)
+        stored_fids = set(view.read_rows(CHUNKS, BitMap64(fids.values()))["fid"])
+        names = [name for name, fid in fids.items() if fid in stored_fids]
+        return names, manifest.position.skipped_file_counts
+
+    def set_reason(name, reason):
+        reasons[fids[name]] = reason and reason.value
+        simulation.client.execute_operation("chmod", get_path(name), value=len(reasons))
+
+    monkeypatch.setattr(MemorySnapshot, "read_inodes", add_columns)
+    with create_simulation(1, **OPTIONS) as simulation:
+        names = ["copied", "rewritten", "encrypted"]
+        for name in names:
+            write_blocks(simulation, name, data_seed=1, block_count=1)
+        fids = {name: simulation.client.model.inodes[get_path(name)].fid for name in names}
+        set_reason("encrypted", SkipReason.ENCRYPTED)
+        assert replicate_changes() == (["copied", "rewritten"], {"encrypted": 1})
+
+        write_blocks(simulation, "rewritten", data_seed=2, block_count=1)
+        set_reason("copied", SkipReason.RELEASED)
+        set_reason("rewritten", SkipReason.RELEASED)
+        assert replicate_changes() == (["copied"], {"encrypted": 1, "released by HSM": 1})
+
+        simulation.client.execute_operation("utime", get_path("copied"), value=1)
+        simulation.client.execute_operation("unlink", get_path("encrypted"))
+        set_reason("rewritten", None)
+        assert replicate_changes() == (["copied", "rewritten"], {})
