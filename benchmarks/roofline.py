@@ -62,7 +62,7 @@ def measure_tls_seconds(tls):
     )
 
 
-def measure_file_creation_seconds(parent_directory, file_count=20_000):
+def measure_file_creation_seconds(parent_directory, file_count):
     def create_files():
         directory = tempfile.mkdtemp(dir=parent_directory)
         for index in range(file_count):
@@ -74,10 +74,10 @@ def measure_file_creation_seconds(parent_directory, file_count=20_000):
     return measure_seconds(create_files) / file_count
 
 
-def run_benchmark(directory: Path | None = None):
+def run_benchmark(files: int = 100_000, directory: Path | None = None):
     """Print the rate of each step. Set POLARS_MAX_THREADS=1, as the nodes do."""
     with create_testbed(directory, ClusterOptions()) as testbed:
-        fill_logs(testbed.config, file_count=100_000)
+        fill_logs(testbed.config, files)
         log = open_source(testbed.config).shards[0].read_records(0, LOGGED_RANGE.end)
         testbed.stop()
         with restrict_cores([min(os.sched_getaffinity(0))]):
@@ -86,7 +86,7 @@ def run_benchmark(directory: Path | None = None):
             fold_seconds = measure_seconds(lambda: summarize_records(decode_records(log)))
             small_seconds = tls_seconds + measure_seconds(lambda: pack_files(SMALL_FILE_BYTES))
             large_seconds = tls_seconds + measure_seconds(lambda: pack_files(BLOCK_BYTES))
-            creation_seconds = measure_file_creation_seconds(testbed.directory)
+            creation_seconds = measure_file_creation_seconds(testbed.directory, files // 5)
     print(
         f"roofline per core: scan {LOGGED_RANGE.end / scan_seconds:.0f} records/s,",
         f"fold {LOGGED_RANGE.end / fold_seconds:.0f} records/s,",

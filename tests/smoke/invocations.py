@@ -1,0 +1,124 @@
+"""A tiny invocation of each benchmark and experiment."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Invocation:
+    script: str
+    arguments: str = ""  # `&&` separates consecutive runs, and `{}` is an empty directory.
+    constants: str = ""  # Assignments that replace those of the script.
+    standard_input: str = ""
+
+
+SMALL_SEGMENTS = "fidsync.sender.backlog.segments.SEGMENT_RECORD_COUNT = 2000"
+
+EXEMPT_SCRIPTS = {
+    "benchmarks/hung_node.py",  # node_faults.py starts it.
+    "experiments/ost_access_log.py",  # It requires a Lustre server.
+}
+
+# The slowest start first.
+INVOCATIONS = [
+    Invocation("benchmarks/failback.py", "--files 50 --runs 1", "JOB_COUNT = 2"),
+    Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
+    Invocation(
+        "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
+    ),
+    Invocation("benchmarks/lab.py", "--files 200 --rate 50 --duration 1 --outage 1"),
+    Invocation(
+        "benchmarks/replication.py",
+        "initial-sync steady catch-up --files 200 --rate 200 --duration 1 --backlog 500 --nodes 1",
+    ),
+    Invocation(
+        "benchmarks/path_rules.py",
+        "--pairs 2 --files 200 --backlog 500 --nodes 1",
+        "BACKLOG_RATE = 500",
+    ),
+    Invocation("benchmarks/adoption.py", "--files 200", "PROCESS_COUNT = 1"),
+    Invocation(
+        "benchmarks/appended_files.py",
+        "cluster --appends 10 --windows 2 && library --appends 10 --windows 2",
+        "REPEAT_COUNT = 1",
+    ),
+    Invocation(
+        "benchmarks/byte_costs.py", "logs --logs 5 --log-size 1000 --appends 1 --maintenance 0"
+    ),
+    Invocation("benchmarks/encryption.py", "--mebibytes 8 --repeats 1"),
+    Invocation("benchmarks/failback_copy.py", "--files 200 --runs 1"),
+    Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
+    Invocation(
+        "benchmarks/monitoring.py",
+        "sync-estimate --files 10 && mass-changes small-files --files 200 --rate 100 --duration 1",
+    ),
+    Invocation("benchmarks/peers/__main__.py", "fidsync rsync --files 200 --changes 100"),
+    Invocation(
+        "benchmarks/receiver_memory.py",
+        "--files 200 --rate 100 --duration 1 --nodes 1",
+        "BACKLOG_CHANGE_RATE = 500",
+    ),
+    Invocation("benchmarks/recovery.py", "--files 200"),
+    Invocation(
+        "benchmarks/recovery_extremes.py", "--entries 100 --file-mib 2", "DEPTH = 5; LINK_COUNT = 5"
+    ),
+    Invocation(
+        "benchmarks/recovery_hosts.py",
+        "prepare {} --files 200 --changes 200 && run {} restore mirror verify --hosts 1 --repeats 1",
+    ),
+    Invocation(
+        "benchmarks/recovery_start.py",
+        "{} --repeats 1",
+        "INODES_PER_RUN = 1000; DIRECTORIES_PER_RUN = 200",
+    ),
+    Invocation("benchmarks/roofline.py", "--files 200", SMALL_SEGMENTS),
+    Invocation(
+        "benchmarks/simulator.py",
+        "--files 200 --rates 200 --duration 1 --shards 2 --storage-nodes 1",
+    ),
+    Invocation(
+        "benchmarks/slow_cuts.py",
+        "--files 200 --rate 50 --duration 2 --barrier-seconds 0.01 --mount-seconds 0.1"
+        " --storage-nodes 2 --storage-processes 1 --nodes 1",
+    ),
+    Invocation(
+        "benchmarks/soak.py", "--points 10 --files 100", "STAGE_COUNT = 1; LARGE_FILE_COUNT = 1"
+    ),
+    Invocation(
+        "benchmarks/status.py", "--files 200 --backlog 2000 --rate 1000 --shards 2 --nodes 1"
+    ),
+    Invocation("experiments/cut_interval.py", "0.5 --files 200 --rate 100 --duration 2 --nodes 1"),
+    Invocation("benchmarks/encoding.py", constants="FILE_COUNT = 1000; PACK_COUNT = 5"),
+    Invocation("benchmarks/link.py", "--repeats 1"),
+    Invocation(
+        "benchmarks/lookups.py",
+        "build {} --files 20000 --processes 1 && measure {} --batch-sizes 100 --batches 2",
+        "HOT_FILE_COUNT = 50; OLD_FILES_PER_WINDOW = 50",
+    ),
+    Invocation(
+        "benchmarks/maintenance.py",
+        "collection --packs 100 --garbage 10 && logs --files 10 --windows 16"
+        " && appends --appends 200 && memory --files 1000",
+    ),
+    Invocation(
+        "benchmarks/repository_scale.py",
+        "--rows 20000 --windows 3 --nodes 1",
+        "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
+    ),
+    Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
+    Invocation("experiments/codec_choice.py", "docs/*.md"),
+    Invocation("experiments/compaction_levels.py", "--files 1000000 --windows 20"),
+    Invocation("experiments/lookup_structures.py", "--files 20000"),
+    Invocation("experiments/ordered_replay.py", constants="CHANGES_PER_SECOND = 500"),
+    Invocation(
+        "experiments/rocksdb_tables.py",
+        "--windows 4",
+        "ROWS_PER_WINDOW = 1000; SINGLE_LOOKUP_COUNT = 5; BATCH_LOOKUP_COUNT = 100",
+    ),
+    Invocation("experiments/transport.py", constants="DURATION_SECONDS = 0.02"),
+    Invocation(
+        "benchmarks/plot.py",
+        "{}/plot.png",
+        standard_input='timeline: {"ages": [[0, 1], [1, 2]], "events": {"kill": 1}}',
+    ),
+]
