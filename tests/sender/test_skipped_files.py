@@ -26,9 +26,10 @@ def test_only_a_copy_of_the_archived_version_is_kept(monkeypatch):
 
     def replicate_changes():
         simulation.finish_replication()
-        manifest = simulation.repository.read_manifest()
+        repository = simulation.open_repository()
+        manifest = repository.read_manifest()
         assert manifest.last_point.is_complete
-        view = simulation.repository.open_view(manifest, manifest.last_point_id)
+        view = repository.open_view(manifest, manifest.last_point_id)
         stored_fids = set(view.read_rows(CHUNKS, BitMap64(fids.values()))["fid"])
         names = [name for name, fid in fids.items() if fid in stored_fids]
         return names, manifest.position.skipped_file_counts
