@@ -64,7 +64,8 @@ INVOCATIONS = [
     ),
     Invocation(
         "benchmarks/recovery_hosts.py",
-        "prepare {} --files 200 --changes 200 && run {} restore mirror verify --hosts 1 --repeats 1",
+        "prepare {} --files 200 --changes 200"
+        " && run {} restore mirror verify --hosts 1 --repeats 1",
     ),
     Invocation(
         "benchmarks/recovery_start.py",
