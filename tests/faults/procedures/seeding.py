@@ -1,6 +1,7 @@
 """The runbook's move of a repository, under load: from a directory to S3, and to a directory."""
 
 import os
+import subprocess
 
 from fidsync.repository.store.keyring import create_key_file
 from fidsync.sim.client import SimulatorClient
@@ -26,7 +27,9 @@ def run_scenario(procedure):
     seeded_point_id = cluster.run_json("points")[-1]["point_id"]
 
     options = ["--rate", 200, "--duration", 3600, "--jobs", 20]
-    with start_fidsync("sim", "load", "-c", cluster.config_path, *options):
+    with start_fidsync(
+        "sim", "load", "-c", cluster.config_path, *options, stdout=subprocess.DEVNULL
+    ):
         for url in ("s3://backup/moved", str(directory / "moved")):
             move_repository(procedure, cluster, url)
 

@@ -5,13 +5,17 @@ import subprocess
 
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
-from fidsync.sim.stats import read_stats
+from fidsync.sim.messages import GetStats
 from tests.support.cli import start_fidsync
 from tests.support.trees import assert_restored_tree_equal, read_source_tree
 from tests.support.waiting import wait_until
 
-IDLE_FILE_COUNT = 20_000  # More than the inodes that the load changes.
+IDLE_FILE_COUNT = 1000
 CHANGES_PER_SECOND = 200
+
+
+def count_idle_reads(client):
+    return client.servers.get_client(1).call(GetStats()).inodes_read
 
 
 def run_scenario(procedure):
@@ -22,12 +26,15 @@ def run_scenario(procedure):
         procedure.run_with_kills("cluster", "up", cluster.directory, *options)
 
     client = procedure.enter_context(SimulatorClient(cluster.config))
-    idle_fid = client.mkdir("/idle")
+    idle_fid = client.mkdir("/idle", shard_index=1)
+    cluster.run("sim", "drain", "--name", "mds1")  # The load then changes nothing there.
     client.run_tasks(
         client.fids.create_file(idle_fid, b"%d" % i, b"x") for i in range(IDLE_FILE_COUNT)
     )
-    cluster.run("sync")
-    initial_read_count = read_stats(cluster.config).inodes_read
+    client.write_file("/old", b"old")
+    for _ in range(3):  # New files are compared again after the first clear of their log.
+        cluster.run("sync")
+    initial_read_count = count_idle_reads(client)
 
     change_servers("--shards", 3, "--storage-nodes", 3)
     client.mkdir("/temporary", shard_index=2)
@@ -42,7 +49,7 @@ def run_scenario(procedure):
         change_servers("--shards", 4, "--storage-nodes", 5)
         client.mkdir("/new", shard_index=3)
         client.write_file("/new/file", procedure.random.randbytes(5 * STRIPE_BYTES))
-        client.rename("/idle/0", "/new/moved")
+        client.rename("/old", "/new/moved")
         cluster.run("sync")
         client.unlink("/link")
         client.unlink("/temporary/file")
@@ -53,7 +60,7 @@ def run_scenario(procedure):
         assert json.loads(load.communicate()[0])["changes_per_second"] > CHANGES_PER_SECOND / 2
 
     cluster.run("sync")
-    assert read_stats(cluster.config).inodes_read - initial_read_count < IDLE_FILE_COUNT / 2
+    assert count_idle_reads(client) == initial_read_count >= IDLE_FILE_COUNT
     assert cluster.run_json("points")[-1]["shard_names"] == ["MDT0000", "MDT0001", "MDT0003"]
     status = cluster.get_status()
     assert (status["state"], status["alerts"]) == ("ok", []), status["alerts"]
