@@ -26,6 +26,7 @@ from fidsync.sender.state import WalkProgress, summarize_walk
 
 T = TypeVar("T")
 
+_POLL_REUSE_SECONDS = 1.0
 _WAIT_SECONDS = 2.0  # For all cached queries of a request. Well below the caller's timeout.
 
 
@@ -113,13 +114,15 @@ class BackupObserver:
 
     def __init__(self, repository: Repository) -> None:
         self.handlers: Handlers = {
-            GetBackupStatus: self._read_status,
+            GetBackupStatus: self._get_status,
             ListPendingSubtrees: self._list_pending_subtrees,
         }
         self._repository = repository
         self._age_tracker = PointAgeTracker()
         self._pending_observer = PendingObserver(repository)
         self._lock = threading.Lock()  # Those two must see manifests in order.
+        self._poll_lock = threading.Lock()
+        self._last_poll: tuple[GetBackupStatus, BackupStatus, float] | None = None
         self._link_usage = self._cache_query(measure_link_usage)
         self._pending_subtrees = self._cache_query(find_pending_subtrees)
         self._repository_bytes = self._cache_query(_measure_repository)
@@ -127,6 +130,17 @@ class BackupObserver:
     def _cache_query(self, query: Callable[[Repository, Manifest], T]) -> CachedQuery[T]:
         apply_query = functools.partial(query, self._repository)
         return CachedQuery(lambda: self._repository.chain.apply_to_newest(apply_query)[1])
+
+    def _get_status(self, request: GetBackupStatus) -> BackupStatus:
+        """Every node polls every receiver, so polls share their reads of the store."""
+        if request.is_interactive:
+            return self._read_status(request)
+        with self._poll_lock:
+            poll = self._last_poll
+            if not poll or poll[0] != request or time.monotonic() > poll[2] + _POLL_REUSE_SECONDS:
+                poll = self._last_poll = request, self._read_status(request), time.monotonic()
+        _, status, reply_time = poll
+        return advance_ages(status, reply_time)
 
     def _read_status(self, request: GetBackupStatus) -> BackupStatus:
         with self._lock:
