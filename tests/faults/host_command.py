@@ -59,9 +59,18 @@ def plant_bug(name):
             writer.checkpoint.damaged_fids.clear()
 
 
+class OutsideDestination:
+    """The steps that do not modify the destination."""
+
+    def __contains__(self, step):
+        return "recovery/destination/" not in step
+
+
 def install_probes_later(plan):
     """Otherwise most faults would occur while the command starts."""
     first_index, task_indexes = random.Random(plan.seed).randrange(-2, 12), itertools.count()
+    if plan.seed % 2 and sys.argv[1] != "verify":  # Messages outnumber the steps that need fencing.
+        plan.skipped_steps, plan.probability = OutsideDestination(), 3 * plan.probability
     if first_index < 0 or __name__ != "__main__":
         install_probes(plan)
 

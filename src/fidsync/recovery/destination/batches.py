@@ -59,7 +59,7 @@ def remove_batch(index: DestinationIndex, task: BatchTask) -> int:
     """Return the number of its files. A mirror's index keeps their entries."""
     rows = _read_batch(index, task.batch_id)
     if task.update.records_signatures:
-        index.insert_rows("INSERT INTO unchanged", rows.with_columns(is_directory=0).rows())
+        index.insert_rows("INSERT OR FAIL INTO unchanged", rows.with_columns(is_directory=0).rows())
     index.connection.execute("DELETE FROM batches WHERE id = ?", [task.batch_id])
     return rows.height
 
@@ -68,7 +68,7 @@ def move_batches_to_pending(index: DestinationIndex) -> None:
     for (batch_id,) in index.connection.execute("SELECT id FROM batches").fetchall():
         rows = _read_batch(index, batch_id)
         rows = rows.with_columns(is_directory=0, size=0, origin=int(Origin.ABSENT))
-        index.insert_rows("INSERT INTO pending", rows.rows())
+        index.insert_rows("INSERT OR FAIL INTO pending", rows.rows())
     index.connection.execute("DELETE FROM batches")
 
 

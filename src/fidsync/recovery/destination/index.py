@@ -177,7 +177,7 @@ class DestinationIndex:
         """Return a condition that selects `fids`, until the next call."""
         self.connection.execute("CREATE TEMP TABLE IF NOT EXISTS fids (fid INTEGER PRIMARY KEY)")
         self.connection.execute("DELETE FROM fids")
-        self.insert_rows("INSERT INTO fids", list(zip(fids)))
+        self.insert_rows("INSERT OR FAIL INTO fids", list(zip(fids)))
         return "fid IN fids"
 
     def list_base_links(self, fid: int) -> list[Link]:
@@ -214,7 +214,10 @@ class DestinationIndex:
         self.insert_rows("REPLACE INTO signatures", rows)
 
     def insert_rows(self, statement: str, rows: Sequence[tuple[object, ...]]) -> None:
-        """Only one process can write, and `executemany` takes half as long again."""
+        """Only one process can write, and `executemany` takes half as long again.
+
+        `statement` needs a conflict clause, or else SQLite copies each page that it changes.
+        """
         for start in range(0, len(rows), _ROWS_PER_STATEMENT):
             batch = rows[start : start + _ROWS_PER_STATEMENT]
             placeholders = ",".join([f"({','.join('?' * len(batch[0]))})"] * len(batch))

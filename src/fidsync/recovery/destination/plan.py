@@ -194,7 +194,7 @@ def plan_comparison(
 def complete_plan(index: DestinationIndex) -> None:
     """Make the index describe the target tree, with no remaining work."""
     index.connection.execute(
-        "INSERT INTO unchanged SELECT fid, parent_fid, name, is_directory FROM pending"
+        "INSERT OR FAIL INTO unchanged SELECT fid, parent_fid, name, is_directory FROM pending"
     )
     index.connection.execute("DELETE FROM pending")
     index.connection.execute("""
@@ -208,12 +208,13 @@ def abandon_pending_files(index: DestinationIndex) -> None:
     """Accept the target's directories, and have the next update delete the pending files."""
     index.connection.execute("DELETE FROM removed")
     index.connection.execute(
-        "INSERT INTO removed SELECT ?, parent_fid, name, FALSE, ? FROM pending "
+        "INSERT OR FAIL INTO removed SELECT ?, parent_fid, name, FALSE, ? FROM pending "
         "WHERE NOT is_directory",
         [UNKNOWN_FID, Disposal.DELETE],
     )
     index.connection.execute(
-        "INSERT INTO unchanged SELECT fid, parent_fid, name, TRUE FROM pending WHERE is_directory"
+        "INSERT OR FAIL INTO unchanged "
+        "SELECT fid, parent_fid, name, TRUE FROM pending WHERE is_directory"
     )
     index.connection.execute("DELETE FROM pending")
 
@@ -223,7 +224,7 @@ def _load_entries(index: DestinationIndex, entries: pl.DataFrame) -> None:
     columns = "parent_fid INTEGER, name BLOB, fid INTEGER"
     index.connection.execute(f"CREATE TEMP TABLE IF NOT EXISTS entries ({columns})")
     index.connection.execute("DELETE FROM entries")
-    index.insert_rows("INSERT INTO entries", entries["parent_fid", "name", "fid"].rows())
+    index.insert_rows("INSERT OR FAIL INTO entries", entries["parent_fid", "name", "fid"].rows())
 
 
 def _remove_entries(index: DestinationIndex, entries: pl.DataFrame) -> None:
@@ -237,7 +238,7 @@ def _move_to_removed(
     index: DestinationIndex, condition: str, parameters: list[int | bytes]
 ) -> None:
     index.connection.execute(
-        f"INSERT INTO removed SELECT *, {Disposal.DELETE} FROM unchanged WHERE {condition}",
+        f"INSERT OR FAIL INTO removed SELECT *, {Disposal.DELETE} FROM unchanged WHERE {condition}",
         parameters,
     )
     index.connection.execute(f"DELETE FROM unchanged WHERE {condition}", parameters)
@@ -321,7 +322,8 @@ def _move_to_pending(index: DestinationIndex, view: View, fids: BitMap64) -> Non
     for batch in to_series(indexed_fids).to_frame().iter_slices(BATCH_ROW_COUNT):
         inodes = read_valid_inodes(view, to_bitmap(batch["fid"]))
         index.connection.executemany(
-            f"INSERT INTO pending SELECT *, ?, {Origin.SAME_NAME} FROM unchanged WHERE fid = ?",
+            f"INSERT OR FAIL INTO pending SELECT *, ?, {Origin.SAME_NAME} "
+            "FROM unchanged WHERE fid = ?",
             inodes.select("size", "fid").iter_rows(),
         )
     index.connection.execute("DELETE FROM unchanged WHERE fid IN fids")

@@ -151,7 +151,9 @@ class DirectoryStore(Store):
         for attempt in itertools.count(1):
             try:
                 for directory in reversed(path.parents[: key.count("/")]):
-                    directory.mkdir(mode=0o700, exist_ok=True)
+                    # `exist_ok` raises if the directory is removed just after the call.
+                    with contextlib.suppress(FileExistsError):
+                        directory.mkdir(mode=0o700)
                     if owner:
                         os.chown(directory, *owner, follow_symlinks=False)
                     # Also if it existed: its creator may not have synced it yet.
