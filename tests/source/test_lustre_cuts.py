@@ -58,7 +58,8 @@ def test_snapshots_of_one_slot_leave_nothing_on_the_mgs(lustre_site):
     assert listings[0] == listings[1]
     assert client.read_parameter("allow_register") == "0"
 
-    assert read_size(site, name := site.create_snapshot(), path) == 2
+    name = site.create_snapshot()
+    assert read_size(site, name, path) == 2
     site.source.destroy_snapshot(name)
     assert list_management_files(site) > listings[1], "a name without a slot leaves a file"
 
@@ -108,7 +109,8 @@ def test_mounted_snapshot_does_not_block_a_failover(lustre_site, target, has_age
     client.run_command("lfs", "setstripe", "-i", 1, client.get_path(directory))
     for size in (1, 2):
         client.write_file(f"{directory}/{size}", bytes(size))
-    assert read_size(site, name := site.create_snapshot(), f"{directory}/1") == 1
+    name = site.create_snapshot()
+    assert read_size(site, name, f"{directory}/1") == 1
 
     with nullcontext() if has_agent else pause_agent(client), site.stop_target(target) as pool:
         if has_agent:
