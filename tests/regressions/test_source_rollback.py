@@ -98,3 +98,19 @@ def test_failback_compares_the_share_of_a_rolled_back_server(cluster, restored_n
         assert end.inodes_read - start.inodes_read < IDLE_FILE_COUNT // 2
     assert position.point_id in repository.read_manifest().holds.values()
     assert_backup_equals_source(cluster)
+
+
+def test_rename_of_a_name_without_an_inode_adds_no_entry(cluster):
+    repository = Repository.open(cluster.config.repository)
+    with lose_published_changes(cluster, ["mds0"]), SimulatorClient(cluster.config) as client:
+        client.write_file("/lost", b"data")
+        client.rename("/lost", "/idle/dangling")
+    repository.promote_backup()
+    run_failback(cluster, "--no-copy")
+    cluster.start_nodes()
+    sync_cluster(cluster)
+    with SimulatorClient(cluster.config) as client:
+        client.rename("/idle/dangling", "/dangling")
+        with repository.open_point(sync_cluster(cluster)) as view:
+            assert view.lookup_entry(ROOT_FID, b"dangling") is None
+        client.unlink("/dangling")

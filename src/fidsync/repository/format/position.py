@@ -85,6 +85,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     resync_request_ids: list[str] = []  # Accepted, but possibly still among the controls.
     # By the key of a damaged object: the next FID to rebuild, or None once all are rebuilt.
     rebuild_cursors: dict[str, int | None] = {}
+    dangling_fids: BitMap64 = default_to_empty()  # They lack an inode, so their names are omitted.
     rollback: RollbackProgress | None = None
     skipped_file_counts: dict[str, int] = {}  # By the `skip_reason` of their `inodes` rows.
     orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.

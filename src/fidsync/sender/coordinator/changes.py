@@ -69,6 +69,8 @@ def find_changes(
     dirty = migration.replace_stripes(dirty)
     rebuild, walk = select_rebuild(steps, state), get_walk(plan, base.walk if base else None)
     unrecorded_fids |= migration.directories
+    if base and base.dangling_fids.intersect(dirty.fids):  # Their records do not match the base.
+        unrecorded_fids |= dirty.directories
 
     compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
     compared_fids |= plan.excluded_fids

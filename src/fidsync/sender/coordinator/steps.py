@@ -58,6 +58,7 @@ class Metadata(NamedTuple):
     entries: ReduceResult
     listed_directories: BitMap64
     walked_directories: BitMap64  # The subset whose children the walk has received.
+    dangling_fids: BitMap64 = BitMap64()  # Absent, although a listed directory names them.
 
     def add_inodes(self, result: InodeResult) -> "Metadata":
         return self._replace(inodes=self.inodes.merge_results([result]))
@@ -166,7 +167,11 @@ class WindowSteps:
             entries, children = self._replace_entries(directories, dangling_fids)
         merged_entries = metadata.entries.merge_results([entries])
         listed = metadata.listed_directories | directories
-        metadata = metadata._replace(entries=merged_entries, listed_directories=listed)
+        metadata = metadata._replace(
+            entries=merged_entries,
+            listed_directories=listed,
+            dangling_fids=metadata.dangling_fids | dangling_fids,
+        )
         return metadata, children | entries.unlinked_fids
 
     def create_reduce_tasks(

@@ -90,7 +90,8 @@ class SyncRequests:
                     snapshot_name = snapshot_names.get(complete_point_id, "")
                     if snapshot_name or not entry.request.keep_snapshot:
                         entry.reply = SyncReply(complete_point_id, snapshot_name)
-            if self._job and not job:  # What the job has left needs another cut.
+            # What a job or the comparison after a rollback has left needs another cut.
+            if (self._job and not job) or (position.rollback and cut_name != self._cut_name):
                 for entry in self._list_unanswered():
                     entry.snapshot_name = None
             self._job, self._cut_name = job, cut_name

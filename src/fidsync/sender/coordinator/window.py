@@ -78,6 +78,7 @@ def replicate_window(
     skipped_counts = Counter(base.skipped_file_counts if base else {})
     for reason, change in inodes.skipped_count_changes:
         skipped_counts[reason] += change
+    dangling_fids = (base.dangling_fids if base else BitMap64()) - changes.dirty.created
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -94,6 +95,7 @@ def replicate_window(
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
         rollback=rollback,
+        dangling_fids=dangling_fids | metadata.dangling_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
     )
