@@ -11,7 +11,7 @@ next cut, and the comparison kept the data of lost writes, because data versions
 | Response | Result |
 |---|---|
 | Distrust data versions during the comparison | Not built. FIDs repeat too, possibly with another file type, and a window assumes that a created FID is not in the backup. |
-| Stop until a new epoch begins | Chosen. It needs no change to the window, and the newest point keeps what the source lost. It sends all data again. |
+| Stop until a new epoch begins | Chosen at first. It needs no change to the window, and the newest point keeps what the source lost. It sends all data again. |
 
 | Detection | Result |
 |---|---|
@@ -22,3 +22,26 @@ next cut, and the comparison kept the data of lost writes, because data versions
 Storage servers have no state store. The simulator's servers therefore remember the barriers of their
 snapshots, and its adapter checks the previous one on all of them. Neither check has run on Lustre, and
 their cost was not measured separately.
+
+## Comparing only the server's share
+
+A new epoch that [adopts](adoption.md) the old one sends little, but still reads 4 PB for one server of 400.
+
+| Option | Outcome |
+|---|---|
+| A new epoch that trusts the data versions of the other servers | Not built. It walks 2 billion inodes. |
+| Compare only what the backup recorded after the time of the copy | Not built. That time is unknown, and a copy need not be a snapshot. |
+| Record the share as damage | Not built. Points would be reported as damaged, and an OST's share is no range of FIDs. |
+| Stay in the epoch, and pass a cursor over the backup's FIDs | Chosen. With 8 servers of each kind it read 12.5% of the inodes, and for a storage server 12.5% of the bytes. |
+
+The cursor alone is wrong. If a reused FID is appended to before its turn, the window trusts the changed ranges
+of another file, and the cursor then finds equal attributes. So any window verifies an inode whose row
+precedes the rollback. The same test sends each directory to the walk once.
+
+What the tests found:
+
+- The backup omits a name whose inode was lost. A later record for that name left an unmatched tombstone or, for a
+  rename, an entry without an inode in a complete point. The procedure campaign showed a wrong entry count in 1
+  of 24 runs. The position now keeps such FIDs, and a window whose records name one lists its directories.
+- With cuts an hour apart, `sync` waited for the next scheduled cut after the comparison's first window. It now
+  requests them.
