@@ -203,3 +203,22 @@ def test_suspected_server_is_used_only_if_there_is_no_other(start_server, hung_d
     pool.avoid_server(1, is_slow=False)
     assert pool.get_outage_error() is None
     wait_until(lambda: pool.call(Write()) == "a", interval_seconds=0)
+
+
+def test_large_requests_do_not_make_their_server_slow(start_server, monkeypatch):
+    monkeypatch.setattr("fidsync.rpc.pool._WATCHDOG_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(
+        "fidsync.rpc.pool.find_slow_server", lambda samples: samples and samples[0].server
+    )
+    writes = []
+
+    def write_slowly(request):
+        writes.append(request)
+        write_number = len(writes)
+        wait_until(lambda: len(writes) > 2)
+        time.sleep(write_number - 1)
+        return str(write_number)
+
+    pool = ServerPool([start_server({Write: write_slowly}) for _ in range(2)], Ping())
+    assert pool.call(Write()) == "1"
+    assert not any(map(pool.is_slow, range(2)))

@@ -9,7 +9,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.cancellation import (
@@ -35,6 +35,7 @@ _CHECKS_PER_WATCHDOG_INTERVAL = 3
 _SAMPLES_PER_SERVER_AND_TYPE = 4
 _SAMPLE_LIFETIME_SECONDS = 60.0
 _MAX_MOVED_CALL_SECONDS = 10.0  # A slow server keeps an older call, which may be nearly finished.
+_MAX_TRIAL_SECONDS = 10.0
 _MIN_PENALTY_SECONDS = 10.0
 _MAX_PENALTY_SECONDS = 160.0
 
@@ -42,10 +43,13 @@ _MAX_PENALTY_SECONDS = 160.0
 @dataclass(eq=False)
 class _Attempt:
     client: Client
-    request_type: type
+    request: Request[Any]
     min_seconds: float  # The watchdog does not cancel the attempt earlier.
     start_time: float = field(default_factory=time.monotonic)
     token: CancellationToken = field(default_factory=CancellationToken)
+    trial_seconds: float = 0.0  # Its age when another server last received the same request.
+    trial_token: CancellationToken = field(default_factory=CancellationToken)
+    trial_replies: list[Any] = field(default_factory=list)
 
     def is_older_than(self, seconds: float) -> bool:
         return time.monotonic() - self.start_time >= seconds
@@ -56,7 +60,7 @@ class _Attempt:
 
     def create_sample(self, is_finished: bool) -> LatencySample[Client]:
         seconds = time.monotonic() - self.start_time
-        return LatencySample(self.client, self.request_type, seconds, is_finished)
+        return LatencySample(self.client, type(self.request), seconds, is_finished)
 
 
 @dataclass
@@ -76,7 +80,7 @@ class ServerPool:
     `probe` should therefore use every resource that requests need.
 
     A server is avoided, which means used only if there is no other, while its reply to a probe
-    is late, and for a time after its calls have been much slower than those of the others.
+    is late, and for a time after another server has executed the same request much faster.
     """
 
     def __init__(
@@ -129,7 +133,7 @@ class ServerPool:
         errors: dict[Client, FidsyncError] = {}
         min_seconds = 0.0
         check_cancellation()
-        while attempt := self._start_attempt(type(request), errors, min_seconds):
+        while attempt := self._start_attempt(request, errors, min_seconds):
             try:
                 with cancellation_scope(attempt.token):
                     reply = attempt.client.call(request)
@@ -139,6 +143,8 @@ class ServerPool:
                 if not attempt.token.is_cancelled:
                     self._record_sample(attempt, is_finished=False)
                     raise
+                if attempt.trial_replies:
+                    return cast(ReplyT, attempt.trial_replies[0])
                 # The request itself may be what delays the probes, and must not move forever.
                 min_seconds = 2 * max(min_seconds, PROBE_DEADLINE_SECONDS)
             except self._server_errors as error:
@@ -147,6 +153,7 @@ class ServerPool:
                 errors[attempt.client] = error
                 self._suspend_client(attempt.client, error)
             finally:
+                attempt.trial_token.cancel()
                 with self._lock:
                     self._attempts[attempt.client].remove(attempt)
         raise _select_cause(errors)
@@ -163,14 +170,14 @@ class ServerPool:
         return {client for client, penalty in self._penalties.items() if now < penalty.end_time}
 
     def _start_attempt(
-        self, request_type: type, errors: dict[Client, FidsyncError], min_seconds: float
+        self, request: Request[Any], errors: dict[Client, FidsyncError], min_seconds: float
     ) -> _Attempt | None:
         with self._lock:
             if not (candidates := self._list_candidates(errors)):
                 errors.update(self._failures | errors)
                 return None
             client = min(candidates, key=lambda c: (len(self._attempts[c]), random.random()))
-            self._attempts[client].add(attempt := _Attempt(client, request_type, min_seconds))
+            self._attempts[client].add(attempt := _Attempt(client, request, min_seconds))
             if not self._has_watchdog and len(self._clients) > 1:
                 self._has_watchdog = True
                 _start_thread(self._run_watchdog)
@@ -179,26 +186,59 @@ class ServerPool:
     def _record_sample(self, attempt: _Attempt, is_finished: bool) -> None:
         sample = attempt.create_sample(is_finished)
         with self._lock:
-            self._samples[attempt.request_type].append((time.monotonic(), sample))
+            self._samples[sample.request_type].append((time.monotonic(), sample))
 
     def _run_watchdog(self) -> None:
-        probe_thread, probe_time = None, 0.0
+        probe_thread, trial_thread, probe_time = None, None, 0.0
         while True:
             time.sleep(_WATCHDOG_INTERVAL_SECONDS / _CHECKS_PER_WATCHDOG_INTERVAL)
-            if self._may_penalize_server() and (client := find_slow_server(self._list_samples())):
-                self._report_suspicion(client, is_slow=True)
             with self._lock:
                 attempts = set[_Attempt]().union(*self._attempts.values())
                 if not attempts:
                     self._has_watchdog = False
                     return
                 clients = [c for c in self._clients if self._attempts[c] or c not in self._failures]
+            if not (trial_thread and trial_thread.is_alive()) and (
+                slow := self._find_slow_attempt(attempts)
+            ):
+                trial_thread = _start_thread(self._run_trial, slow)
             if probe_thread and probe_thread.is_alive():
                 continue
             start_time = max(probe_time, min(attempt.start_time for attempt in attempts))
             if time.monotonic() - start_time >= _WATCHDOG_INTERVAL_SECONDS and len(clients) > 1:
                 probe_time = time.monotonic()
                 probe_thread = _start_thread(self._suspend_unresponsive_servers, clients)
+
+    def _find_slow_attempt(self, attempts: set[_Attempt]) -> _Attempt | None:
+        due = [
+            a
+            for a in attempts
+            if a.is_older_than(max(2 * a.trial_seconds, _WATCHDOG_INTERVAL_SECONDS))
+        ]
+        if not (due and self._may_penalize_server()):
+            return None
+        client = find_slow_server(self._list_samples())
+        return min((a for a in due if a.client is client), key=lambda a: a.start_time, default=None)
+
+    def _run_trial(self, attempt: _Attempt) -> None:
+        """Send the same request to another server, because a large request is slow everywhere."""
+        attempt.trial_seconds = time.monotonic() - attempt.start_time
+        if not (others := self._list_candidates([attempt.client])):
+            return
+        timeout_token = CancellationToken()
+        timeout_seconds = min(attempt.trial_seconds / 2, _MAX_TRIAL_SECONDS)
+        timer = threading.Timer(timeout_seconds, timeout_token.cancel)
+        timer.start()
+        with (
+            suppress(FidsyncError),
+            cancellation_scope(timeout_token),
+            cancellation_scope(attempt.trial_token),
+        ):
+            client = min(others, key=lambda other: len(self._attempts[other]))
+            attempt.trial_replies.append(client.call(attempt.request))
+            self._report_suspicion(attempt.client, is_slow=True)
+            attempt.token.cancel()
+        timer.cancel()
 
     def _list_samples(self) -> list[LatencySample[Client]]:
         """Omit the calls that ended before the last penalty of their server."""
