@@ -17,7 +17,7 @@ from fidsync.sim.client import SimulatorClient
 from tests.support.cli import start_fidsync
 from tests.support.trees import assert_trees_equal, read_source_tree
 
-UNREPLICATED_PATTERN = re.compile(rb"fidsync-unreplicated-\d+(?:/files/(.*?)(?:\.~\d+~)?$)?", re.S)
+UNREPLICATED_PATTERN = re.compile(rb"fidsync-unreplicated-\d+(?:/files/(.*))?", re.S)
 
 
 def check_failback(config, live_tree, unreplicated_files):
@@ -28,7 +28,7 @@ def check_failback(config, live_tree, unreplicated_files):
         {path: source_tree[path] for path in matches if not matches[path]}, live_tree
     )
     moved_files = [
-        (match[1], source_tree[path])
+        (re.sub(rb"\.~\d+~(?=/|\Z)", b"", match[1]), source_tree[path])
         for path, match in matches.items()
         if match and match[1] and not stat.S_ISDIR(source_tree[path]["mode"])
     ]

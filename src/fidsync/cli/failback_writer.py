@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import ConfigOption
+from fidsync.cli.recovery_options import PoolMapOption
 from fidsync.config import Config, SimulatorConfig, load_config
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.logs import configure_logging
@@ -35,6 +36,7 @@ def run_command(
             help="A writable client mount of the whole source. The simulator needs none.",
         ),
     ] = None,
+    _pool_map: PoolMapOption = None,
 ) -> None:
     """Write what `fidsync failback --writer` sends, and stay in the foreground.
 

@@ -15,6 +15,7 @@ from fidsync.cli.recovery_options import (
     DestinationArgument,
     OptionalConfigOption,
     PathOption,
+    PoolMapOption,
     RepositoryOption,
     WorkersOption,
     open_repository,
@@ -59,6 +60,7 @@ def run_command(
             show_default="DESTINATION.fidsync-index",
         ),
     ] = None,
+    _pool_map: PoolMapOption = None,
     worker_count: WorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:

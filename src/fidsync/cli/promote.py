@@ -9,6 +9,7 @@ from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
+    PoolMapOption,
     RepositoryOption,
     WorkersOption,
     open_repository,
@@ -42,6 +43,7 @@ def run_command(
         ),
     ] = None,
     index_path: MirrorIndexOption = None,
+    _pool_map: PoolMapOption = None,
     worker_count: WorkersOption = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask to confirm.")] = False,
     as_json: JsonOption = False,

@@ -1,6 +1,7 @@
 """Parameters and output that the recovery commands share."""
 
 import os
+import re
 import stat
 from collections import defaultdict
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from fidsync.changelog.fid import format_fid
 from fidsync.cli.output import print_warning
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.properties import POOL_MAP_VARIABLE
 from fidsync.recovery.destination.report import PendingFile, Report
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.selector import PointSelector
@@ -61,6 +63,24 @@ WorkersOption = Annotated[
 ]
 DestinationArgument = Annotated[
     Path, typer.Argument(metavar="DESTINATION", help="A new or empty directory.")
+]
+
+
+def _export_pool_map(pairs: list[str] | None) -> None:
+    for pair in pairs or []:
+        if not re.fullmatch(r"[\w-]{0,15}=[\w-]{0,15}", pair, re.ASCII):
+            raise ConfigurationError(f"--map-pool {pair!r} is not two pool names, as in flash=ssd")
+    os.environ[POOL_MAP_VARIABLE] = " ".join(pairs or [])
+
+
+PoolMapOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--map-pool",
+        metavar="OLD=NEW",
+        callback=_export_pool_map,
+        help="On Lustre, use another OST pool, or none if NEW is empty. Repeatable.",
+    ),
 ]
 
 

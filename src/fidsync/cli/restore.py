@@ -14,6 +14,7 @@ from fidsync.cli.recovery_options import (
     DestinationArgument,
     OptionalConfigOption,
     PointOption,
+    PoolMapOption,
     RepositoryOption,
     TimeOption,
     WorkersOption,
@@ -73,6 +74,7 @@ def run_command(
         bool,
         typer.Option("--partial", help="Use the newest point of any kind. Omit pending files."),
     ] = False,
+    _pool_map: PoolMapOption = None,
     worker_count: WorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:

@@ -16,6 +16,7 @@ from fidsync.changelog.fid import OBJECT_ID_BITS, SEQUENCE_BITS, format_fid
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.query.view import View
+from fidsync.source.lustre.properties import PROPERTIES_XATTR, Properties, decode_properties
 
 # Inode lookups decode whole row groups, so large batches are much cheaper per row.
 BATCH_ROW_COUNT = 500_000
@@ -57,6 +58,11 @@ class Inode(NamedTuple):
         if self.xattrs is None:
             return {}
         return decode_msgpack(self.xattrs, dict[bytes, bytes], f"xattrs of {format_fid(self.fid)}")
+
+    def decode_properties(self) -> Properties | None:
+        """Return None unless the source has reported any."""
+        value = self.decode_xattrs().get(PROPERTIES_XATTR)
+        return decode_properties(value) if value else None
 
 
 def iterate_inodes(rows: pl.DataFrame) -> Iterator[Inode]:

@@ -22,7 +22,7 @@ from fidsync.source.factory import open_source
 from tests.faults.tree_workload import modify_tree
 from tests.support.cli import run_fidsync, start_fidsync
 from tests.support.failback import UNREPLICATED_PATTERN, check_failback, start_writer
-from tests.support.trees import assert_trees_equal, read_source_tree, read_tree
+from tests.support.trees import add_first_links, assert_trees_equal, read_source_tree, read_tree
 from tests.support.waiting import wait_until
 
 TREE_KINDS = ["overlay", "overlay", "mirror", "mirror", "directory", "point", "no-copy"]
@@ -112,7 +112,17 @@ def run_passes(procedure, target, command, live, operation_count, unreplicated_f
         unreplicated_files += overwrite_source_file(target, generator)
         modify_tree(live, generator, generator.randint(0, operation_count))
     repeat_with_kills(procedure, *command)
-    check_failback(target.config, read_tree(live), unreplicated_files)
+    check_failback(target.config, read_live_tree(live), unreplicated_files)
+
+
+def read_live_tree(live):
+    """An overlay can report two inode numbers for one inode of its upper layer."""
+    tree, upper = read_tree(live), os.fsencode(f"{live} upper/upper")
+    inode_keys = {}
+    for path in tree:
+        root = upper if os.path.lexists(os.path.join(upper, path)) else bytes(live)
+        inode_keys[path] = root, os.lstat(os.path.join(root, path)).st_ino
+    return add_first_links(tree, inode_keys)
 
 
 def repeat_with_kills(procedure, *command):

@@ -5,6 +5,7 @@ import os
 import stat
 from collections.abc import Callable
 from contextlib import suppress
+from typing import TypeVar
 
 from fidsync.recovery.access import (
     ACCESS_ACL,
@@ -15,7 +16,19 @@ from fidsync.recovery.access import (
 )
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.index import Problem, ProblemKind
+from fidsync.recovery.destination.properties import (
+    LOCKING_FLAGS,
+    clear_flags,
+    open_inode,
+    set_flags,
+    write_directory_layouts,
+)
 from fidsync.recovery.tree import Inode
+from fidsync.source.lustre.properties import (
+    PROPERTIES_XATTR,
+    Properties,
+    write_project_id,
+)
 
 # The caller lacks a privilege, or the destination file system lacks a feature.
 _REFUSAL_ERRORS = {
@@ -26,12 +39,15 @@ _REFUSAL_ERRORS = {
     errno.E2BIG,
     errno.ENOSYS,
     errno.EOVERFLOW,
+    errno.ENOTTY,
 }
 # Other attributes that only the destination has, such as a Lustre layout, belong to it.
 _REMOVABLE_XATTR_PREFIXES = (b"user.", b"system.posix_acl_", b"security.capability", b"trusted.")
 _LUSTRE_XATTRS = {
     b"trusted." + name for name in (b"lov", b"lma", b"lmv", b"link", b"som", b"dmv", b"projid")
 }
+
+T = TypeVar("T")
 
 
 class AttributeWriter:
@@ -40,12 +56,19 @@ class AttributeWriter:
     After a refusal, the mode is reduced until it grants no more access than the source did.
     """
 
-    def __init__(self, problems: list[Problem], *, removes_xattrs: bool) -> None:
+    def __init__(
+        self, problems: list[Problem], *, removes_xattrs: bool, locks_inodes: bool = True
+    ) -> None:
+        self._flag_mask = -1 if locks_inodes else ~LOCKING_FLAGS
         self._problems = problems
         self._removes_xattrs = removes_xattrs
 
-    def write_attributes(self, target: int | bytes, inode: Inode) -> None:
+    def write_attributes(
+        self, target: int | bytes, inode: Inode, *, sets_flags: bool = True
+    ) -> None:
         """`target` is a descriptor, or a path whose last component is not followed."""
+        if properties := inode.decode_properties():
+            self._write_properties(target, inode, properties, may_be_locked=sets_flags)
         mode = 0 if inode.is_excluded else stat.S_IMODE(inode.mode)
         if stat.S_ISDIR(inode.mode) and os.geteuid() != 0:
             mode |= stat.S_IRUSR | stat.S_IXUSR  # Other workers still open paths through it.
@@ -62,6 +85,40 @@ class AttributeWriter:
         if not stat.S_ISLNK(inode.mode):
             self._try_call("set the mode", _change_mode, target, inode, mode)
         self._try_call("set the times", _change_times, target, inode, inode)
+        if properties and sets_flags:
+            self.write_flags(target, inode)
+
+    def write_flags(self, target: int | bytes, inode: Inode) -> None:
+        if properties := inode.decode_properties():
+            flags = properties.flags & self._flag_mask
+            self._try_ioctl("set the inode flags", set_flags, target, inode, flags)
+
+    def _write_properties(
+        self, target: int | bytes, inode: Inode, properties: Properties, *, may_be_locked: bool
+    ) -> None:
+        if may_be_locked:
+            with suppress(OSError), open_inode(target) as descriptor:
+                clear_flags(descriptor)
+        self._try_ioctl(
+            "set the project ID", write_project_id, target, inode, properties.project_id
+        )
+        if stat.S_ISDIR(inode.mode):
+            self._try_ioctl("set the layout", write_directory_layouts, target, inode, properties)
+
+    def _try_ioctl(
+        self,
+        action: str,
+        function: Callable[[int, T], None],
+        target: int | bytes,
+        inode: Inode,
+        value: T,
+    ) -> None:
+        try:
+            with open_inode(target) as descriptor:
+                function(descriptor, value)
+        except OSError as error:
+            if value or error.errno not in _REFUSAL_ERRORS:  # Without the feature, it is 0.
+                self.add_refusal(inode, action, error)
 
     def add_refusal(self, inode: Inode, action: str, error: OSError) -> None:
         """Raise `error` unless it means that the destination does not permit `action`."""
@@ -89,6 +146,7 @@ class AttributeWriter:
     def _write_xattrs(self, target: int | bytes, inode: Inode, mode: int, has_group: bool) -> int:
         """Return `mode`, limited for the ACLs that do not apply."""
         xattrs, written_names = inode.decode_xattrs(), set()
+        xattrs.pop(PROPERTIES_XATTR, None)
         # An ACL would give the permissions of the source's group to another group.
         names = xattrs.keys() if has_group else xattrs.keys() - ACL_NAMES
         # An ACL changes the mode, and can revoke the write access that `user.` attributes need.
@@ -106,6 +164,8 @@ class AttributeWriter:
 
 def restrict_access(descriptor: int, inode: Inode) -> None:
     """Keep the old permissions of an existing inode from applying to the content of `inode`."""
+    if inode.decode_properties():
+        clear_flags(descriptor)
     status, acl = os.fstat(descriptor), None
     with suppress(OSError):
         acl = os.getxattr(descriptor, ACCESS_ACL)

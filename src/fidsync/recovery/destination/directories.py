@@ -9,9 +9,19 @@ import stat
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from fidsync.recovery.destination.index import DestinationIndex, Disposal, Origin
+from fidsync.recovery.destination.properties import (
+    call_despite_flags,
+    count_targets,
+    create_directory,
+    get_short_path,
+)
 from fidsync.recovery.tree import Link
+from fidsync.source.lustre.properties import (
+    Properties,
+)
 
 DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 _MAX_DESCRIPTOR_COUNT = 512  # Half of the usual RLIMIT_NOFILE.
@@ -32,6 +42,20 @@ def make_writable(target: int | str) -> None:
 
 def get_staged_name(fid: int) -> str:
     return f"{fid:x}"
+
+
+def move_entry(old_parent: int, old_name: str | bytes, parent: int, name: str | bytes) -> None:
+    """The update's last steps reset the flags that this has to clear."""
+    rename = partial(os.rename, old_name, name, src_dir_fd=old_parent, dst_dir_fd=parent)
+    call_despite_flags(
+        rename, [old_parent, get_short_path(old_parent, os.fsencode(old_name)), parent]
+    )
+
+
+def remove_entry(parent: int, name: bytes) -> None:
+    call_despite_flags(
+        partial(os.unlink, name, dir_fd=parent), [parent, get_short_path(parent, name)]
+    )
 
 
 class DirectoryCache:
@@ -91,6 +115,7 @@ class Directories(DirectoryCache):
         super().__init__(self._find_link, root_fid, root)
         self._index = index
         self.staging = staging
+        self.read_properties: Callable[[int], Properties | None] = lambda _fid: None
 
     def _find_link(self, fid: int) -> Link:
         return (self._index.list_links("removed", fid) or self._index.list_links("target", fid))[0]
@@ -122,7 +147,7 @@ class TargetDirectories(Directories):
         for parent_fid, name in self._index.connection.execute(query, [fid]).fetchall():
             parent = self.open_writable(parent_fid)
             if os.access(name, os.F_OK, dir_fd=parent, effective_ids=True):
-                os.rename(name, get_staged_name(fid), src_dir_fd=parent, dst_dir_fd=self.staging)
+                move_entry(parent, name, self.staging, get_staged_name(fid))
         return os.access(get_staged_name(fid), os.F_OK, dir_fd=self.staging, effective_ids=True)
 
     def _find_link(self, fid: int) -> Link:
@@ -148,11 +173,12 @@ class TargetDirectories(Directories):
         origin, disposal, old_parent_fid, old_name = row
         make_writable(parent)
         if origin == Origin.ABSENT:
-            os.mkdir(name, 0o700, dir_fd=parent)
+            properties = self.read_properties(fid) if count_targets(parent) else None
+            create_directory(parent, name, 0o700, properties)
         elif disposal == Disposal.STAGE:
-            os.rename(get_staged_name(fid), name, src_dir_fd=self.staging, dst_dir_fd=parent)
+            move_entry(self.staging, get_staged_name(fid), parent, name)
         elif disposal == Disposal.RENAME:
             old_parent = self.open_writable(old_parent_fid)
             with closing_descriptor(os.open(old_name, DIRECTORY_FLAGS, dir_fd=old_parent)) as moved:
                 make_writable(moved)
-            os.rename(old_name, name, src_dir_fd=old_parent, dst_dir_fd=parent)
+            move_entry(old_parent, old_name, parent, name)

@@ -20,6 +20,8 @@ from fidsync.recovery.destination.directories import (
     closing_descriptor,
     get_staged_name,
     make_writable,
+    move_entry,
+    remove_entry,
 )
 from fidsync.recovery.destination.files import FileWriter, open_file, write_files, write_range
 from fidsync.recovery.destination.index import (
@@ -115,10 +117,10 @@ def _detach_entry(
         # A deleted directory is staged too: other workers may still be emptying it.
         if is_directory or disposal == Disposal.STAGE:
             staged_name = secrets.token_hex(16) if fid == UNKNOWN_FID else get_staged_name(fid)
-            os.rename(name, staged_name, src_dir_fd=parent, dst_dir_fd=staging)
+            move_entry(parent, name, staging, staged_name)
         if not is_directory:  # A rename onto a link to the same inode does nothing.
             with suppress(FileNotFoundError):
-                os.unlink(name, dir_fd=parent)
+                remove_entry(parent, name)
         is_linked = status.st_nlink > 1 or disposal == Disposal.STAGE
         return compute_signature(status), summarize_status(
             os.fstat(handle) if is_linked else status

@@ -4,11 +4,13 @@ import itertools
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import polars as pl
 
+from fidsync.errors import CorruptDataError
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     BaseDirectories,
@@ -25,7 +27,12 @@ from fidsync.recovery.destination.index import (
 )
 from fidsync.recovery.destination.staging import open_private_staging
 from fidsync.recovery.handle import ViewHandle, open_cached_view
+from fidsync.recovery.tree import read_inode
+from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.source.lustre.properties import (
+    Properties,
+)
 
 # The data of one task. A larger file is written by several tasks.
 TASK_BYTES = 64 << 20
@@ -145,6 +152,7 @@ def open_destination(
         staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
         stack.callback(os.close, staging)
         directories = directories_class(index, tree.root_fid, root, staging)
+        directories.read_properties = partial(_read_properties, update.view)
         stack.callback(directories.close)
         try:
             yield index, directories
@@ -153,6 +161,13 @@ def open_destination(
                 directories.get_last_path()
             )
             raise DestinationError(f"cannot update directory {path}: {error}") from error
+
+
+def _read_properties(view: ViewHandle, fid: int) -> Properties | None:
+    try:
+        return read_inode(open_cached_view(view), fid).decode_properties()
+    except (PointMissingError, CorruptDataError):  # The update is abandoned, or the inode is lost.
+        return None
 
 
 def _list_range_offsets(update: UpdateContext, fid: int, size: int, is_new: bool) -> Iterator[int]:

@@ -19,6 +19,9 @@ from fidsync.recovery.destination.index import (
     DestinationError,
     Problem,
 )
+from fidsync.recovery.destination.properties import (
+    clear_flags,
+)
 from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.staging import get_staging_name, open_private_staging
 from fidsync.recovery.syscalls import sync_file_system
@@ -77,6 +80,7 @@ class Destination:
         return os.path.lexists(self.staging_path)
 
     def create_staging(self) -> None:
+        clear_flags(self.descriptor)
         make_writable(self.descriptor)
         self.staging_path.mkdir(0o700, exist_ok=True)
 

@@ -9,9 +9,11 @@ from typing import NamedTuple
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.destination.index import DestinationIndex, compute_signature
+from fidsync.recovery.destination.properties import (
+    get_short_path,
+)
 from fidsync.recovery.failback.local import (
     Listing,
-    get_short_path,
     is_settled,
     open_directory,
     open_short_path,

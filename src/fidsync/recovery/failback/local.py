@@ -10,7 +10,18 @@ from functools import partial
 
 from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.directories import DIRECTORY_FLAGS
+from fidsync.recovery.destination.properties import (
+    count_targets,
+    get_short_path,
+    open_inode,
+)
 from fidsync.recovery.tree import Inode
+from fidsync.source.lustre.properties import (
+    PROPERTIES_XATTR,
+    encode_properties,
+    is_portable_xattr,
+    read_properties,
+)
 
 ABSENCE_ERRORS = (FileNotFoundError, NotADirectoryError)
 
@@ -32,11 +43,6 @@ def open_directory(root: int, path: bytes) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
-
-
-def get_short_path(directory: int, name: bytes) -> bytes:
-    """Return a path for the calls that take no directory descriptor."""
-    return b"/proc/self/fd/%d/%s" % (directory, name or b".")
 
 
 @contextmanager
@@ -66,6 +72,15 @@ def is_settled(status: os.stat_result, read_time_ns: int) -> bool:
 
 def read_local_inode(path: bytes, status: os.stat_result) -> Inode:
     xattrs = read_xattrs(path)
+    with open_inode(os.path.dirname(path) + b"/.") as parent:
+        is_on_lustre = count_targets(parent)
+    if is_on_lustre:
+        xattrs = {name: xattrs[name] for name in xattrs if is_portable_xattr(os.fsdecode(name))}
+        if (is_directory := stat.S_ISDIR(status.st_mode)) or stat.S_ISREG(status.st_mode):
+            with open_inode(path) as descriptor:
+                xattrs[PROPERTIES_XATTR] = encode_properties(
+                    read_properties(descriptor, is_directory)
+                )
     return Inode(
         fid=status.st_ino,
         mode=status.st_mode,

@@ -1,15 +1,14 @@
 """Executes the operations of a failback through a client mount of the source."""
 
 import errno
-import fcntl
 import os
 import stat
-import struct
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
+from typing import TypeVar
 
 from pyroaring import BitMap64
 
@@ -17,6 +16,13 @@ from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.index import Problem
+from fidsync.recovery.destination.properties import (
+    call_despite_flags,
+    clear_flags,
+    create_directory,
+    create_file,
+    open_inode,
+)
 from fidsync.recovery.failback.local import open_short_path
 from fidsync.recovery.syscalls import sync_file_system
 from fidsync.recovery.tree import Inode
@@ -27,9 +33,8 @@ from fidsync.source.operations import Attributes, Blocks, FileState, Operation, 
 from fidsync.text import escape_text
 
 _THREAD_COUNT = 32  # Each system call waits for a server.
-_FS_IOC_GETFLAGS = 0x80086601
-_FS_IOC_SETFLAGS = 0x40086602
-_FS_PROJINHERIT_FL = 0x20000000
+
+T = TypeVar("T")
 
 _flags_lock = threading.Lock()
 
@@ -81,7 +86,7 @@ class _SystemCalls:
         match operation:
             case operations.Link(parent_fid, name, fid):
                 with self._open_inode(fid) as path, self._open_entry(parent_fid, name) as new_path:
-                    _add_entry(partial(os.link, follow_symlinks=False), path, new_path)
+                    _call_despite_flags(partial(os.link, follow_symlinks=False), path, new_path)
             case operations.Rename(parent_fid, name, fid, new_parent_fid, new_name):
                 with (
                     self._open_entry(parent_fid, name) as path,
@@ -90,46 +95,46 @@ class _SystemCalls:
                     _check_inode(path, fid)
                     if os.path.lexists(new_path):
                         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), new_name)
-                    _add_entry(os.rename, path, new_path)
+                    _call_despite_flags(os.rename, path, new_path)
             case operations.Remove(parent_fid, name, fid, expected_state):
                 with self._open_entry(parent_fid, name) as path:
                     status = _check_inode(path, fid, expected_state)
-                    (os.rmdir if stat.S_ISDIR(status.st_mode) else os.unlink)(path)
+                    _call_despite_flags(
+                        os.rmdir if stat.S_ISDIR(status.st_mode) else os.unlink, path
+                    )
             case operations.BeginUpdate(fid, expected_state):
-                with self._open_inode(fid, expected_state) as path, _open_file(path) as descriptor:
+                with self._open_inode(fid, expected_state) as path, open_inode(path) as descriptor:
+                    clear_flags(descriptor)
                     os.fchmod(descriptor, 0)
             case operations.Write(fid, blocks):
                 with self._open_inode(fid) as path, _open_file(path) as descriptor:
                     _write_blocks(descriptor, blocks)
             case operations.SetAttributes(fid, attributes):
-                with self._open_inode(fid) as path:
-                    self._set_attributes(path, attributes, self._paths[fid])
+                with (
+                    self._open_inode(fid) as path,
+                    self._report_refusals(self._paths[fid]) as writer,
+                ):
+                    _set_attributes(path, _convert_attributes(attributes), writer)
 
     def _create_inode(self, operation: operations.Create) -> int:
-        attributes, file_type = operation.attributes, stat.S_IFMT(operation.attributes.mode)
-        with self._open_entry(operation.parent_fid, operation.name) as path:
-            if file_type == stat.S_IFDIR:
-                os.mkdir(path, 0)
-            elif file_type == stat.S_IFLNK:
-                os.symlink(attributes.symlink_target or b"", path)
-            elif file_type == stat.S_IFREG:
-                with _open_file(path, os.O_CREAT | os.O_EXCL) as descriptor:
-                    _write_blocks(descriptor, operation.blocks or [])
-            else:
-                os.mknod(path, file_type, attributes.device)
+        inode = _convert_attributes(operation.attributes)
+        source_path = os.path.join(b"/", self._get_path(operation.parent_fid), operation.name)
+        with (
+            self._open_entry(operation.parent_fid, operation.name) as path,
+            self._report_refusals(source_path) as writer,
+        ):
+            _call_despite_flags(partial(_create_entry, inode, writer), path)
+            if operation.blocks:
+                with _open_file(path) as descriptor:
+                    _write_blocks(descriptor, operation.blocks)
             if operation.blocks is not None:
-                source_path = os.path.join(self._paths[operation.parent_fid], operation.name)
-                self._set_attributes(path, attributes, source_path)
+                _set_attributes(path, inode, writer)
             return convert_inode_number(os.lstat(path).st_ino)
 
-    def _set_attributes(self, path: bytes, attributes: Attributes, source_path: bytes) -> None:
-        if stat.S_ISREG(attributes.mode) and os.lstat(path).st_size != attributes.size:
-            with _open_file(path) as descriptor:
-                os.ftruncate(descriptor, attributes.size)
-        os.utime(path, ns=(attributes.atime_ns, attributes.mtime_ns), follow_symlinks=False)
+    @contextmanager
+    def _report_refusals(self, source_path: bytes) -> Iterator[AttributeWriter]:
         problems: list[Problem] = []
-        writer = AttributeWriter(problems, removes_xattrs=True)
-        writer.write_attributes(path, _convert_attributes(attributes))
+        yield AttributeWriter(problems, removes_xattrs=True)
         self.warnings += [f"{escape_text(source_path)}: {problem.reason}" for problem in problems]
 
     @contextmanager
@@ -149,6 +154,29 @@ class _SystemCalls:
         return self._paths[fid].lstrip(b"/")
 
 
+def _create_entry(inode: Inode, writer: AttributeWriter, path: bytes) -> None:
+    parent_path, name = os.path.split(path)
+    with open_inode(parent_path + b"/.") as parent:
+        if stat.S_ISDIR(inode.mode):
+            create_directory(parent, name, 0, inode.decode_properties())
+        elif stat.S_ISREG(inode.mode):
+            report_refusal = partial(writer.add_refusal, inode)
+            os.close(create_file(parent, name, 0, inode.decode_properties(), report_refusal))
+        elif stat.S_ISLNK(inode.mode):
+            os.symlink(inode.symlink_target or b"", path)
+        else:
+            os.mknod(path, stat.S_IFMT(inode.mode), inode.device)
+
+
+def _set_attributes(path: bytes, inode: Inode, writer: AttributeWriter) -> None:
+    if stat.S_ISREG(inode.mode) and os.lstat(path).st_size != inode.size:
+        with _open_file(path) as descriptor:
+            os.ftruncate(descriptor, inode.size)
+    set_times = partial(os.utime, path, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=False)
+    call_despite_flags(set_times, [path])
+    writer.write_attributes(path, inode)
+
+
 def _check_inode(path: bytes, fid: int, expected_state: FileState | None = None) -> os.stat_result:
     status = os.lstat(path)
     check_unmodified(convert_inode_number(status.st_ino), fid)
@@ -156,26 +184,18 @@ def _check_inode(path: bytes, fid: int, expected_state: FileState | None = None)
     return status
 
 
-def _add_entry(call: Callable[[bytes, bytes], None], path: bytes, new_path: bytes) -> None:
-    """A directory whose project ID is inherited refuses the inodes of other projects."""
-    try:
-        call(path, new_path)
-    except OSError as error:
-        if error.errno != errno.EXDEV:
-            raise
-        with _flags_lock, closing_descriptor(os.open(os.path.dirname(new_path), 0)) as parent:
-            flags = fcntl.ioctl(parent, _FS_IOC_GETFLAGS, bytes(8))
-            cleared_flags = struct.unpack("I4x", flags)[0] & ~_FS_PROJINHERIT_FL
-            fcntl.ioctl(parent, _FS_IOC_SETFLAGS, struct.pack("I4x", cleared_flags))
-            try:
-                call(path, new_path)
-            finally:
-                fcntl.ioctl(parent, _FS_IOC_SETFLAGS, flags)
+def _call_despite_flags(call: Callable[..., T], *paths: bytes) -> T:
+    """Pass `paths` to `call`, and suspend the flags that forbid it, also of their directories."""
+    with suppress(OSError):
+        return call(*paths)
+    targets = [*paths, *(os.path.dirname(path) + b"/." for path in paths)]
+    with _flags_lock:
+        return call_despite_flags(partial(call, *paths), targets, restores_flags=True)
 
 
 @contextmanager
-def _open_file(path: bytes, flags: int = 0) -> Iterator[int]:
-    with closing_descriptor(os.open(path, os.O_WRONLY | os.O_NOFOLLOW | flags, 0)) as descriptor:
+def _open_file(path: bytes) -> Iterator[int]:
+    with closing_descriptor(os.open(path, os.O_WRONLY | os.O_NOFOLLOW)) as descriptor:
         yield descriptor
 
 

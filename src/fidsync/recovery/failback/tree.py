@@ -13,20 +13,29 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import polars as pl
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.content import read_nonzero_data
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.index import compute_signature
+from fidsync.recovery.destination.properties import (
+    get_short_path,
+)
 from fidsync.recovery.failback import local
 from fidsync.recovery.failback.changes import DirectoryChanges, Identity, get_base_identity
 from fidsync.recovery.point import PointTree
 from fidsync.recovery.reader import read_extents
-from fidsync.recovery.tree import Inode, iterate_inodes
+from fidsync.recovery.tree import Inode, iterate_inodes, read_inode
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
+from fidsync.source.lustre.properties import (
+    PROPERTIES_XATTR,
+    encode_properties,
+)
 
 Extents = Iterator[tuple[int, bytes]]  # Ascending offsets and data. Other bytes are zeros.
 
@@ -55,6 +64,7 @@ class BackupTree:
     ) -> None:
         self.base = PointTree(view)
         self.changes = changes
+        self._has_properties = bool(read_inode(view, ROOT_FID).decode_properties())
         self._store = store
         self._root = root
         self.key = f"{view.point_id} {changes.root_key if changes else None}"
@@ -75,8 +85,8 @@ class BackupTree:
         identity = get_base_identity(ROOT_FID)
         if not self.changes:
             return Node(self.base.resolve_path(b"/").get_inode(), identity, None, None)
-        inode = local.read_local_inode(local.get_short_path(self._root, b""), os.fstat(self._root))
-        return Node(inode, identity, None, b"")
+        inode = local.read_local_inode(get_short_path(self._root, b""), os.fstat(self._root))
+        return Node(self._add_base_properties(inode, ROOT_FID), identity, None, b"")
 
     def read_children(self, selections: Iterable[NameSelection]) -> list[Children | None]:
         """The result is None for a directory that a job has just removed or renamed."""
@@ -143,7 +153,7 @@ class BackupTree:
         names = self.changes.list_changed_names(directory.local_path)
         with local.open_directory(self._root, directory.local_path) as descriptor:
             nodes: dict[bytes, Node | None] = dict.fromkeys(
-                os.listdir(local.get_short_path(descriptor, b"")) if names is None else names
+                os.listdir(get_short_path(descriptor, b"")) if names is None else names
             )
             for name in nodes:
                 with suppress(*local.ABSENCE_ERRORS):
@@ -160,8 +170,23 @@ class BackupTree:
             signature = self.get_base_signature(identity.base_fid)
         elif local.is_settled(status, time_ns):
             signature = b"%d" % compute_signature(status)
-        inode = local.read_local_inode(local.get_short_path(descriptor, name), status)
-        return Node(inode, identity, signature, path)
+        inode = local.read_local_inode(get_short_path(descriptor, name), status)
+        return Node(self._add_base_properties(inode, identity.base_fid), identity, signature, path)
+
+    def _add_base_properties(self, inode: Inode, base_fid: int) -> Inode:
+        """The backup site's layouts were mapped to it, and it may support no properties at all."""
+        if not (base_fid and self._has_properties):
+            return inode
+        for base in iterate_inodes(self.base.view.read_inodes(BitMap64([base_fid]))):
+            is_same_type = stat.S_IFMT(base.mode) == stat.S_IFMT(inode.mode)
+            if is_same_type and (properties := base.decode_properties()):
+                if current := inode.decode_properties():
+                    properties = replace(
+                        properties, flags=current.flags, project_id=current.project_id
+                    )
+                xattrs = inode.decode_xattrs() | {PROPERTIES_XATTR: encode_properties(properties)}
+                return inode._replace(xattrs=encode_msgpack(xattrs))
+        return inode
 
     def _read_base_nodes(self, entries: pl.DataFrame) -> Iterator[tuple[int, bytes, Node]]:
         rows = self.base.read_entries(entries)

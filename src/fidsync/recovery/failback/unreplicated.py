@@ -20,6 +20,10 @@ from fidsync.recovery.failback.index import CopyIndex, is_same_time
 from fidsync.recovery.failback.source_state import SourceState, split_fids
 from fidsync.recovery.failback.writer import WriterClient
 from fidsync.recovery.tree import Inode
+from fidsync.source.lustre.properties import (
+    PROPERTIES_XATTR,
+    Properties,
+)
 from fidsync.source.operations import Attributes, Create, Rename, SetAttributes
 
 
@@ -44,10 +48,15 @@ def create_private_attributes(file_type: int, size: int = 0) -> Attributes:
 
 
 def has_attributes(inode: Inode, expected: Inode) -> bool:
+    """Layouts are not compared, because those of an existing file cannot be changed."""
+    old, new = inode.decode_properties() or Properties(), expected.decode_properties()
+    if new and (old.flags, old.project_id) != (new.flags, new.project_id):
+        return False
+    ignored = {PROPERTIES_XATTR: b""}
     return (
         (inode.mode, inode.uid, inode.gid) == (expected.mode, expected.uid, expected.gid)
         and is_same_time(inode.mtime_ns, expected.mtime_ns)
-        and inode.decode_xattrs() == expected.decode_xattrs()
+        and inode.decode_xattrs() | ignored == expected.decode_xattrs() | ignored
     )
 
 

@@ -1,0 +1,93 @@
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.properties import (
+    POOL_MAP_VARIABLE,
+    TargetCounts,
+    map_layout,
+    open_inode,
+)
+from fidsync.source.lustre.properties import (
+    APPEND_FLAG,
+    IMMUTABLE_FLAG,
+    PROPERTIES_XATTR,
+    REPLICATED_FLAGS,
+    Component,
+    Properties,
+    Striping,
+    decode_layout,
+    decode_striping,
+    encode_layout,
+    encode_properties,
+    read_flags,
+)
+from tests.support.trees import assert_trees_equal, read_tree
+
+FIXTURES = Path(__file__).parents[1] / "fixtures/lustre/node"
+NODUMP_FLAG = 0x40
+
+
+@pytest.fixture
+def destination(tmp_path):
+    if subprocess.run(["chattr", "+a", tmp_path], capture_output=True).returncode:
+        pytest.skip("requires root, and a file system with inode flags")
+    subprocess.run(["chattr", "-a", tmp_path], check=True)
+    yield tmp_path / "mirror"
+    subprocess.run(["chattr", "-R", "-ia", tmp_path], check=True)
+
+
+def test_layouts_of_a_real_client_are_decoded_and_encoded():
+    names = "plain", "composite", "data-on-mdt"
+    layouts = [decode_layout((FIXTURES / f"lov-{name}.bin").read_bytes()) for name in names]
+    assert layouts == [
+        (Component(1, 4 << 20),),
+        (Component(1, 1 << 20, end=1 << 20), Component(1, 4 << 20, start=1 << 20)),
+        (Component(0, 65536, pattern=0x100, end=65536), Component(1, 4 << 20, start=65536)),
+    ]
+    assert decode_striping((FIXTURES / "lmv-striped.bin").read_bytes()) == Striping(4, 2)
+    assert [decode_layout(encode_layout(layout)) for layout in layouts] == layouts
+
+
+def test_pools_and_stripe_counts_are_mapped_to_a_smaller_site(monkeypatch, run_command, tmp_path):
+    monkeypatch.setenv(POOL_MAP_VARIABLE, "flash=ssd tape=")
+    layout = (
+        Component(400, pool="flash", end=1 << 20),
+        Component(0xFFFF, pool="tape", start=1 << 20),
+    )
+    mapped = decode_layout(map_layout(Properties(layout=layout), TargetCounts(8, 1)))
+    assert [(item.stripe_count, item.pool) for item in mapped] == [(8, "ssd"), (0xFFFF, "")]
+    with pytest.raises(ConfigurationError, match="two pool names"):
+        run_command("restore", "--map-pool", "flash", tmp_path / "output")
+
+
+def test_a_mirror_sets_flags_and_updates_locked_inodes(model, run_command, destination):
+    def update_mirror(flags):
+        for path in model.describe_tree():
+            value = encode_properties(Properties(flags.get(path.decode(), 0)))
+            model["" if path == b"." else path.decode()].xattrs = {PROPERTIES_XATTR: value}
+        model.publish()
+        assert not run_command("mirror", "--once", "--workers", 1, destination).stderr
+        assert_trees_equal(destination, model.describe_tree(), ["xattrs"])
+        for path, fields in read_tree(destination).items():
+            with open_inode(bytes(destination / path.decode())) as descriptor:
+                assert read_flags(descriptor) & REPLICATED_FLAGS == flags.get(path.decode(), 0)
+            assert not fields["xattrs"]
+
+    for path in ("run", "removed"):
+        model.add_directory(path)
+    for path in ("run/log", "run/input", "removed/file"):
+        model.add_file(path, b"content")
+    model.link("run/input", "link")
+    immutable_paths = [".", "run", "run/input", "link", "removed", "removed/file"]
+    update_mirror(dict.fromkeys(immutable_paths, IMMUTABLE_FLAG) | {"run/log": APPEND_FLAG})
+
+    model["run/log"].write_extent(7, b"appended")
+    for path in ("removed/file", "removed"):
+        model.unlink(path)
+    model.rename("link", "run/link")
+    model.rename("run", "archive")
+    immutable_paths = ["archive", "archive/input", "archive/link"]
+    update_mirror(dict.fromkeys(immutable_paths, IMMUTABLE_FLAG) | {"archive/log": NODUMP_FLAG})
