@@ -25,7 +25,7 @@ from fidsync.memory import retain_freed_buffers
 from fidsync.processes import create_process_pool
 from fidsync.rpc.client import Client
 from fidsync.rpc.server import Server, reduce_thread_switch_interval
-from fidsync.source.lustre import messages
+from fidsync.source.lustre import messages, properties
 from fidsync.source.lustre.agent import llapi, send_stream
 from fidsync.source.lustre.agent.files import MountedFiles
 from fidsync.source.lustre.agent.reader import SnapshotReader
@@ -55,9 +55,10 @@ def install_stand_in():
     os.open = lambda path, flags, *rest, **options: open_file(
         path, flags & ~os.O_DIRECT, *rest, **options
     )
-    os.getxattr = lambda _path, name, **_: layout if name.endswith(".lov") else b""
+    os.getxattr = lambda _path, name, **_: layout if name.endswith(".lov") else b"0"
     for name in ("open", "close", "fstat", "listxattr", "getxattr", "lseek"):
         setattr(os, name, add_delay(getattr(os, name)))
+    properties.read_flags = add_delay(lambda _: 0)
     llapi.get_data_version = add_delay(lambda _: 1)
     llapi.convert_inode_number = convert_inode_number
 

@@ -13,6 +13,7 @@ from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.files import MountedFiles, merge_nearest_extents, stat_descriptor
 from fidsync.source.lustre.agent.reader import SnapshotReader
+from fidsync.source.lustre.properties import Properties
 from tests.changelog.capture import CAPTURE_DIRECTORY
 
 FIDS = BitMap64(parse_fid(f"0x200000404:{object_id}:0") for object_id in (1, 2))
@@ -28,6 +29,9 @@ def reader(tmp_path, monkeypatch):
     fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
     reader.status = SimpleNamespace(**fields)
     monkeypatch.setattr(reader._files, "_stat_inode", lambda _fid: reader.status)
+    monkeypatch.setattr(
+        "fidsync.source.lustre.agent.files.read_properties", lambda *_: Properties()
+    )
     yield reader
     reader.close()
 

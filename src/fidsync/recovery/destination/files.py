@@ -7,6 +7,7 @@ import stat
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 
 import polars as pl
 from pyroaring import BitMap64
@@ -26,12 +27,19 @@ from fidsync.recovery.destination.directories import (
     closing_descriptor,
     get_staged_name,
     make_writable,
+    move_entry,
+    remove_entry,
 )
 from fidsync.recovery.destination.index import (
     DestinationIndex,
     Origin,
     compute_signature,
     summarize_status,
+)
+from fidsync.recovery.destination.properties import (
+    call_despite_flags,
+    create_file,
+    get_short_path,
 )
 from fidsync.recovery.destination.result import TaskResult, describe_rejection
 from fidsync.recovery.destination.tasks import (
@@ -46,8 +54,6 @@ from fidsync.recovery.handle import open_cached_repository, open_cached_tree, op
 from fidsync.recovery.point import IS_AVAILABLE, Omission
 from fidsync.recovery.reader import read_file_rows
 from fidsync.recovery.tree import Inode, Link, iterate_inodes
-
-_CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
 def write_files(task: EntryTask) -> TaskResult:
@@ -146,7 +152,9 @@ def open_file(directories: Directories, link: Link) -> int:
             raise OSError(errno.EINVAL, "Not a regular file", link.name)
         path = f"/proc/self/fd/{handle}"
         make_writable(path)
-        return os.open(path, os.O_RDWR)
+        return call_despite_flags(
+            partial(os.open, path, os.O_RDWR), [get_short_path(parent, link.name)]
+        )
 
 
 class FileWriter:
@@ -155,7 +163,9 @@ class FileWriter:
     def __init__(self, update: UpdateContext, directories: Directories) -> None:
         self.result = TaskResult()
         self.attributes = AttributeWriter(
-            self.result.problems, removes_xattrs=update.inherits_xattrs
+            self.result.problems,
+            removes_xattrs=update.inherits_xattrs,
+            locks_inodes=not update.existing_directory,  # Its files have yet to be moved.
         )
         self._directories = directories
         self._records_signatures = update.records_signatures
@@ -183,6 +193,9 @@ class FileWriter:
                 if not links or is_large:  # Without a signature, all its ranges are written.
                     return
 
+            properties = inode.decode_properties()
+            if properties and (properties.flags or is_reusable) and not is_large:
+                self._write_flags(inode, links[0])
             if self._records_signatures:
                 parent = self._directories.open_directory(links[0].parent_fid)
                 status = os.lstat(links[0].name, dir_fd=parent)
@@ -200,28 +213,30 @@ class FileWriter:
     def remove_links(self, links: list[Link]) -> None:
         for parent_fid, name in links:
             try:
-                os.unlink(name, dir_fd=self._directories.open_writable(parent_fid))
+                remove_entry(self._directories.open_writable(parent_fid), name)
             except OSError as error:
                 describe_rejection(error)
+
+    def _write_flags(self, inode: Inode, link: Link) -> None:
+        """An immutable file can neither gain nor lose a link."""
+        with suppress(FileNotFoundError):
+            os.unlink(get_staged_name(inode.fid), dir_fd=self._directories.staging)
+        parent = self._directories.open_directory(link.parent_fid)
+        self.attributes.write_flags(get_short_path(parent, link.name), inode)
 
     def _patch_file(self, inode: Inode, content: Content, link: Link, is_staged: bool) -> bool:
         """Return False if the file must be replaced, as a running program must."""
         try:
             if is_staged:
-                parent, staging = (
-                    self._directories.open_writable(link.parent_fid),
-                    self._directories.staging,
-                )
-                os.rename(
-                    get_staged_name(inode.fid), link.name, src_dir_fd=staging, dst_dir_fd=parent
-                )
+                parent = self._directories.open_writable(link.parent_fid)
+                move_entry(self._directories.staging, get_staged_name(inode.fid), parent, link.name)
             with closing_descriptor(open_file(self._directories, link)) as descriptor:
                 restrict_access(descriptor, inode)
                 os.ftruncate(descriptor, inode.size)
                 if inode.size <= TASK_BYTES:
                     discard_stale_data(descriptor, 0, inode.size, content)
                     write_content(descriptor, inode.size, content)
-                    self.attributes.write_attributes(descriptor, inode)
+                    self.attributes.write_attributes(descriptor, inode, sets_flags=False)
         except OSError as error:
             if error.errno != errno.ETXTBSY:
                 describe_rejection(error)
@@ -236,7 +251,7 @@ class FileWriter:
                 try:
                     is_created = self._create_first_link(parent, link.name, inode, content)
                 except FileExistsError:  # An older version, or the output of an interrupted task.
-                    os.unlink(link.name, dir_fd=parent)
+                    remove_entry(parent, link.name)
                     is_created = self._create_first_link(parent, link.name, inode, content)
             except OSError as error:
                 self.discard_links([link], describe_rejection(error))
@@ -249,7 +264,8 @@ class FileWriter:
 
     def _create_first_link(self, parent: int, name: bytes, inode: Inode, content: Content) -> bool:
         if stat.S_ISREG(inode.mode):
-            descriptor = os.open(name, _CREATE_FLAGS, 0o600, dir_fd=parent)
+            report_refusal = partial(self.attributes.add_refusal, inode)
+            descriptor = create_file(parent, name, 0o600, inode.decode_properties(), report_refusal)
             try:
                 if (
                     not inode.is_excluded
@@ -257,7 +273,7 @@ class FileWriter:
                 ):
                     os.ftruncate(descriptor, inode.size)
                 if inode.size <= TASK_BYTES:
-                    self.attributes.write_attributes(descriptor, inode)
+                    self.attributes.write_attributes(descriptor, inode, sets_flags=False)
             finally:
                 os.close(descriptor)
             return True
@@ -270,7 +286,7 @@ class FileWriter:
                 self.attributes.add_refusal(inode, "create a special file", error)
                 return False
         # Opening a special file has side effects, and the xattr calls take no directory descriptor.
-        self.attributes.write_attributes(b"/proc/self/fd/%d/%s" % (parent, name), inode)
+        self.attributes.write_attributes(get_short_path(parent, name), inode)
         return True
 
     def _add_links(self, existing: Link, links: list[Link]) -> None:
@@ -279,9 +295,11 @@ class FileWriter:
             try:
                 parent = self._directories.open_writable(link.parent_fid)
                 with suppress(FileNotFoundError):
-                    os.unlink(link.name, dir_fd=parent)
-                names = existing.name, link.name
-                os.link(*names, src_dir_fd=source, dst_dir_fd=parent, follow_symlinks=False)
+                    remove_entry(parent, link.name)
+                paths = get_short_path(source, existing.name), get_short_path(parent, link.name)
+                call_despite_flags(
+                    partial(os.link, *paths, follow_symlinks=False), [paths[0], parent]
+                )
             except OSError as error:
                 self.result.add_lost_links([link], describe_rejection(error))
             finally:

@@ -20,6 +20,12 @@ from fidsync.source.interface import SkipReason
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.layouts import Layout, hash_identity
 from fidsync.source.lustre.messages import ByteRange, Entry, Inode
+from fidsync.source.lustre.properties import (
+    PROPERTIES_XATTR,
+    encode_properties,
+    is_portable_xattr,
+    read_properties,
+)
 
 MAX_READ_BYTES = 4 << 20
 
@@ -29,12 +35,6 @@ _MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the
 _MIN_TRACKED_BYTES = 128 << 10  # A smaller file has one ZFS record.
 _MAX_TIME_NS = 2**63 - 1  # The year 2262. Lustre stores 64 bits of seconds.
 _MAX_FILE_EXTENT_COUNT = 1_000_000  # At most 28 MB in a reply.
-
-# These describe where Lustre stores the inode, and are meaningless on another file system.
-_INTERNAL_XATTRS = {
-    f"trusted.{name}"
-    for name in ("dataver", "dmv", "hsm", "lfsck_ns", "link", "lma", "lmv", "lov", "som", "version")
-}
 
 
 class _Buffers(threading.local):
@@ -103,11 +103,10 @@ class MountedFiles:
             if (status := self._stat_inode(fid)) is None:
                 return None
             path = os.fsencode(self._get_path(fid))
-            xattrs = sorted(
-                (os.fsencode(name), os.getxattr(path, name, follow_symlinks=False))
-                for name in os.listxattr(path, follow_symlinks=False)
-                if name not in _INTERNAL_XATTRS and not name.startswith("lustre.")
-            )
+            xattrs = {
+                os.fsencode(name): os.getxattr(path, name, follow_symlinks=False)
+                for name in filter(is_portable_xattr, os.listxattr(path, follow_symlinks=False))
+            }
             inode = Inode(
                 fid,
                 status.st_mode,
@@ -121,36 +120,38 @@ class MountedFiles:
                 _clamp_time(status.st_ctime_ns),
                 0,
                 os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
-                msgspec.msgpack.encode(dict(xattrs)) if xattrs else None,
+                None,
             )
-            return self._describe_data(inode) if stat.S_ISREG(inode.mode) else inode
+            if stat.S_ISREG(inode.mode):
+                inode = self._describe_file(inode, xattrs)
+            elif stat.S_ISDIR(inode.mode):
+                with self._open_file(fid, os.O_DIRECTORY) as descriptor:
+                    _add_properties(xattrs, descriptor, inode)
+            encoded_xattrs = msgspec.msgpack.encode(dict(sorted(xattrs.items())))
+            return inode._replace(xattrs=encoded_xattrs if xattrs else None)
 
-    def _describe_data(self, inode: Inode) -> Inode:
+    def _describe_file(self, inode: Inode, xattrs: dict[bytes, bytes]) -> Inode:
         """Lustre's version sums per-OST counters, so it is comparable only within one layout."""
         value = self._read_xattr(inode.fid, "lustre.lov")
         layout, reason = Layout(value), None
+        try:
+            with self._open_file(inode.fid) as descriptor:  # It restores no released file.
+                _add_properties(xattrs, descriptor, inode)
+                version = 0 if layout.is_released else _read_version(descriptor, layout)
+        except OSError as error:
+            # Reading the data reports the error, unless the file is excluded.
+            if error.errno != errno.ENOKEY and not layout.is_released:
+                return inode._replace(data_version=secrets.randbits(63))
+            version, reason = 0, SkipReason.ENCRYPTED
         if layout.is_released:
             version = llapi.parse_archived_version(self._read_xattr(inode.fid, "trusted.hsm"))
             reason = SkipReason.RELEASED
-        else:
-            try:
-                version = self._read_version(inode.fid, layout)
-            except OSError as error:
-                if error.errno != errno.ENOKEY:  # Reading the data reports it, unless excluded.
-                    return inode._replace(data_version=secrets.randbits(63))
-                version, reason = 0, SkipReason.ENCRYPTED
         return inode._replace(
             data_version=hash_identity(b"%d %d %b" % (version, inode.size, value)),
             archive_version=version,
             layout_id=layout.compute_id() if inode.size > _MIN_TRACKED_BYTES else None,
             skip_reason=reason if inode.size else None,
         )
-
-    def _read_version(self, fid: int, layout: Layout) -> int:
-        with self._open_file(fid) as descriptor:
-            if len(layout.valid_mirrors) > 1:  # Each has its own version, and Lustre picks any.
-                llapi.select_mirror(descriptor, layout.valid_mirrors[0][0].mirror_id)
-            return llapi.get_data_version(descriptor)
 
     def read_layout(self, fid: int) -> bytes:
         with _report_unreadable(fid):
@@ -221,13 +222,24 @@ class MountedFiles:
         return bytes(buffer[start : min(end, start + length)]).ljust(length, b"\0")
 
     @contextmanager
-    def _open_file(self, fid: int) -> Iterator[int]:
+    def _open_file(self, fid: int, flags: int = os.O_DIRECT) -> Iterator[int]:
         # With the page cache, readahead would fetch megabytes of unchanged data.
-        descriptor = os.open(self._get_path(fid), os.O_RDONLY | os.O_NOFOLLOW | os.O_DIRECT)
+        descriptor = os.open(self._get_path(fid), os.O_RDONLY | os.O_NOFOLLOW | flags)
         try:
             yield descriptor
         finally:
             os.close(descriptor)
+
+
+def _add_properties(xattrs: dict[bytes, bytes], descriptor: int, inode: Inode) -> None:
+    properties = read_properties(descriptor, stat.S_ISDIR(inode.mode))
+    xattrs[PROPERTIES_XATTR] = encode_properties(properties)
+
+
+def _read_version(descriptor: int, layout: Layout) -> int:
+    if len(layout.valid_mirrors) > 1:  # Each has its own version, and Lustre picks any.
+        llapi.select_mirror(descriptor, layout.valid_mirrors[0][0].mirror_id)
+    return llapi.get_data_version(descriptor)
 
 
 def _clamp_time(time_ns: int) -> int:
