@@ -16,6 +16,7 @@ from multiprocessing.sharedctypes import RawValue
 WORKER_DELAY_SECONDS = 3.0
 
 _COPY_INTERVAL_SECONDS = 0.25
+_MAX_REQUESTED_RESTART_COUNT = 5
 _LIBC = ctypes.CDLL("librt.so.1", use_errno=True)
 _PR_SET_PDEATHSIG = 1
 
@@ -62,6 +63,13 @@ _watchdog: Watchdog | None = None
 def get_watchdog() -> Watchdog | None:
     """Return None unless `start_supervisor` started this process."""
     return _watchdog
+
+
+def request_restart() -> None:
+    """End this process as its deadline would. Return if that has not helped several times."""
+    if _watchdog and _watchdog.restart_count < _MAX_REQUESTED_RESTART_COUNT:
+        _watchdog.set_deadline(read_clock())
+        signal.pause()
 
 
 def read_clock() -> float:

@@ -4,7 +4,7 @@ import dataclasses
 import random
 import time
 from collections.abc import Callable, Collection
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import BrokenExecutor, Future, ThreadPoolExecutor
 from typing import Generic, TypeVar
 
 import msgspec
@@ -27,6 +27,7 @@ from fidsync.repository.store.base import compute_checksum
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.rpc.protocol import PROTOCOL_NAME
 from fidsync.source.errors import SnapshotMissingError
+from fidsync.watchdog import request_restart
 
 OutcomeT = TypeVar("OutcomeT")
 
@@ -65,8 +66,13 @@ class SharedCommand(Generic[OutcomeT]):
         """Return the result of `lead`, on whichever host it ran, once no host has a task."""
         membership = Membership(self.mailbox, self.digest)
         pool = WorkerPool(worker_count, membership.initialize_worker)
-        with membership.hold_lease(), pool:
-            outcome = _Host(self, membership, pool).wait_for_outcome()
+        try:
+            with membership.hold_lease(), pool:
+                outcome = _Host(self, membership, pool).wait_for_outcome()
+        except FidsyncError as error:
+            if isinstance(error.__cause__, BrokenExecutor):  # A worker alone can miss its deadline.
+                request_restart()
+            raise
         # The caller may remove the mailbox, which the others are still reading.
         while any(list(map(membership.read_member, outcome.member_ids))):
             time.sleep(_RETRY_INTERVAL_SECONDS)
