@@ -1,5 +1,6 @@
 """Like `command`, with tasks, leases and checkpoints so small that a small tree has many."""
 
+import fcntl
 import itertools
 import os
 import random
@@ -42,6 +43,7 @@ def plant_bug(name):
     """The scenario must fail with each of these."""
     if name == "no_fencing":
         watchdog._set_timer = lambda _deadline: None
+        fcntl.flock = lambda *_: None  # As on separate hosts, with Lustre's `localflock`.
     elif name == "lost_tasks":
 
         @wrap_function(leader.SharedPool, "_update_followers")
