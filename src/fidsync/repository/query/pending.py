@@ -110,15 +110,6 @@ class PendingTree:
         return self.fids | to_bitmap(self._links["parent_fid"])
 
 
-def read_pending_fids(view: View) -> BitMap64:
-    return PendingTree(view).fids
-
-
-def is_path_exact(view: View, path: bytes) -> bool:
-    """For several paths of one point, `PendingTree.is_exact` is cheaper."""
-    return PendingTree(view).is_exact(path)
-
-
 def find_exact_point(
     repository: Repository,
     manifest: Manifest,
