@@ -55,9 +55,15 @@ class BlockIndex:
     @classmethod
     def decode(cls, data: bytes) -> "BlockIndex":
         seed, key_count, key_width = np.frombuffer(data, _INDEX_HEADER, 1).item()
+        expected_size = _INDEX_HEADER.itemsize + key_count * (4 + key_width)
+        if key_count < 2 or len(data) != expected_size:
+            raise ValueError(f"its block index does not have {key_count} keys of {key_width} bytes")
         offsets = np.frombuffer(data, "<u4", key_count, _INDEX_HEADER.itemsize)
         keys_offset = _INDEX_HEADER.itemsize + offsets.nbytes
-        return cls(seed, offsets, np.frombuffer(data, f"S{key_width}", key_count, keys_offset))
+        keys = np.frombuffer(data, f"S{key_width}", key_count, keys_offset)
+        if (keys[1:] < keys[:-1]).any():
+            raise ValueError("its block index is not sorted")
+        return cls(seed, offsets, keys)
 
 
 class BlockWriter:
@@ -115,6 +121,8 @@ def decode_blocks(table: Table, blocks: Sequence[bytes], fids: NDArray[np.uint64
     """Return the rows of at least one intact block whose first column is in the sorted `fids`."""
     frames = [block[_CRC_BYTES:] for block in blocks]
     sizes = np.array([zstandard.frame_content_size(frame) for frame in frames])
+    if sizes.min() <= 0:  # `multi_decompress_to_buffer` frees a buffer of 0 bytes twice.
+        raise ValueError("a lookup block declares no content")
     if sizes.max() > _MAX_BLOCK_BYTES:
         raise ValueError(f"a lookup block exceeds {_MAX_BLOCK_BYTES} bytes")
     decompressor = cast(Any, zstandard.ZstdDecompressor())

@@ -58,7 +58,10 @@ class BlockReader:
         for run, span in spans:
             if ranges.probes is None or (key_filter := self.filters.get(run)) is None:
                 searches.append((run, ranges[span]))
-            elif (matches := match_filter(key_filter, ranges.probes[span])).any():
+                continue
+            with translate_decoding_errors(run.object_key):
+                matches = match_filter(key_filter, ranges.probes[span])
+            if matches.any():
                 searches.append((run, ranges[span][matches]))
         runs = [run for run, _ in searches]
         indexes = self._load_indexes(runs)
