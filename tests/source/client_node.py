@@ -5,8 +5,10 @@ As a program, this module executes the pickled calls on its standard input.
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import pickle
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -29,6 +31,11 @@ def start_fidsync(*arguments):
     process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
     assert process.stdout.readline(), f"{arguments} exited with {process.wait()}"
     return process.pid
+
+
+def start_command(*arguments):
+    streams = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.DEVNULL)
+    return subprocess.Popen(arguments, **streams).pid
 
 
 def list_agent_pids():
@@ -72,6 +79,20 @@ def punch_hole(path, offset, length):
             file.fileno(), keep_size_and_punch_hole, *bounds
         ):
             raise OSError(ctypes.get_errno(), "fallocate failed", path)
+
+
+def encrypt_directory(path):
+    """Give the empty directory an fscrypt policy, with a key that only this mount has."""
+    add_encryption_key, set_encryption_policy = 0xC0506617, 0x800C6613
+    descriptor = os.open(path, os.O_DIRECTORY)
+    try:
+        key = struct.pack("=I36xI36x64s", 2, 64, os.urandom(64))
+        identifier = fcntl.ioctl(descriptor, add_encryption_key, key)[8:24]
+        fcntl.ioctl(
+            descriptor, set_encryption_policy, struct.pack("4B4x16s", 2, 1, 4, 3, identifier)
+        )
+    finally:
+        os.close(descriptor)
 
 
 def create_deep_symlink(path):

@@ -17,6 +17,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.agent.node import list_mounts
 from tests.source import client_node
+from tests.source.deployment import start_deployment
 from tests.support.waiting import wait_until
 
 
@@ -165,6 +166,13 @@ def lustre_site():
         client = LustreClient(process, os.environ["FIDSYNC_LUSTRE_MOUNT"])
         with closing(Site(config, client)) as site:
             yield site
+
+
+@pytest.fixture(scope="module")
+def deployment(lustre_site, tmp_path_factory):
+    with start_deployment(lustre_site, tmp_path_factory.mktemp("deployment")) as deployment:
+        yield deployment
+        assert not deployment.list_log_events("full comparison required")
 
 
 @pytest.fixture(scope="module", params=["simulator", "lustre"])

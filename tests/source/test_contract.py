@@ -16,6 +16,7 @@ from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import compute_weights, merge_weights
 from fidsync.source.errors import BarrierError, ConsumerMissingError, SnapshotMissingError
+from fidsync.source.lustre.properties import PROPERTIES_XATTR
 from tests.support.waiting import wait_until
 
 MEBIBYTE = 1 << 20
@@ -183,6 +184,7 @@ def test_snapshot_has_the_attributes_at_the_cut(tree):
     assert [file[field] for field in fields] == [stat.S_IFREG | 0o4750, 12, 34, 2, 7, 10**18, None]
     xattrs = msgspec.msgpack.decode(file["xattrs"])
     xattrs.pop(b"user.job", None)  # Lustre records the job that created a file.
+    xattrs.pop(PROPERTIES_XATTR, None)
     assert list(xattrs.items()) == [(b"user.a", b""), (b"user.b", b"\0\xff")]
     assert read_inode(tree.before, tree.fids["symlink"])["symlink_target"] == b"../target\xff"
     assert read_inode(tree.before, tree.fids["device"])["device"] == os.makedev(1, 3)

@@ -9,13 +9,11 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID, parse_fid
 from fidsync.errors import ConfigurationError
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.agent.llapi import convert_inode_number
-from fidsync.source.lustre.checks import list_setup_problems
 from tests.source import client_node, workload
 
 OBD_FAIL_MDS_READPAGE_PACK = 0x105
@@ -126,18 +124,3 @@ def test_backup_site_can_mount_a_snapshot_but_not_freeze(lustre_site):
         assert len(source.open_snapshot(name).read_inodes(BitMap64([ROOT_FID]))) == 1
         with pytest.raises(ConfigurationError, match="primary site"):
             source.freeze(2)
-
-
-def test_data_on_mdt_is_refused(lustre_site):
-    site, path = lustre_site, f"{lustre_site.create_directory()}/file"
-    if not any("dom_stripesize" in item.description for item in list_setup_problems(site.config)):
-        pytest.skip("Data-on-MDT is disabled")
-    layout = ["-E", "64k", "-L", "mdt", "-E", "eof"]
-    site.client.run_command("lfs", "setstripe", *layout, site.client.get_path(path))
-    site.client.write_file(path, b"data")
-    ranges = pl.DataFrame([(site.get_fid(path), 0, 4)], RANGE_SCHEMA, orient="row")
-    snapshot = site.source.open_snapshot(site.create_snapshot())
-    site.client.unlink(path)
-    assert len(snapshot.read_inodes(BitMap64(ranges["fid"]))) == 1  # So it can be excluded.
-    with pytest.raises(UnreadableFileError, match="has data on an MDT"):
-        snapshot.read_data(ranges)

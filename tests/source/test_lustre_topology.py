@@ -9,17 +9,10 @@ from msgspec.structs import replace
 from fidsync.cluster.process import stop_nodes
 from fidsync.config import read_settings
 from fidsync.source.factory import open_source
-from tests.source.deployment import TIMEOUT_SECONDS, start_deployment
+from tests.source.deployment import TIMEOUT_SECONDS
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(1800)
-
-
-@pytest.fixture(scope="module")
-def deployment(lustre_site, tmp_path_factory):
-    with start_deployment(lustre_site, tmp_path_factory.mktemp("deployment")) as deployment:
-        yield deployment
-        assert not deployment.list_log_events("full comparison required")
 
 
 def add_target(site, kind, index):
