@@ -22,7 +22,7 @@ from fidsync.sim.load.workload import WorkloadSettings
 
 SLOWDOWN_FACTOR = 10
 TIME_SLICE_SECONDS = 0.002
-RECOVERY_SECONDS = 4
+RECOVERY_SECONDS = 2
 
 
 class Fault(enum.StrEnum):

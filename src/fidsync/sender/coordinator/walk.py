@@ -21,8 +21,8 @@ _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
 # Per sender, between two checks of the time. A comparison has a fraction of a second in all.
 _INODES_PER_ROUND = 50_000
 _BACKGROUND_INODES_PER_ROUND = 10_000
-# Whatever the time, a walk continues up to one of these. A round descends one level, and a steady
-# flow of small subtrees out of an excluded path would otherwise prevent every complete point.
+# Whatever the time, a walk with pending inodes continues up to one of these. A round descends one
+# level, so a steady flow of subtrees out of an excluded path could prevent every complete point.
 _MIN_INODE_COUNT = 5000
 _MIN_ROUND_COUNT = 64
 
@@ -107,10 +107,14 @@ def advance_walk(
         0,
         walk.visited_bytes,
     )
+    # Otherwise a small budget would allow only one directory in each of dozens of rounds.
+    initial_size = min(_INITIAL_DIRECTORY_SIZE_ESTIMATE, inode_budget)
     for round_count in itertools.count(1):
         round_size = _INODES_PER_ROUND if walk.missing_fids else _BACKGROUND_INODES_PER_ROUND
         round_size = min(round_size * steps.plan.task_slot_count, inode_budget)
-        directories = _choose_directories(walk, metadata, round_size - len(walk.pending_fids))
+        directories = _choose_directories(
+            walk, metadata, round_size - len(walk.pending_fids), initial_size
+        )
         compared_fids = take_first_fids(walk.pending_fids, round_size)
         if not directories and not compared_fids:
             break
@@ -129,13 +133,16 @@ def advance_walk(
         is_delaying_job = found_bytes >= settings.walk_bytes_per_window and not budget.has_job
         visited_count = settings.walk_inodes_per_window - inode_budget
         has_minimum_share = visited_count >= _MIN_INODE_COUNT or round_count >= _MIN_ROUND_COUNT
+        may_stop = has_minimum_share or not walk.missing_fids
         is_late = elapsed_seconds > budget.get_walk_seconds(not walk.missing_fids)
-        if inode_budget <= 0 or is_delaying_job or (is_late and has_minimum_share):
+        if inode_budget <= 0 or is_delaying_job or (is_late and may_stop):
             break
     return replace(walk, visited_bytes=initial_bytes + found_bytes), metadata
 
 
-def _choose_directories(walk: Walk, metadata: Metadata, child_count: int) -> BitMap64:
+def _choose_directories(
+    walk: Walk, metadata: Metadata, child_count: int, initial_size: int
+) -> BitMap64:
     """Return directories with about `child_count` children: priority first, then depth first."""
     candidates = walk.pending_directories - metadata.listed_directories
     # The children of one round inherit the same sets, so its directories must agree on those.
@@ -144,7 +151,7 @@ def _choose_directories(walk: Walk, metadata: Metadata, child_count: int) -> Bit
     if child_count <= 0:
         return BitMap64()
     known_count = walk.visited_inode_count + len(walk.pending_fids)
-    mean_size = (known_count + _INITIAL_DIRECTORY_SIZE_ESTIMATE) / (walk.listed_directory_count + 1)
+    mean_size = (known_count + initial_size) / (walk.listed_directory_count + 1)
     count, parts = int(child_count / max(mean_size, 1)) or 1, []
     for level in reversed(walk.directory_stack):
         parts.append(take_first_fids(level & candidates, count))
