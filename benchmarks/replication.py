@@ -2,10 +2,8 @@
 
 import contextlib
 import enum
-import itertools
 import json
 import os
-import signal
 import sys
 import time
 from collections import Counter
@@ -46,7 +44,6 @@ class Scenario(enum.StrEnum):
     FOLDED = "folded"
     LARGE_FILES = "large-files"
     SAMPLE_FILES = "sample-files"
-    FAULTS = "faults"
     RESTART = "restart"
     TIMELINE = "timeline"
 
@@ -200,26 +197,6 @@ class Benchmark:
                 f"{min(data_bytes, link_bytes) / seconds / link_rate:.1%} of the link"
             )
 
-    def measure_faults(self):
-        """Each node stays down until a point that was cut after its failure is published."""
-        testbed = self.testbed
-        results = []
-        with self.generate_load(self.rate):
-            for signal_number, role in itertools.product(
-                [signal.SIGKILL, signal.SIGSTOP], ["coordinator", "sender", "receiver"]
-            ):
-                testbed.wait_for_point(time.time())
-                time.sleep(np.random.uniform(0, 2))  # Fail at any phase of a window.
-                node = self.select_node(role)
-                with testbed.sample_point_ages() as ages:
-                    node.send_signal(signal_number)
-                    for _ in range(2):
-                        testbed.wait_for_point(time.time())
-                node.send_signal(signal.SIGCONT)
-                testbed.start_replicator(self.replicator_cores)
-                results.append(f"{signal_number.name} {role} {max(ages):.1f} s")
-            print("faults: max point age after", ", ".join(results))
-
     def measure_restart(self):
         with self.generate_load(self.rate):
             self.testbed.wait_for_point(time.time())
@@ -249,12 +226,6 @@ class Benchmark:
         indexes = sorted({0, *peaks, *(index + 1 for index in peaks), len(ages) - 1})
         timeline = {"events": event_indexes, "ages": [[i, round(ages[i], 1)] for i in indexes]}
         print("timeline:", json.dumps(timeline, separators=(",", ":")))
-
-    def select_node(self, role):
-        coordinator = self.testbed.find_coordinator()
-        if role == "coordinator":
-            return coordinator
-        return next(node for node in self.testbed.select_nodes(role) if node != coordinator)
 
     def set_backlog_cap(self, record_count):
         self.testbed.kill_replicator()
