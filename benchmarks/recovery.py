@@ -14,6 +14,8 @@ from fidsync.sim.load.generator import populate_files
 from fidsync.sim.load.workload import WorkloadSettings
 from tests.support.cli import build_command, start_fidsync
 
+LOAD_SECONDS = 10
+
 
 def measure_command(label, command):
     start_time = time.monotonic()
@@ -65,14 +67,15 @@ def run_benchmark(
         )
 
         def apply_changes(count, seed):
-            testbed.run("sim", "load", "--rate", count // 10, "--duration", 10, "--seed", seed)
+            options = "--rate", count // LOAD_SECONDS, "--duration", LOAD_SECONDS
+            testbed.run("sim", "load", *options, "--seed", seed)
             return testbed.run_json("sync")["point_id"]
 
         populate_files(testbed.config, WorkloadSettings(), files)
         testbed.start_replicator()
         old_id = apply_changes(files // 4, seed=1)
         measure_fidsync(testbed, "first mirror", "mirror", "--once", mirror)
-        apply_changes(1000, seed=2)
+        apply_changes(min(files, 1000), seed=2)
         measure_fidsync(testbed, "verify --against-source", "verify", "--against-source")
         testbed.stop()
         print(f"entries: {testbed.read_newest_point().entry_count:,}")

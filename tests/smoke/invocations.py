@@ -50,7 +50,7 @@ INVOCATIONS = [
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
-        "sync-estimate --files 10 && mass-changes small-files --files 200 --rate 100 --duration 1",
+        "mass-changes small-files --files 200 --rate 100 --duration 1",
     ),
     Invocation("benchmarks/peers/__main__.py", "fidsync rsync --files 200 --changes 100"),
     Invocation(
@@ -58,7 +58,7 @@ INVOCATIONS = [
         "--files 200 --rate 100 --duration 1 --nodes 1",
         "BACKLOG_CHANGE_RATE = 500",
     ),
-    Invocation("benchmarks/recovery.py", "--files 200"),
+    Invocation("benchmarks/recovery.py", "--files 200", "LOAD_SECONDS = 1"),
     Invocation(
         "benchmarks/recovery_extremes.py", "--entries 100 --file-mib 2", "DEPTH = 5; LINK_COUNT = 5"
     ),
@@ -90,6 +90,15 @@ INVOCATIONS = [
     ),
     Invocation("experiments/cut_interval.py", "0.5 --files 200 --rate 100 --duration 2 --nodes 1"),
     Invocation("benchmarks/encoding.py", constants="FILE_COUNT = 1000; PACK_COUNT = 5"),
+    Invocation(
+        "benchmarks/agent.py",
+        "--files 100 --data-bytes 2100000",
+        "CALLER_COUNT = 1; PACK_BYTES = 1 << 20",
+    ),
+    Invocation(  # Its other commands act on a running deployment.
+        "benchmarks/sites.py",
+        "configure {}/sites --source 127.0.0.1 --senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
+    ),
     Invocation("benchmarks/link.py", "--repeats 1"),
     Invocation(
         "benchmarks/lookups.py",
