@@ -185,6 +185,18 @@ def test_rollback_of_an_omitted_server_is_reported(file_system, tmp_path):
     assert Cut(file_system.source, cut).rolled_back_servers == ["oss1"]
 
 
+def test_client_reads_no_stripe_that_a_rollback_has_detached(file_system, tmp_path):
+    home_index = file_system.client.write_file("/file", b"") % len(
+        file_system.config.source.storage_servers
+    )
+    restore_disk = copy_disk(file_system, f"oss{home_index}", tmp_path / "copy")
+    file_system.client.write_file("/file", b"x" * (2 << 20))
+    restore_disk()
+    with SimulatorClient(file_system.config) as client:
+        client.truncate("/file", 2 << 20)
+        assert client.read_file("/file").count(0) == 2 << 20
+
+
 @pytest.mark.parametrize("name", ["mds0", "mds1"])
 def test_shard_serves_after_losing_a_transaction(file_system, tmp_path, name):
     client = file_system.client

@@ -279,8 +279,10 @@ class FidApi:
 
     def read(self, fid: int, offset: int = 0, length: int = layout.MAX_FILE_BYTES) -> Task[bytes]:
         _check_range(offset, 0)
-        size, _ = yield from self.get_size_and_write_time(fid)
+        size, _, is_striped = yield from self._query_objects(fid)
         servers = self._servers.membership.list_stripe_servers(fid)
+        if not is_striped:  # After a rollback of the home server, others can have stale stripes.
+            servers = servers[:1]
         parts = layout.split_range(servers, offset, min(length, size - offset))
         calls: list[Call] = [
             (server_id, operations.Read(fid, start, part_length))
@@ -381,14 +383,17 @@ class FidApi:
             yield _address_servers(servers, operation)[1:]
 
     def get_size_and_write_time(self, fid: int) -> Task[tuple[int, int]]:
+        return (yield from self._query_objects(fid))[:2]
+
+    def _query_objects(self, fid: int) -> Task[tuple[int, int, bool]]:
         operation = operations.GetObject(fid)
         servers = yield from self.list_stripe_servers(fid)
         size, write_time_ns, is_striped = yield servers[0], operation
         if is_striped:
             objects = yield _address_servers(servers, operation)
             sizes, write_times_ns, _ = zip(*objects, strict=True)
-            return max(sizes), max(write_times_ns)
-        return size, write_time_ns
+            return max(sizes), max(write_times_ns), True
+        return size, write_time_ns, False
 
 
 def _address_servers(server_ids: tuple[int, ...], operation: StorageOperation) -> list[Call]:
