@@ -42,3 +42,10 @@ costs only bytes.
 No map of FIDs is stored, so `diff` and the mirror pair two points by path, and compare their chunk rows.
 Equal rows are not required: coalescing divides the same bytes differently in each epoch, so blocks whose rows
 differ are read. For 100,000 files, `diff` took 3.8 s.
+
+## What remains slow
+
+A million files of 1 KiB took 121 s against 11 s for an initial sync, in one run on an overloaded host. It was not
+profiled. The suspects are the `pending` rows and the backfill job that files beyond a window's budget pass through,
+and three lookups per task. At that rate, 2 billion files take 3 days with four senders. The next step is one
+request from the inode task, with the hashes, for which the receiver writes the rows itself.

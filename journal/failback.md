@@ -58,3 +58,5 @@ FIDs differ between file systems and the tables are keyed by FID, so a new epoch
 all data again. At 4 PB over 10 Gb/s, that is 37 days without a new recovery point. The copy knows
 the mapping from old to new FIDs and could seed the new tables with the old chunk locations. That
 was not built: rsync, which fills a real source, gives no such mapping.
+
+[Adoption](adoption.md) has since removed this cost.

@@ -45,3 +45,6 @@ What the tests found:
   of 24 runs. The position now keeps such FIDs, and a window whose records name one lists its directories.
 - With cuts an hour apart, `sync` waited for the next scheduled cut after the comparison's first window. It now
   requests them.
+- One run found wrong data, and the cause was in the simulator. A home server had lost a file's stripe mark, and
+  after an extending truncation the client read a stale stripe that snapshots report as a hole.
+- In one run, a sender did not start within 120 s, at a load average near 400, and logged nothing. The cause is unknown.
