@@ -1,6 +1,7 @@
 """Lookups of inodes, links and pending ranges in the base of a plan or a backfill job."""
 
 import stat
+import threading
 
 import polars as pl
 from blake3 import blake3
@@ -12,13 +13,15 @@ from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
 from fidsync.receiver import messages
 from fidsync.receiver.messages import PendingPage
 from fidsync.receiver.tasks import encode_frame
-from fidsync.repository.format.tables import INODES, PENDING
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, PENDING
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
 
 _PENDING_PAGE_FILE_COUNT = 20_000
+_MIN_PATCHED_FILE_BYTES = 64 << 10
+_MIN_PATCHED_FILE_COUNT = 100
 _PROBED_FILE_BYTES = 8 << 20
 
 
@@ -40,6 +43,9 @@ def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> mes
         has_data = is_in_bitmap(to_bitmap(view.read_chunks(starts.cast(RANGE_SCHEMA))["fid"]))
         is_trusted = has_data | ~has_file_type(stat.S_IFREG) | (pl.col("size") == 0)
         inodes = inodes.with_columns(data_version=pl.when(is_trusted).then("data_version"))
+    if (inodes["size"] > _MIN_PATCHED_FILE_BYTES).sum() >= _MIN_PATCHED_FILE_COUNT:
+        # Chunk tasks will follow, and would all wait for this.
+        threading.Thread(target=view.load_recent_runs, args=[CHUNKS, CONTENTS], daemon=True).start()
     rows = encode_frame(inodes.with_columns(hash_xattrs(inodes)))
     return messages.BaseInodes(rows, pending_fids, job_fids)
 

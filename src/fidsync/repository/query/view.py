@@ -17,6 +17,7 @@ from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.lookup import lookup_versions
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
 
+_MAX_LOADED_TIERS = 2
 _JOINED_BATCH_ROWS = 200_000
 
 
@@ -41,6 +42,13 @@ class View:
         """Return the runs that can hold rows of this view, newest first."""
         runs = self._run_set.get_table(self._epoch, table).runs
         return [run for run in runs if run.min_point_id <= self.point_id]
+
+    def load_recent_runs(self, *tables: Table) -> None:
+        """Decode the small runs that any large lookup in `tables` will need."""
+        for table in tables:
+            for tier in self._run_set.get_table(self._epoch, table).tiers[:_MAX_LOADED_TIERS]:
+                if tier.small_runs:
+                    self.scanner.small_runs.merge_runs(table, tier.small_runs)
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         return self.read_rows(INODES, fids)

@@ -76,7 +76,7 @@ class BackfillJob:
             self._rows = pl.concat([self._rows, rows])
             spans = merge_spans(rows, SPAN_SCHEMA.to_frame())
             self.remaining_bytes -= count_data_bytes(rows) - count_data_bytes(spans)
-            searched_fids = select_searched_files(spans, {})
+            searched_fids = select_searched_files(spans, BitMap64())
             queue = SpanQueue(spans, BitMap64())
             queued_bytes = queue.estimate_bytes()
             while len(queue.spans):

@@ -45,8 +45,8 @@ def find_changes(
 ) -> Changes:
     plan, base = steps.plan, state.position
     scan = steps.scan_logs()
-    recheck_fids = scan.recheck_fids | plan.excluded_fids
-    recheck_fids |= plan.cut.open_fids & plan.unlogged_fids
+    growing_fids = plan.cut.open_fids & plan.unlogged_fids
+    recheck_fids = scan.recheck_fids | plan.excluded_fids | growing_fids
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
     if plan.starts_full_walk or plan.lists_changed_inodes:
@@ -104,6 +104,7 @@ def find_changes(
         compared_fids=compared_fids,
         tracked_fids=fids - base.unread_fids if base and not plan.rollback else BitMap64(),
         open_fids=plan.cut.open_fids,
+        growing_fids=growing_fids,
         excluded_fids=plan.excluded_fids,
         damaged_fids=rebuild.unverified_fids,
         unverified_fids=rebuild.unverified_fids,

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import polars as pl
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
@@ -23,12 +24,11 @@ from fidsync.sender.coordinator.pending import (
 )
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
+from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, count_data_bytes
 
 MAX_TASK_BYTES = 128 * BLOCK_BYTES
 _MIN_TASK_BYTES = 8 * BLOCK_BYTES
-# A search by name takes milliseconds, so it is limited to the files with the most new data.
-_MIN_PREDECESSOR_SEARCH_BYTES = 2 * BLOCK_BYTES
 _MAX_PREDECESSOR_SEARCHES = 32
 
 
@@ -72,11 +72,13 @@ def copy_data(
         limited = spans.filter(~is_deferred & ~is_in_bitmap(priority_fids))
         is_deferred |= is_in_bitmap(select_excess_files(limited, budget.link_share.max_bytes))
     queue = SpanQueue(spans.filter(~is_deferred), priority_fids)
-    predecessors = _list_replaced_files(metadata, to_bitmap(queue.spans["fid"]))
-    result = ChunkResult().merge_results(
-        result
-        for _, result in executor.run_tasks(_create_tasks(steps, queue, predecessors, budget))
+    predecessors = dict(inodes.predecessors)
+    predecessors |= _list_replaced_files(metadata, to_bitmap(queue.spans["fid"]))
+    searched_fids = select_searched_files(
+        queue.spans, inodes.searched_fids | BitMap64(predecessors)
     )
+    tasks = _create_tasks(steps, queue, predecessors, searched_fids, budget)
+    result = ChunkResult().merge_results(result for _, result in executor.run_tasks(tasks))
 
     unstarted = (frame[RANGE_SCHEMA.names()] for frame in (queue.spans, spans.filter(is_deferred)))
     remaining = select_spans(spans, pl.concat([list_remaining_ranges(result), *unstarted]))
@@ -94,12 +96,10 @@ def copy_data(
     return DataResult(result, versions, changes, skipped_fids)
 
 
-def select_searched_files(spans: pl.DataFrame, known: dict[int, Predecessor]) -> BitMap64:
-    """Return the files with the most data in `spans`, except those of a `known` predecessor."""
+def select_searched_files(spans: pl.DataFrame, known_fids: BitMap64) -> BitMap64:
+    """Return the files with the most data in `spans`, except `known_fids`."""
     files = spans.group_by("fid").agg(byte_count=DATA_BYTES.sum())
-    files = files.filter(
-        pl.col("byte_count") >= _MIN_PREDECESSOR_SEARCH_BYTES, ~is_in_bitmap(BitMap64(known))
-    )
+    files = files.filter(pl.col("byte_count") >= MIN_SEARCHED_BYTES, ~is_in_bitmap(known_fids))
     return to_bitmap(files.top_k(_MAX_PREDECESSOR_SEARCHES, by=["byte_count", "fid"])["fid"])
 
 
@@ -116,16 +116,26 @@ def create_chunk_task(
 
 
 def _create_tasks(
-    steps: WindowSteps, queue: SpanQueue, predecessors: dict[int, Predecessor], budget: Budget
+    steps: WindowSteps,
+    queue: SpanQueue,
+    predecessors: dict[int, Predecessor],
+    searched_fids: BitMap64,
+    budget: Budget,
 ) -> Iterator[ChunkTask]:
     slot_count = steps.plan.task_slot_count * TASKS_PER_SERVER
     task_bytes = min(max(queue.estimate_bytes() // slot_count + 1, _MIN_TASK_BYTES), MAX_TASK_BYTES)
-    searched_fids, seconds = select_searched_files(queue.spans, predecessors), budget.data_seconds
-    deadline = steps.executor.read_clock() + seconds
-    while len(queue.spans) and seconds > 0:
+    deadline = steps.executor.read_clock() + (seconds := budget.data_seconds)
+
+    def take_task() -> ChunkTask:
         spans = queue.take_spans(task_bytes)
-        yield create_chunk_task(steps.window, spans, predecessors, searched_fids, seconds)
+        return create_chunk_task(steps.window, spans, predecessors, searched_fids, 0)
+
+    # Once the first task runs, this process is too busy to prepare the others quickly.
+    tasks = [take_task() for _ in range(slot_count) if len(queue.spans)]
+    while (tasks or len(queue.spans)) and seconds > 0:
+        yield replace(tasks.pop(0) if tasks else take_task(), max_seconds=seconds)
         seconds = deadline - steps.executor.read_clock()
+    queue.spans = pl.concat([*(decode_frame(task.spans) for task in tasks), queue.spans])
 
 
 def _list_replaced_files(metadata: Metadata, fids: BitMap64) -> dict[int, Predecessor]:

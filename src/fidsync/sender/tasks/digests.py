@@ -25,6 +25,11 @@ _RECORD_BYTES = 128 << 10
 _SAMPLE_BYTES = 4 << 10  # At the end of each of the first blocks, because headers are rewritten.
 
 
+def list_tails(files: pl.DataFrame) -> pl.DataFrame:
+    length = pl.col("size") % _RECORD_BYTES
+    return files.select("fid", offset=pl.col("size") - length, length=length)
+
+
 def hash_tails(context: TaskContext, files: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
     """Add the `tail_hash` of the files that grew. Also return their old tails that are unchanged.
 

@@ -23,18 +23,23 @@ from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES
 from fidsync.sender.tasks.actions import (
     IS_DIRECTORY,
     IS_FILE,
+    MAX_REWRITTEN_FILE_BYTES,
     Action,
     choose_actions,
     has_action,
     select_lookup_fids,
 )
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
-from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
+from fidsync.sender.tasks.digests import hash_tails, list_tails, update_fingerprints
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
+from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES, find_predecessors
 from fidsync.sender.tasks.rollback import mark_suspects, restrict_spans
 from fidsync.sender.tasks.skipped import count_skipped_changes, mark_skipped_files
 from fidsync.sender.tasks.spans import list_spans, subtract_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
+
+_MIN_SLOW_LOOKUP_COUNT = 100
+_MAX_PREDECESSOR_SEARCHES = 4
 
 
 def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
@@ -82,7 +87,11 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
-    reply = context.backup.call(LookupInodes(task.window.plan_id, lookup_fids, optional_fids))
+    request = LookupInodes(task.window.plan_id, lookup_fids, optional_fids)
+    lookup = context.start_call(context.backup.call, request)
+    if len(lookup_fids) >= _MIN_SLOW_LOOKUP_COUNT and not lookup.done():
+        _prefetch_data(context, task, inodes, lookup_fids)
+    reply = lookup.result()
     suspects = mark_suspects(context, task, inodes, decode_frame(reply.rows), reply.pending_fids)
     task, base = suspects.task, suspects.base
     new_fids = task.created_fids | (lookup_fids - to_bitmap(base["fid"]))
@@ -105,6 +114,11 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
 
     copies_ranges, keeps_data = has_action(Action.COPY_RANGES), has_action(Action.KEEP_DATA)
     files, spans = changed.filter(copies_ranges), []
+    # Receivers are idle now, whereas the upload of these files would have to wait for the search.
+    growth = pl.col("size") - pl.col("size_base").fill_null(0)
+    grown_files = files.filter(growth >= MIN_SEARCHED_BYTES).head(_MAX_PREDECESSOR_SEARCHES)
+    searched_fids = to_bitmap(grown_files["fid"])
+    search = context.start_call(find_predecessors, context, searched_fids)
     if len(files):
         files, file_spans = _inspect_files(context, task, files, reply.pending_fids)
         spans.append(restrict_spans(context, suspects, file_spans))
@@ -132,8 +146,21 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         job_fids=reply.job_fids,
         obsolete_fids=(emptied_fids & reply.pending_fids) | rewritten_fids,
         priority_fids=priority_fids,
+        searched_fids=searched_fids,
+        predecessors=list(search.result().items()),
         skipped_count_changes=count_skipped_changes(inodes, base),
     )
+
+
+def _prefetch_data(
+    context: TaskContext, task: InodeTask, inodes: pl.DataFrame, lookup_fids: BitMap64
+) -> None:
+    files = inodes.filter(IS_FILE, pl.col("data_version").is_not_null())
+    is_small = pl.col("size") <= MAX_REWRITTEN_FILE_BYTES
+    small_files = files.filter(is_small, is_in_bitmap(task.written_fids - lookup_fids))
+    tails = list_tails(files.filter(is_in_bitmap(task.growing_fids & lookup_fids)))
+    ranges = small_files.select("fid", offset=pl.col("size") * 0, length="size")
+    context.prefetch_data(pl.concat([tails, ranges]))
 
 
 def _inspect_files(

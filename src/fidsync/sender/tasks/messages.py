@@ -58,6 +58,8 @@ class InodeResult(TaskResult, frozen=True):
     job_fids: BitMap64 = default_to_empty()
     obsolete_fids: BitMap64 = default_to_empty()  # Their pending ranges no longer apply.
     priority_fids: BitMap64 = default_to_empty()
+    searched_fids: BitMap64 = default_to_empty()  # By name, which found the `predecessors`.
+    predecessors: list[tuple[int, Predecessor]] = []
     skipped_count_changes: list[tuple[str, int]] = []  # With their `SkipReason`.
 
 
@@ -72,6 +74,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     compared_fids: BitMap64  # Their attributes and data may or may not differ.
     tracked_fids: BitMap64  # The base has their version of the previous cut, unless it is walked.
     open_fids: BitMap64  # They will probably be appended to again.
+    growing_fids: BitMap64  # Open, and changed on a storage server.
     excluded_fids: BitMap64
     damaged_fids: BitMap64  # Their `inodes` row in the base may be outdated.
     unverified_fids: BitMap64  # So may their data, within `unverified_range`.

@@ -11,6 +11,8 @@ from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.digests import MIN_INDEXED_FILE_BYTES, read_fingerprints
 from fidsync.sender.tasks.spans import select_large_changes
 
+MIN_SEARCHED_BYTES = 2 << 20  # Of new data. A search by name takes milliseconds.
+
 _MIN_SHARED_BYTES = 64 << 10  # Below this, sending the data costs less than a search.
 _MAX_LINKS_PER_FILE = 4
 
