@@ -11,7 +11,13 @@ import numpy as np
 import typer
 from msgspec.structs import replace
 
-from benchmarks.testbed import call_periodically, create_testbed, print_summary, summarize_ages
+from benchmarks.testbed import (
+    call_periodically,
+    create_testbed,
+    open_testbed,
+    print_summary,
+    summarize_ages,
+)
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.sim.load.generator import populate_files, prepare_load
@@ -124,10 +130,11 @@ def run_benchmark(
     retention: Annotated[float, typer.Option(help="Seconds for which points are kept.")] = 10,
     shards: int = 8,
     storage_nodes: int = 8,
-    senders: int = 8,
-    receivers: int = 6,
+    senders: int = 12,
+    receivers: int = 10,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
     repository: Annotated[str | None, typer.Option(help="If not inside the cluster.")] = None,
+    keep: Annotated[bool, typer.Option(help="Keep the cluster for the next run.")] = False,
 ):
     """Measure SCENARIOS with pruning and garbage collection running. The last line is JSON."""
     sys.stdout.reconfigure(line_buffering=True)
@@ -140,12 +147,15 @@ def run_benchmark(
         receivers=receivers,
         repository=repository,
     )
-    with print_summary() as summary, create_testbed(directory, options) as testbed:
+    is_populated = keep and (directory / "fidsync.toml").exists()
+    cluster = open_testbed(directory, options) if keep else create_testbed(directory, options)
+    with print_summary() as summary, cluster as testbed:
         testbed.set_retention(retention)
         testbed.set_link(bytes_per_second=LinkSettings().bytes_per_second * rate / LAB_RATE)
         start_time = time.monotonic()
-        populate_files(testbed.config, replace(workload, mean_file_bytes=file_size), files)
-        prepare_load(testbed.config, workload, rate)
+        if not is_populated:
+            populate_files(testbed.config, replace(workload, mean_file_bytes=file_size), files)
+            prepare_load(testbed.config, workload, rate)
         summary["populate_s"] = time.monotonic() - start_time
         if Scenario.UNREPLICATED in scenarios:
             summary["unreplicated"] = measure_unreplicated(testbed, workload, rate, duration)

@@ -216,15 +216,23 @@ def print_summary():
 @contextlib.contextmanager
 def create_testbed(parent_directory, options, source_roles=SOURCE_ROLES):
     """Yield a cluster in a temporary directory. Its senders and receivers are not started."""
+    with (
+        tempfile.TemporaryDirectory(prefix="fidsync-", dir=parent_directory) as directory,
+        open_testbed(Path(directory), options, source_roles) as testbed,
+    ):
+        yield testbed
+
+
+@contextlib.contextmanager
+def open_testbed(directory, options, source_roles=SOURCE_ROLES):
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The nodes would outlive a kill.
-    with tempfile.TemporaryDirectory(prefix="fidsync-", dir=parent_directory) as directory:
-        testbed = Testbed(Path(directory))
-        testbed.configure(options)
-        try:
-            testbed.start_source(source_roles)
-            yield testbed
-        finally:
-            testbed.stop()
+    testbed = Testbed(directory)
+    testbed.configure(options)
+    try:
+        testbed.start_source(source_roles)
+        yield testbed
+    finally:
+        testbed.stop()
 
 
 @contextlib.contextmanager

@@ -89,10 +89,13 @@ class Table:
     def get_key(self, rows: pl.DataFrame, index: int) -> Key:
         return tuple(rows[name][index] for name in self.key_columns)
 
+    @functools.cached_property
+    def _key_types(self) -> list[type]:
+        return [self.schema[name].to_python() for name in self.key_columns]
+
     def is_valid_key(self, key: Key) -> bool:
-        types = [self.schema[name].to_python() for name in self.key_columns]
         is_in_range = all(0 <= value < 1 << 64 for value in key if isinstance(value, int))
-        return is_in_range and list(map(type, key)) == types
+        return is_in_range and list(map(type, key)) == self._key_types
 
     def find_key(self, rows: pl.DataFrame, key: Key) -> slice:
         """Return the span of the sorted `rows` that start with `key`, or where they would be."""
