@@ -1,0 +1,18 @@
+# Duration of the test suite
+
+`make test` took 15.5 minutes on 2 cores. On two cores of a contended machine, three workers took
+15.4 minutes and 1,615 CPU-seconds, so more workers alone do not help there. Child processes used 1,155 of
+those seconds, in about 700 starts of Python. The fault trial used 300, and the simulation 100.
+
+| Change | Effect |
+|---|---|
+| No garbage collection of imported modules | Start and exit of `verify` fell from 1.36 to 0.86 CPU-seconds, and of `sim server` from 0.59 to 0.31 (one run each). |
+| Commands and nodes are forks of one process | They import almost nothing. Fault trials keep new interpreters, because restart time is part of their faults. |
+| Slow modules first | The fault trial no longer runs beside an idle worker. |
+
+The total has not been measured since. The default remains one worker per core, because the fault trial
+limits the latency of clients. A profile of the simulation was flat. Clusters were not shared further,
+because a forked one is cheap.
+
+The new order exposed a leak of the key file's environment variable from one module into the next. The
+faster start exposed a test that assumed a cut before its first write.
