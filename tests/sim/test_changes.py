@@ -127,6 +127,17 @@ def test_large_xattrs_limit_the_batch_but_not_one_inode(file_system, monkeypatch
     assert len(snapshot.read_inodes(BitMap64(fids[:1]))["xattrs"][0]) > 200
 
 
+def test_file_with_only_a_hole_on_an_omitted_server_is_unavailable(create_file_system):
+    file_system = create_file_system(shards=1, storage_nodes=2)
+    fid = create_file(file_system.client, 0, 2)
+    file_system.client.run_task(file_system.client.fids.truncate(fid, 2 * STRIPE_BYTES))
+    stop_storage_server(file_system, "oss1")
+    snapshot = Cut(file_system.source).snapshot
+    with pytest.raises(UnreachableError, match="omits storage server oss1"):
+        read_content(snapshot, fid)
+    assert fid in snapshot.select_unavailable(BitMap64([fid]))
+
+
 @pytest.mark.parametrize(("storage_count", "down_index"), [(3, 1), (10, 3), (10, 4)])
 def test_cuts_omit_a_storage_server_until_it_returns(create_file_system, storage_count, down_index):
     file_system = create_file_system(shards=1, storage_nodes=storage_count)

@@ -108,7 +108,9 @@ class SimulatorSnapshot:
         is_stored[:, 0] |= is_home_down & is_stored.any(axis=1)
         uncertain_fids = files[is_stored.any(axis=1) & ~is_stored[:, 0]]
         objects = self._read_objects(uncertain_fids, np.zeros_like(uncertain_fids))
-        files = np.append(files[is_stored[:, 0]], objects["fid"][objects["is_striped"] == 1])
+        # A read goes to the server of its stripe even if a truncation has left only a hole there.
+        is_striped = (objects["is_striped"] == 1) | (objects["size"] > STRIPE_BYTES)
+        files = np.append(files[is_stored[:, 0]], objects["fid"][is_striped])
         bounds = (map(layout.get_shard_start_fid, (index, index + 1)) for index in shard_indexes)
         inode_fids = union_bitmaps(slice_fids(fids, start, end - 1) for start, end in bounds)
         return inode_fids | to_bitmap(pl.Series(files))
