@@ -99,6 +99,11 @@ shared the machine and its disk. Seed 12300 alone, on 0.1 with a directory repos
 8.4 s in 20 faults. The age includes the faults themselves; 40% of the rounds are followed by the next
 without a recovery; and 0.1 published no point during a walk, which trials limit to as few as 60 inodes
 per window. A walk of that size takes about 20 windows, and a window takes 3 s on a saturated machine:
-initial sync took 66 s in one trial of 0.2 under those conditions. So the likely cause is a walk on a
-contended host. The histories of that run were not kept, and this is not proved. The report now
+initial sync took 66 s in one trial of 0.2 under those conditions. Two runs of 0.1 on MinIO, on four contended cores,
+then exchanged the commits and the seeds. The commit before the rise (1997b5c) reached 101.8 s with seeds
+12300 to 12303. The one after it (fd95277) reached 65.6 s with seeds 11300 to 11303, which had given 16.6 s
+on a machine of their own; two of these trials timed out. Both maxima were the full walk after
+`deregister_consumer`, with 6.4 and 2.0 s of faults. In the first, five windows took 12 to 27 s each.
+Without a walk, the maxima were 47.0 and 39.6 s. So the rise needs no change of the code: contention
+and a walk reproduce it on both commits. The original histories were not kept. The report now
 describes its longest intervals, and gives the time from the end of faults separately.
