@@ -19,3 +19,6 @@ but a move within one site would want a pass that starts at the previous one's o
 A repeated pass deletes objects at the destination, so `copy.json` there records the repository's ID
 and the newest manifest that a copy wrote. A destination with a later manifest is in use, and is
 refused.
+
+`--procedures seeding` passed 7 runs with 105 kills. With the manifests copied first, it fails at its
+first kill.

@@ -38,3 +38,15 @@ the retired shards too.
   crash. The other order would let an outdated client write to a server that cuts omit.
 - The first version returned "unknown" for the changes of a new shard, which forces a walk: the
   check for cuts of release 0.1 also rejected generation 0. The first in-process test found it.
+
+## Fault runs
+
+On a shared 32-core machine.
+
+| Run | Result |
+|---|---|
+| `--procedures servers`, first run | `sim load` failed at its end, because it asked a retired shard for its record count. Fixed. |
+| The same, next runs | Two failed the check for a walk, although their logs showed none. Its bound included the load's own changes, and the machine had stalled for two minutes. Idle files now have their own shard, and no read of it is allowed. With the bug of generation 0 put back, that check fails. |
+| `--procedures servers --runs 10` | Passed, with 92 kills |
+| `--seed 100 --faults 160 --clusters 4 --focus add_server retire_server` | Three of four trials timed out and reported slow client operations, in the same stall (load average 460). Repeated once with the same seeds: 163 faults, 60 of them server changes, and 746 points without a violation. The longest recovery took 7.7 s. |
+| `--seed 200 --faults 90`, also with `--lustre --rare-paths` | Seed 201 stopped publishing after a storage server failed. A file that a truncation had extended had a hole on that server, but did not count as unavailable, so the read of its tail failed in every attempt. Fixed. One recovery after a retirement took 40 s and 12 windows, which I did not explain. |
