@@ -45,6 +45,7 @@ def run_command(
     config = load_config(config_path)
     configure_logging("failback-writer")
     reduce_thread_switch_interval()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Also ends the worker processes.
     with ExitStack() as stack:
         writer = create_writer(stack, config, open_source(config), mountpoint)
         Server(address, config.primary_tls, writer.handlers)
