@@ -48,10 +48,21 @@ One of its first 12 trials failed. A client had written to a file between two pa
 deleted its directory, and the pass was killed after it had staged that directory. The file was kept, but under
 the staging directory's name. The index now has the path of each staged entry.
 
+Six of the next 40 trials (769 kills) failed, all through two errors of the checker. They passed once it was corrected:
+
+- It took hard links from the overlay's inode numbers, but the overlay reported two numbers for one upper inode.
+  It now reads the upper layer.
+- It removed the suffix of a name collision from a file's name, but not from a directory's.
+
+It detects each of three planted bugs: treating every file as replaceable, ignoring the data version of an earlier
+pass's file, and omitting entries from the subtree digest.
+
 ## Cost that remains
 
 - A mirror has no change log, so each pass calls `lstat` on every entry, from one host. Following the backup
   site's own change logs would remove that.
-- Data that jobs wrote at the backup site crosses the link twice: to the source, and back into the repository.
+- Data that jobs wrote at the backup site crosses the link twice if it goes to the former primary.
+- A pass took 0.2 to 1.1 s longer beside 1 million idle files than beside 100,000, with equal link bytes. One profile
+  charged nearly all of that to the repository's first lookup, which merges the small runs of a tier (up to 32 MiB).
 - A file that the former primary modified is moved aside and sent in full. A local copy and a patch would send
   less, but a rename cannot leave half a file behind.
