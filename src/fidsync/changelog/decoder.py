@@ -40,6 +40,8 @@ _HEADER = np.dtype(
 )
 _HEADER_PREFIX = np.dtype(_HEADER.descr[:4])
 _TIME_HIGH_BYTE_OFFSET = 31
+_SEARCHED_BYTES = 2 << 20  # At a time, so that the comparison's result stays in the CPU cache.
+_MAX_MATCH_COUNT = 2 * _SEARCHED_BYTES // HEADER_BYTES  # Bounds memory if the byte is common.
 _RENAME_EXTENSION = np.dtype([("fid", "<u8", 2), ("parent_fid", "<u8", 2)])
 
 
@@ -99,9 +101,11 @@ def _guess_records(data: Buffer) -> tuple[Offsets, Offsets]:
     values = np.frombuffer(data, np.uint8)
     # The high byte of the time changes once in two years.
     time_bytes = values[_TIME_HIGH_BYTE_OFFSET:][: len(data) - HEADER_BYTES + 1]
-    is_candidate = time_bytes == time_bytes[0]
-    is_selective = np.count_nonzero(is_candidate) <= 4 * len(data) // HEADER_BYTES
-    starts = np.flatnonzero(is_candidate if is_selective else is_candidate[:1])
+    matches = [np.zeros(1, np.int64)]
+    for offset in range(1, len(time_bytes), _SEARCHED_BYTES):
+        indexes = np.flatnonzero(time_bytes[offset:][:_SEARCHED_BYTES] == time_bytes[0])
+        matches.append(offset + indexes[:_MAX_MATCH_COUNT])
+    starts = np.concat(matches)
     prefixes = _gather_structures(data, starts, _HEADER_PREFIX)
     ends = starts + np.take(_FIXED_BYTES, prefixes["flags"] >> 8)
     extra_bytes = np.take(_EXTRA_BYTES, values.take(ends - 8, mode="clip"))
