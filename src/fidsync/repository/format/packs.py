@@ -7,6 +7,7 @@ import contextlib
 import io
 import itertools
 import struct
+import threading
 from collections.abc import Iterator
 from typing import cast
 
@@ -42,6 +43,11 @@ _TRAILER_MAGIC = 0x184D2A50  # That of a skippable zstd frame.
 _TRAILER_COLUMN_COUNT = 4
 _MAX_TRAILER_BYTES = 256 << 20
 
+# blake3 releases the GIL for 2 KiB or more. Threads that hash many small chunks at the same time
+# spend longer passing it to each other than hashing (journal/sender-throughput.md).
+_MIN_CONCURRENTLY_HASHED_BYTES = 16 << 10
+_small_chunk_lock = threading.Lock()
+
 _Errors = tuple[type[Exception], ...]
 
 
@@ -49,7 +55,9 @@ def hash_chunks(data: Buffer, lengths: pl.Series) -> pl.Series:
     """Return the `hash` column of the consecutive chunks of `data`."""
     view = memoryview(data)
     bounds = itertools.pairwise([0, *lengths.cum_sum().to_list()])
-    hashes = [blake3(view[start:end]).digest(HASH_BYTES) for start, end in bounds]
+    is_small = len(view) < len(lengths) * _MIN_CONCURRENTLY_HASHED_BYTES
+    with _small_chunk_lock if is_small else contextlib.nullcontext():
+        hashes = [blake3(view[start:end]).digest(HASH_BYTES) for start, end in bounds]
     return pl.Series("hash", hashes, pl.Binary)
 
 
