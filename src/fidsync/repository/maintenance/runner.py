@@ -45,6 +45,7 @@ from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError
 POLL_INTERVAL_SECONDS = 1.0
 COLLECTION_TIME_FRACTION = 0.2  # Of one thread.
 MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
+POLLING_NODE_COUNT = 4  # If there are more receivers, each looks for shared work less often.
 # In poll intervals:
 MAX_IDLE_INTERVALS = 30  # Between the runs of a task while nothing is committed.
 COLLECTOR_TIMEOUT_INTERVALS = 5  # After which another receiver takes over collection.
@@ -305,16 +306,17 @@ def run_maintenance(
         has_claims = bool(chain.read_newest().compactions)
 
     scrub = Scrub(repository, node_index, node_count, stop)
+    period = -(-node_count // POLLING_NODE_COUNT)
     tasks: list[tuple[str, _Step, int] | tuple[str, _Step, int, int]] = [
         ("metadata scrub", lambda _: scrub.check_metadata(), 1, 1),  # The scrub paces itself.
         ("data scrub", lambda _: scrub.check_packs(), 1, 1),
-        ("level 0 compaction", lambda _: compact_runs("level 0 compaction", True), 1),
-        ("compaction", lambda _: compact_runs("compaction", False), 1),
+        ("level 0 compaction", lambda _: compact_runs("level 0 compaction", True), period),
+        ("compaction", lambda _: compact_runs("compaction", False), period),
         ("garbage collection", maintenance.collect_if_due, 1),
-        ("manifest cleanup", lambda _: maintenance.clean_chain(), 2),
-        ("retention", lambda _: maintenance.apply_retention(retention), 2),
-        ("parent index", build_parent_index, 2),
-        ("integrity check", lambda _: maintenance.check_integrity(), 2),
+        ("manifest cleanup", lambda _: maintenance.clean_chain(), 2 * period),
+        ("retention", lambda _: maintenance.apply_retention(retention), 2 * period),
+        ("parent index", build_parent_index, 2 * period),
+        ("integrity check", lambda _: maintenance.check_integrity(), 2 * period),
     ]
     # Every task is safe to abandon at any time.
     threads = [threading.Thread(target=run_task, args=task, daemon=True) for task in tasks]
