@@ -120,11 +120,16 @@ class TaskContext(TaskOutput):
         return [call.result() for call in calls]
 
     def split_batches(
-        self, chunks: pl.DataFrame, deadline: float, max_bytes: int = MAX_FILE_BYTES
+        self,
+        chunks: pl.DataFrame,
+        deadline: float,
+        max_bytes: int = MAX_FILE_BYTES,
+        min_pack_count: int = 0,
     ) -> Iterator[pl.DataFrame]:
         """Yield about one pack of `chunks` at a time, and no second one after `deadline`.
 
         The chunks of one block are in one batch, so a block is copied or deferred as a whole.
+        Unless the link is slow, about `min_pack_count` packs are exempt from `deadline`.
         """
         lengths, fids = chunks["length"].to_numpy(), chunks["fid"].to_numpy()
         blocks = chunks["offset"].to_numpy() // BLOCK_BYTES
@@ -132,7 +137,10 @@ class TaskContext(TaskOutput):
         starts[1:][(fids[1:] == fids[:-1]) & (blocks[1:] == blocks[:-1])] = 0
         starts = np.maximum.accumulate(starts)
         index = 0
-        while index < len(chunks) and (index == 0 or self.backup.read_clock() < deadline):
+        while index < len(chunks):
+            min_bytes = min_pack_count * (self.backup.pack_bytes - BLOCK_BYTES)
+            if index and starts[index] >= min_bytes and self.backup.read_clock() >= deadline:
+                return
             batch_bytes = min(self.backup.pack_bytes, max_bytes)
             end_index = int(starts.searchsorted(starts[index] + batch_bytes))
             yield chunks[index:end_index]
