@@ -57,3 +57,35 @@ no other files waits for its whole listing.
   get them only at writes to the destination.
 - A worker whose parent is killed while it starts prints a traceback of `multiprocessing`. The
   scenario now accepts exactly that one.
+- The scenario first put all damaged chunks in one pack, so a checkpoint that lost findings passed.
+
+After the fixes, 80 runs with 445 kills and pauses at 140 steps passed. With lost tasks counted as
+done, 3 of 8 runs ended with a wrong tree. Without the timer, 3 of 11 did not end, probably because
+a paused leader keeps its lock.
+
+## The mirror's rate
+
+Single runs with 8 workers on tmpfs, on the 32-core machine at a load average of 40 to 55:
+
+| Work | Time | In the leader alone |
+|---|---|---|
+| First copy of 1 million files | 15.5 s | 9 s of inserts, beside the workers |
+| Update by about 1 million changes: 333,000 entries written, 173,000 removed | 20.3 s | 10.5 s of planning, and 3 s of other work on the index |
+
+So one mirror applied about 49,000 changes/s, and its limit is the index, which has one writer.
+An update on tmpfs therefore cannot be 3.2 times as fast on four hosts. A destination whose calls
+are round trips shifts the balance to the workers. Three changes followed, whose gain is not measured:
+
+- The planner applies a page of entries with a few statements, in place of three per entry.
+- Inserts have a conflict clause, which avoids SQLite's statement journal.
+- Workers check and restrict the touched directories. The leader made all those calls.
+
+At 2 billion files the index does not fit in memory, and each change to an old file reads random
+pages. Removing that limit means planning from the held base point, with only directories in the index.
+
+## Scaling
+
+The only attempt ran at a load average of 50 to 150, with other work on the pinned cores. Among 30
+million files, the first file took 8.2, 32.5, 18.6, 4.0, 2.6 and 2.4 s, in that order; among 2
+million, 3.2 s twice. `verify` of those rows took 85 and 88 s on one host of two cores, and 55 s
+on four. Restore and mirror gave no ratio: their input was older than a change of the `inodes` table.

@@ -32,15 +32,13 @@ def run_scenario(procedure):
 
 
 def write_files(model):
-    """Create or overwrite files of one chunk, and return their names."""
-    names = [f"file-{index}" for index in range(FILE_COUNT)]
-    for name in names:
+    """Create or overwrite files of one chunk."""
+    for name in (f"file-{index}" for index in range(FILE_COUNT)):
         key = model.get_key(name)
         if key not in model.entries:
             model.add_file(name)
         if stat.S_ISREG(model[name].mode):  # A random rename can give its name to another type.
             model[name].write_chunk(0, model.random.randbytes(100))
-    return names
 
 
 def check_restore(procedure, model, options):
@@ -84,13 +82,14 @@ def check_mirror(procedure, model, options):
 
 
 def check_verify(procedure, model, options):
-    names = [name for name in write_files(model) if len(model[name].chunks.get(0, b"")) == 100]
-    model.publish()
-    damaged_names = procedure.random.sample(names, 20)
-    for data in {model[name].chunks[0] for name in damaged_names}:
+    write_files(model)
+    paths = [f"/file-{index}" for index in range(0, FILE_COUNT, 10)]
+    for path in paths:  # Each has its own pack, because one finding reveals all damage of a pack.
+        model[path[1:]].write_chunk(0, data := model.random.randbytes(100))
+        model.publish()
         corrupt_packs(procedure.directory, data)
     expected = run_fidsync_json("verify", *options, expected_exit_code=3)
-    assert {f"/{name}" for name in damaged_names} <= set(expected["damaged_objects"][0]["paths"])
+    assert [damage["paths"] for damage in expected["damaged_objects"]] == [[path] for path in paths]
     if procedure.random.random() < 0.5:
         options = [*options, "--checkpoint", procedure.directory / "checkpoint"]
     for result in HostGroup(procedure, "verify", *options, "--json").run_to_end():
