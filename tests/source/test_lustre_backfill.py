@@ -17,7 +17,7 @@ def read_last_point(deployment):
 def test_partial_point_is_backfilled_from_its_snapshot(lustre_site, deployment):
     client, root = lustre_site.client, lustre_site.create_directory()
     client.run_command("lfs", "setstripe", "-c", 2, client.get_path(root))
-    client.write_file(f"{root}/large", os.urandom(48 << 20))
+    client.write_file(f"{root}/large", os.urandom(32 << 20))
     client.write_file(f"{root}/small", b"content")
     expected = deployment.read_live_tree()
     deployment.run("limit", "1MB")

@@ -38,7 +38,7 @@ def test_failback_to_the_former_primary(lustre_site, deployment, writer_address,
         client.mkdir(f"{root}/{name}")
         client.run_command("lfs", "project", "-sp", project_id, client.get_path(f"{root}/{name}"))
     client.mkdir(f"{root}/first/directory")
-    client.write_file(f"{root}/large", os.urandom(8 << 20))
+    client.write_file(f"{root}/large", os.urandom(4 << 20))
     for name in ("first/file", "first/directory/file", "removed", "modified"):
         client.write_file(f"{root}/{name}", b"content")
     deployment.run("sync", "--timeout", TIMEOUT_SECONDS)
@@ -61,7 +61,10 @@ def test_failback_to_the_former_primary(lustre_site, deployment, writer_address,
 
     tree = remove_lustre_xattrs(deployment.read_live_tree())
     unreplicated = {path: tree.pop(path) for path in list(tree) if UNREPLICATED_PATTERN.match(path)}
-    assert_trees_equal(tree, remove_lustre_xattrs(read_tree(live)))
+    expected = remove_lustre_xattrs(read_tree(live))
+    for fields in expected.values():
+        fields["mtime_ns"] -= fields["mtime_ns"] % 10**9  # Lustre stores whole seconds.
+    assert_trees_equal(tree, expected)
     moved_paths = {path.partition(b"/files")[2] for path in unreplicated} - {b"", root.encode()}
     assert moved_paths == {f"{root}/{name}".encode() for name in ("created", "modified")}
     deployment.verify_next_point()

@@ -12,7 +12,7 @@ from tests.source.deployment import TIMEOUT_SECONDS, start_deployment
 pytestmark = pytest.mark.timeout(1800)
 
 RECORD_BYTES = 1 << 20
-FILE_BYTES = 12 * RECORD_BYTES + 1000
+FILE_BYTES = 8 * RECORD_BYTES + 1000
 LAYOUTS = {
     "plain": "-c 1",
     "striped": "-c 2 -S 1M",
@@ -73,7 +73,7 @@ def test_holes_truncations_and_new_layouts_are_replicated(lustre_site, root, dep
     client = lustre_site.client
     for path in (f"{root}/{name}" for name in LAYOUTS):
         client.call(client_node.punch_hole, client.get_path(path), 3 * RECORD_BYTES - 5, 1 << 21)
-        client.truncate(path, 9 * RECORD_BYTES + 5)
+        client.truncate(path, 6 * RECORD_BYTES + 5)
         client.write_file(path, b"end", offset=FILE_BYTES)
     assert measure_next_point(deployment) < FILE_BYTES * len(LAYOUTS) * 0.75
 
