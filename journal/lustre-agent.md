@@ -113,3 +113,30 @@ the live mount. None had an eviction.
 The six-minute window after an LFSCK is not explained, but nothing points to LFSCK. Its cut took 76 s
 to become a plan, and polls timed out after 5 s. An earlier window of that run had taken 83 s for that
 step, and four minutes in all, on a busy host. On a new guest, the window after the LFSCK took 54 s.
+
+## What release 0.1 was tested with
+
+The test system was one QEMU guest with one emulated CPU: four
+MDTs, two OSTs, client mounts and one agent, with the sender and the receiver outside it. The MGS was
+on MDT0000, or separate in the rows marked *. Its times say nothing about real hardware.
+
+| Test | Result |
+|---|---|
+| The source contract suite, which CI runs on the simulator | Passes |
+| 2,598 concurrent operations across MDTs with buffered writers, two migrations that each span three cuts, and two killed senders | 12 consecutive points restore equal to their mounted snapshots, and the last equals the live tree. Taking a cut, which includes the barrier: 2.8 to 13 s. Cut to publication: 31 to 74 s, or up to 288 s while other jobs used the host. |
+| A stripe is looked up before its directory, after which Lustre reports times of 0 | The directory is read again, with its correct times |
+| Each of the four cases of [incomplete records](../docs/lustre.md#incomplete-records) | The points restore equal to their snapshots, without a full comparison |
+| An MDT fails to read a stripe of a directory | The listing fails instead of omitting entries |
+| `restore` of a simulator's point onto a client mount, then `failback --no-copy`, `sync` and `verify --against-source` with only the backup site's key | The first point of the new epoch equals the source and the last point of the old one |
+| A write and a hole punch inside a barrier | No record; both files are found |
+| Data flushed after the cut that followed its `close` * | Replicated by a window with no records |
+| Backlog cap exceeded while a directory and a file were migrated * | The next point equals the live tree |
+| Power loss during a window, with uncommitted records * | The window resumes from its snapshot; the next point equals the live tree, without a full comparison |
+| An MDT and an OST of a snapshot unmounted before a read * | They are mounted again, and the read completes |
+| A barrier timeout of 2 s that is too short | The first cut is discarded, and the timeout grows |
+| An MDT restarted after a barrier that nobody thawed | It mounts, because the MGS agent makes Lustre notice the expiry |
+| The change log user deregistered, then its MDT restarted | The next two points equal the live tree |
+
+The load test sets `statahead_batch_max=0` on the live mount. One run with the default failed because
+an MDT evicted the client. Its message matches the statahead deadlock in [its entry](lustre-eviction.md), but no
+stacks were recorded.

@@ -91,6 +91,7 @@ class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):
     agents: Annotated[list[NodeConfig], msgspec.Meta(min_length=1)]
     retired_targets: list[str] = []  # Permanently deactivated, such as "OST002a".
     agent_timeout_seconds: Seconds = 10.0
+    failover_timeout_seconds: SecondsOrZero = 600.0  # Until cuts may deactivate a stopped OST.
 
     def list_shard_indexes(self) -> list[int]:
         indexes = range(self.metadata_target_count)

@@ -119,14 +119,16 @@ class Site:
         return next(m for m in self.client.call(list_mounts) if m.options.get("svname") in names)
 
     @contextmanager
-    def stop_target(self, target):
+    def stop_target(self, target, *mount_options):
         """Yield the name of the target's pool."""
         mount = self.find_target(target)
         self.client.run_command("umount", mount.path)
         try:
             yield mount.device.partition("/")[0]
         finally:
-            self.client.run_command("mount", "-t", "lustre", mount.device, mount.path)
+            self.client.run_command(
+                "mount", "-t", "lustre", *mount_options, mount.device, mount.path
+            )
             self.wait_for_connections(target)
 
     def wait_for_connections(self, target):
@@ -136,7 +138,7 @@ class Site:
             lines = self.client.read_parameter(pattern).splitlines()
             return {line.split()[1] for line in lines} <= {"FULL", "IDLE"}
 
-        wait_until(is_connected, 300, interval_seconds=1)
+        wait_until(is_connected, 200, interval_seconds=1)
 
     def close(self):
         for name in self.source.list_snapshots():

@@ -26,7 +26,7 @@ TIMEOUT_SECONDS = 600
 class Deployment:
     """One sender and one receiver on this machine. A cut is taken at start-up and on request."""
 
-    def __init__(self, site, directory, **replication_settings):
+    def __init__(self, site, directory):
         self.site = site
         self.verified_point_ids = []
         self.directory = directory
@@ -34,7 +34,8 @@ class Deployment:
         addresses = find_free_addresses(set())
         settings = msgspec.to_builtins(site.config)
         settings["repository"] = str(directory / "repository")
-        settings["replication"] |= {"min_interval_seconds": 3600} | replication_settings
+        settings["replication"]["min_interval_seconds"] = 3600
+        settings["source"]["failover_timeout_seconds"] = 0
         nodes = []
         for role in ("sender", "receiver"):
             settings[f"{role}s"] = [{"name": role, "address": (address := next(addresses))}]
@@ -136,9 +137,9 @@ def remove_lustre_xattrs(tree):
 
 
 @contextlib.contextmanager
-def start_deployment(site, directory, **replication_settings):
+def start_deployment(site, directory):
     """Yield a deployment that is past initial sync."""
-    deployment = Deployment(site, directory, **replication_settings)
+    deployment = Deployment(site, directory)
     deployment.receiver.start()
     deployment.sender.start()
     try:

@@ -17,7 +17,7 @@ from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
 from fidsync.rpc.protocol import MessageTooLargeError
 from fidsync.rpc.server import Server
-from fidsync.source.errors import UnknownServerError
+from fidsync.source.errors import BarrierError, UnknownServerError
 from fidsync.source.lustre import messages, snapshot
 from fidsync.source.lustre.adapter import LustreSource
 from fidsync.source.lustre.agent import llapi, node, setup
@@ -27,6 +27,7 @@ from fidsync.source.lustre.checks import list_setup_problems
 from fidsync.source.lustre.records import UNKNOWN_PARENT_FID
 from fidsync.source.lustre.routing import Router
 from tests.changelog.capture import CAPTURE_DIRECTORY
+from tests.support.waiting import wait_until
 
 CONSUMER = "testaf166d52"
 
@@ -342,3 +343,38 @@ def test_space_is_that_of_the_targets_datasets(start_agents, captured_node, monk
     monkeypatch.setattr("fidsync.source.lustre.agent.service.run_tool", list_dataset)
     with open_source(start_agents(captured_node.handlers)) as source:
         assert (source.get_free_fraction(), source.count_bytes()) == (0.1, 75)
+
+
+@pytest.fixture
+def disconnected_device(captured_node, tmp_path):
+    """The parameters of MDT0000's connection to a stopped OST, with one queued destroy."""
+    (device := tmp_path / "osp/lab-OST0001-osc-MDT0000").mkdir(parents=True)
+    for name in ("active", "sync_changes", "sync_in_flight"):
+        (device / name).write_text("1")
+    (device / "ost_server_uuid").write_text("lab-OST0001_UUID\tDISCONN")
+    return device
+
+
+def test_barrier_that_would_wait_for_an_ost_is_not_attempted(captured_node, disconnected_device):
+    drain_queues = captured_node.handlers[messages.DrainQueues]
+    drain_queues(messages.DrainQueues("MDT0000", ["OST0001"]))
+    with pytest.raises(BarrierError, match="OST0001, which is down"):
+        drain_queues(messages.DrainQueues("MDT0000", []))
+
+
+@pytest.mark.parametrize("event", ["thaw", "timeout", "restart"])
+def test_ost_is_deactivated_only_during_a_barrier(
+    captured_node, disconnected_device, tmp_path, event
+):
+    handlers, path = captured_node.handlers, disconnected_device / "active"
+    timeout_seconds = 0.5 if event == "timeout" else 600
+    handlers[messages.StartFlushing](
+        messages.StartFlushing("MDT0000", ["OST0001"], timeout_seconds)
+    )
+    assert event == "timeout" or path.read_text() == "0"
+    if event == "thaw":
+        handlers[messages.StopFlushing](messages.StopFlushing("MDT0000"))
+    elif event == "restart":
+        create_agent(tmp_path)
+    wait_until(lambda: path.read_text() == "1")
+    handlers[messages.StopFlushing](messages.StopFlushing("MDT0000"))

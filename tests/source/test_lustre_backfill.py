@@ -45,7 +45,8 @@ def test_points_continue_while_an_ost_is_stopped(lustre_site, deployment, tmp_pa
     client.call(os.write, descriptor, b"a write without a record")
     client.write_file(f"{root}/striped", b"new", offset=3 << 19)
 
-    with site.stop_target("OST0001"):
+    # Recovery would wait 5 minutes for the MDT that has deactivated the OST.
+    with site.stop_target("OST0001", "-o", "abort_recovery"):
         client.write_file(f"{root}/available/file", b"content")
         client.unlink(f"{root}/stopped/removed")  # Its destroy stays in the MDT's queue.
         client.rename(f"{root}/stopped/renamed", f"{root}/stopped/moved")

@@ -1,6 +1,7 @@
 """Cuts and snapshots must not harm the servers of a real Lustre file system."""
 
 import os
+import re
 import signal
 import time
 from contextlib import contextmanager, nullcontext
@@ -11,6 +12,7 @@ from pyroaring import BitMap64
 
 from fidsync.deployment.trial_cut import check_cut
 from fidsync.errors import FidsyncError
+from fidsync.source.errors import BarrierError
 from fidsync.source.lustre.agent.node import RUNTIME_DIRECTORY, list_mounts
 from tests.source import client_node
 from tests.support.waiting import wait_until
@@ -126,3 +128,17 @@ def test_mounted_snapshot_does_not_block_a_failover(lustre_site, target, has_age
         client.run_command("zpool", "import", "-d", Path(device).parent, pool)
     assert read_size(site, name, f"{directory}/2") == 2
     site.source.destroy_snapshot(name)
+
+
+def test_cut_during_a_failover_neither_freezes_clients_nor_delays_recovery(lustre_site):
+    site, client, path = lustre_site, lustre_site.client, f"{lustre_site.create_directory()}/file"
+    client.run_command("lfs", "setstripe", "-i", 1, client.get_path(path))
+    device_name = f"{site.config.source.file_system}-OST0001"
+    with site.stop_target("OST0001"):
+        client.unlink(path)
+        pattern = f"osp.{device_name}-osc-MDT0000.ost_server_uuid"
+        wait_until(lambda: "FULL" not in client.read_parameter(pattern))
+        with pytest.raises(BarrierError, match="OST0001, which is down"):
+            site.source.prepare_barrier()
+    status = client.read_parameter(f"obdfilter.{device_name}.recovery_status")
+    assert re.search(r"completed_clients: (\d+)/\1\b", status), status

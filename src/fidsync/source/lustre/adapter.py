@@ -123,7 +123,9 @@ class LustreSource:
         self._consumer = consumer
         self._changes = ChangeTracker(self._router, consumer)
         self._mounter = SnapshotMounter(self._router)
-        self._barriers = BarrierController(self._router, self._mounter, self._read_indexes)
+        self._barriers = BarrierController(
+            self._router, self._mounter, self._read_indexes, config.failover_timeout_seconds
+        )
         self.shards: list[Shard] = [
             LustreShard(self._router, index, consumer) for index in config.list_shard_indexes()
         ]

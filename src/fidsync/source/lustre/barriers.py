@@ -21,16 +21,23 @@ class LustreBarrier(Barrier, frozen=True):
 class _Scope(NamedTuple):
     targets: list[str]
     omitted_targets: list[str]
+    failed_targets: list[str]  # Omitted for longer than a failover takes.
 
 
 class BarrierController:
     def __init__(
-        self, router: Router, mounter: SnapshotMounter, read_indexes: Callable[[], list[int]]
+        self,
+        router: Router,
+        mounter: SnapshotMounter,
+        read_indexes: Callable[[], list[int]],
+        failover_timeout_seconds: float,
     ) -> None:
         self.snapshot_barriers: dict[str, LustreBarrier] = {}
         self._router = router
         self._mounter = mounter
         self._read_indexes = read_indexes
+        self._failover_timeout_seconds = failover_timeout_seconds
+        self._stop_times: dict[str, float] = {}
         self._prepared_scope: _Scope | None = None
         self._last_indexes: list[int] | None = None
 
@@ -41,12 +48,12 @@ class BarrierController:
     def freeze(self, timeout_seconds: float) -> LustreBarrier:
         router = self._router
         scope, self._prepared_scope = self._prepared_scope, None
-        targets, omitted_targets = scope or self._prepare_targets()
+        targets, omitted_targets, failed_targets = scope or self._prepare_targets()
         generation = None
         try:
             router.call_targets(
                 router.metadata_targets,
-                lambda target: messages.StartFlushing(target, omitted_targets, timeout_seconds),
+                lambda target: messages.StartFlushing(target, failed_targets, timeout_seconds),
             )
             start_time = time.monotonic()
             generation = router.call_target(MGS, messages.Freeze(timeout_seconds))
@@ -94,10 +101,17 @@ class BarrierController:
         omitted_targets = router.list_unreachable_targets(targets)
         if missing_targets := set(omitted_targets).intersection(router.metadata_targets):
             raise UnreachableError(f"no reachable agent has mounted {min(missing_targets)}")
+        # A deactivated MDT replays nothing, so the OST's recovery then lasts until its timeout.
+        now = time.monotonic()
+        self._stop_times = {target: self._stop_times.get(target, now) for target in omitted_targets}
+        cutoff_time = now - self._failover_timeout_seconds
+        failed_targets = [t for t in omitted_targets if self._stop_times[t] <= cutoff_time]
         router.call_targets(
-            router.metadata_targets, lambda target: messages.DrainQueues(target, omitted_targets)
+            router.metadata_targets, lambda target: messages.DrainQueues(target, failed_targets)
         )
-        return _Scope(sorted(set(targets).difference(omitted_targets)), omitted_targets)
+        return _Scope(
+            sorted(set(targets).difference(omitted_targets)), omitted_targets, failed_targets
+        )
 
     def _stop_flushing(self) -> None:
         """An agent that misses this stops at the barrier's timeout."""

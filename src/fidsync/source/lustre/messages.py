@@ -156,14 +156,14 @@ class DrainQueues(Request[None]):
     """Waits until the OSTs have executed the operations that the MDT has queued so far."""
 
     target: Target
-    omitted_targets: list[Target]
+    failed_targets: list[Target]
 
 
 class StartFlushing(Request[None]):
-    """Keeps the MDT's queues empty, and suspends those of omitted OSTs that are disconnected."""
+    """Keeps the MDT's queues empty, and deactivates the failed OSTs whose queues are stalled."""
 
     target: Target
-    omitted_targets: list[Target]
+    failed_targets: list[Target]
     timeout_seconds: BarrierTimeout
 
 

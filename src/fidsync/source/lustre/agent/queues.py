@@ -36,8 +36,11 @@ class QueueService:
 
     def drain_queues(self, request: messages.DrainQueues) -> None:
         for storage_target, device in self._list_devices(request.target).items():
-            if storage_target not in request.omitted_targets and _is_stalled(device):
-                raise BarrierError(f"{request.target} is not connected to {storage_target}")
+            if storage_target not in request.failed_targets and _is_stalled(device):
+                raise BarrierError(
+                    f"{request.target} has queued operations for {storage_target}, which is down; "
+                    "cuts resume when it returns, or after source.failover_timeout_seconds"
+                )
         flushes = self._start_flushes(self._list_devices(request.target))
         if unfinished := wait(flushes, _DRAIN_TIMEOUT_SECONDS).not_done:
             raise BarrierError(
@@ -50,8 +53,8 @@ class QueueService:
         with self._locks[target]:
             self._deadlines[target] = time.monotonic() + request.timeout_seconds
             threading.Thread(target=self._flush_queues, args=[target, devices], daemon=True).start()
-            for storage_target in devices.keys() & request.omitted_targets:
-                if not _is_connected(device := devices[storage_target]):
+            for storage_target in devices.keys() & request.failed_targets:
+                if _is_stalled(device := devices[storage_target]):
                     (self._marker_directory / device.name).touch()
                     (device / "active").write_text("0")
 
