@@ -23,7 +23,7 @@ from fidsync.repository.query.pending import PendingTree
 from fidsync.sender.backlog import limiter
 from fidsync.sender.coordinator import backfill, cut, cycle, sync_requests, window
 from fidsync.sender.coordinator import walk as walk_module
-from fidsync.sender.tasks import inodes
+from fidsync.sender.tasks import inodes, large_files
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.wrapping import patch_function
 
@@ -138,7 +138,7 @@ def omit_pending_holes():  # 9
         spans = original(snapshot, task, files, pending_fids)
         return spans.filter(pl.col("has_data") | ~pl.col("fid").is_in(list(pending_fids)))
 
-    return patch_function(inodes, "list_spans", list_spans)
+    return patch_function(large_files, "list_spans", list_spans)
 
 
 @contextlib.contextmanager

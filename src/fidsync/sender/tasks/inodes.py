@@ -19,7 +19,7 @@ from fidsync.changelog.matching import LinkedPaths
 from fidsync.receiver.messages import LookupInodes
 from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.packs import hash_chunks
-from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES
+from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.sender.tasks.actions import (
     IS_DIRECTORY,
     IS_FILE,
@@ -30,16 +30,15 @@ from fidsync.sender.tasks.actions import (
     select_lookup_fids,
 )
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
-from fidsync.sender.tasks.digests import hash_tails, list_tails, update_fingerprints
+from fidsync.sender.tasks.digests import list_tails
+from fidsync.sender.tasks.large_files import inspect_files
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
-from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES, find_predecessors
-from fidsync.sender.tasks.rollback import mark_suspects, restrict_spans
+from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.sender.tasks.skipped import count_skipped_changes, mark_skipped_files
-from fidsync.sender.tasks.spans import list_spans, subtract_spans
+from fidsync.sender.tasks.spans import list_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
 _MIN_SLOW_LOOKUP_COUNT = 100
-_MAX_PREDECESSOR_SEARCHES = 4
 
 
 def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
@@ -113,22 +112,13 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     )
 
     copies_ranges, keeps_data = has_action(Action.COPY_RANGES), has_action(Action.KEEP_DATA)
-    files, spans = changed.filter(copies_ranges), []
-    # Receivers are idle now, whereas the upload of these files would have to wait for the search.
-    growth = pl.col("size") - pl.col("size_base").fill_null(0)
-    grown_files = files.filter(growth >= MIN_SEARCHED_BYTES).head(_MAX_PREDECESSOR_SEARCHES)
-    searched_fids = to_bitmap(grown_files["fid"])
-    search = context.start_call(find_predecessors, context, searched_fids)
-    if len(files):
-        files, file_spans = _inspect_files(context, task, files, reply.pending_fids)
-        spans.append(restrict_spans(context, suspects, file_spans))
+    large = inspect_files(context, suspects, changed.filter(copies_ranges), reply.pending_fids)
     others = changed.filter(~copies_ranges).with_columns(
         tail_hash=pl.when(keeps_data).then("tail_hash_base"), fingerprint="fingerprint_base"
     )
-    indexing = context.start_call(_index_contents, context, files)
-    context.write_rows(INODES, others, files, _create_tombstones(deleted_fids))
+    context.write_rows(INODES, others, large.files, _create_tombstones(deleted_fids))
     context.counters["inode_count"] += len(changed) + len(deleted_fids)
-    indexing.result()
+    spans = large.spans.result()
     if len(deferred_files := small_files[replacement.result() :]):
         # They have not been looked up, so their old sizes are unknown.
         unsized_fids = to_bitmap(deferred_files["fid"]) - new_fids
@@ -137,7 +127,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     # A file that is verified from its start has new spans for all its bytes.
     rewritten_fids = BitMap64() if task.unverified_range[0] else task.unverified_fids
     return InodeResult(
-        spans=list(map(encode_frame, spans)),
+        spans=list(map(encode_frame, filter(len, spans))),
         directories=directories,
         found_directories=found_directories,
         absent_fids=absent_fids,
@@ -146,8 +136,8 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         job_fids=reply.job_fids,
         obsolete_fids=(emptied_fids & reply.pending_fids) | rewritten_fids,
         priority_fids=priority_fids,
-        searched_fids=searched_fids,
-        predecessors=list(search.result().items()),
+        searched_fids=large.searched_fids,
+        predecessors=list(large.predecessors.result().items()),
         skipped_count_changes=count_skipped_changes(inodes, base),
     )
 
@@ -161,17 +151,6 @@ def _prefetch_data(
     tails = list_tails(files.filter(is_in_bitmap(task.growing_fids & lookup_fids)))
     ranges = small_files.select("fid", offset=pl.col("size") * 0, length="size")
     context.prefetch_data(pl.concat([tails, ranges]))
-
-
-def _inspect_files(
-    context: TaskContext, task: InodeTask, files: pl.DataFrame, pending_fids: BitMap64
-) -> tuple[pl.DataFrame, pl.DataFrame]:
-    """Return `files` with their `tail_hash` and `fingerprint`, and their spans."""
-    listing = context.start_call(list_spans, context.snapshot, task, files, pending_fids)
-    files, unchanged_tails = hash_tails(context, files)
-    is_trusted = ~is_in_bitmap(task.damaged_fids | task.unverified_fids)
-    spans = subtract_spans(listing.result(), unchanged_tails.filter(is_trusted))
-    return update_fingerprints(context, files, spans), spans
 
 
 def _apply_path_rules(
@@ -207,14 +186,6 @@ def _replace_files(
             stored.append(context.write_pack(batch, data, deadline))
     context.write_rows(CHUNKS, *stored, _create_tombstones(emptied_fids).with_columns(**reset))
     return sum(map(len, stored))
-
-
-def _index_contents(context: TaskContext, files: pl.DataFrame) -> None:
-    if files.is_empty():
-        return
-    files = files.filter(pl.col("fingerprint").ne_missing(pl.col("fingerprint_base")))
-    outdated = files.select("fid", fingerprint="fingerprint_base", deleted=True)
-    context.write_rows(CONTENTS, files["fid", "fingerprint"].drop_nulls(), outdated.drop_nulls())
 
 
 def _create_tombstones(fids: BitMap64) -> pl.DataFrame:
