@@ -11,6 +11,7 @@ _INTERVAL_SHARE = 0.5
 _MAX_WINDOW_BYTES_PER_JOB_BYTE = 1 / 3  # Beside a job that can end within the objective.
 _INITIAL_LINK_SECONDS = 2.0  # Pays for the window that runs before the rate is known.
 _JOB_BYTES_MARGIN = 1.25
+_SHORT_JOB_SHARE = 1 / 8  # Of the objective.
 _MIN_LINK_SECONDS = 0.05  # Per window, so that no job delays the smallest changes.
 
 
@@ -56,6 +57,8 @@ def compute_link_share(
     """
     if not job_bytes or not elapsed_seconds:
         return LinkShare()
+    if elapsed_seconds * (1 + remaining_bytes / job_bytes) < objective_seconds * _SHORT_JOB_SHARE:
+        return LinkShare()  # Deferring files would only cause another job.
     bytes_per_second = (job_bytes + window_bytes) / elapsed_seconds
     if remaining_bytes > bytes_per_second * (objective_seconds - elapsed_seconds):
         return LinkShare()  # A deferred file would wait too long for the next job.

@@ -140,8 +140,10 @@ def _create_tasks(
 
 def _list_replaced_files(metadata: Metadata, fids: BitMap64) -> dict[int, Predecessor]:
     """Return the files whose names `fids` took over in this window."""
+    is_selected = is_in_bitmap(fids, "new_fid")
     return {
         new_fid: Predecessor(old_fid)
         for frame in map(decode_frame, metadata.entries.replacements)
-        for new_fid, old_fid in frame.filter(is_in_bitmap(fids, "new_fid")).iter_rows()
+        if len(frame)
+        for new_fid, old_fid in frame.filter(is_selected).iter_rows()
     }

@@ -40,6 +40,9 @@ from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
 _MIN_SLOW_LOOKUP_COUNT = 100
 
+# A busy sender would otherwise defer files to chunk tasks, which cost several times more per file.
+_MIN_PACK_COUNT = 3
+
 
 def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
     result = _copy_batch(context, task)
@@ -180,7 +183,8 @@ def _replace_files(
     deadline = context.backup.read_clock() + max_seconds
     # Chunk tasks copy the remaining files, and find an unreadable one.
     with contextlib.suppress(UnreadableFileError, UploadTimeoutError):
-        for batch in context.split_batches(chunks, deadline) if max_seconds else ():
+        batches = context.split_batches(chunks, deadline, min_pack_count=_MIN_PACK_COUNT)
+        for batch in batches if max_seconds else ():
             data = context.read_data(batch)
             batch = batch.with_columns(hash_chunks(data, batch["length"]))
             stored.append(context.write_pack(batch, data, deadline))
