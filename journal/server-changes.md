@@ -50,3 +50,4 @@ On a shared 32-core machine.
 | `--procedures servers --runs 10` | Passed, with 92 kills |
 | `--seed 100 --faults 160 --clusters 4 --focus add_server retire_server` | Three of four trials timed out and reported slow client operations, in the same stall (load average 460). Repeated once with the same seeds: 163 faults, 60 of them server changes, and 746 points without a violation. The longest recovery took 7.7 s. |
 | `--seed 200 --faults 90`, also with `--lustre --rare-paths` | Seed 201 stopped publishing after a storage server failed. A file that a truncation had extended had a hole on that server, but did not count as unavailable, so the read of its tail failed in every attempt. Fixed. One recovery after a retirement took 40 s and 12 windows, which I did not explain. |
+| The same after that fix, with 8 clusters | No trial finished. The machine ran out of memory and stalled for 50 s, and rounds with a server change averaged 29 s, against a trial's allowance of 8 s per fault. Six timed out, five of them with slow client operations and none with a wrong point. Two were ended unchecked. The stall of seed 201 did not recur. |
