@@ -133,6 +133,31 @@ def _copy_metadata(
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
     metadata = _compare_changed_directories(steps, changes, metadata)
 
+    walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
+    # A walk that ran far ahead of the link would only make the pending sets grow.
+    if not budget.has_job or state.pending_file_count < budget.settings.walk_inodes_per_window:
+        walk, metadata = advance_walk(steps, hints, walk, metadata, budget)
+
+    ignored_directories = changes.listed_directories | metadata.listed_directories
+    ignored_directories |= walk.pending_directories & walk.missing_fids
+    if hints.template.walk_point_id:
+        ignored_directories |= metadata.inodes.unknown_fids & dirty.directories
+    if ignored_directories != expected_directories:
+        _, recorded = steps.copy_inodes(hints, BitMap64(), apply_records(ignored_directories))
+    unread = InodeResult(unread_fids=changes.unread_fids - metadata.inodes.fids)
+    entries = metadata.entries.merge_results([recorded])
+    return walk, metadata.add_inodes(unread)._replace(entries=entries)
+
+
+def _follow_moved_directories(
+    steps: WindowSteps,
+    state: ReplicationState,
+    snapshot: Snapshot,
+    changes: Changes,
+    metadata: Metadata,
+) -> tuple[Walk, Metadata]:
+    """Add the subtrees that a walk would miss, and apply the path rules to moved ones."""
+    hints, dirty, walk = changes.hints, changes.dirty, changes.walk
     directories = metadata.inodes.directories - metadata.inodes.absent_fids
     renamed_fids = dirty.renamed
     if steps.plan.lists_changed_inodes:
@@ -156,19 +181,7 @@ def _copy_metadata(
     # No walk has descended into a directory whose inode it could not read.
     unwalked_fids = state.position.unwalked_fids if state.position else BitMap64()
     walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & unwalked_fids), metadata)
-    # A walk that ran far ahead of the link would only make the pending sets grow.
-    if not budget.has_job or state.pending_file_count < budget.settings.walk_inodes_per_window:
-        walk, metadata = advance_walk(steps, hints, walk, metadata, budget)
-
-    ignored_directories = changes.listed_directories | metadata.listed_directories
-    ignored_directories |= walk.pending_directories & walk.missing_fids
-    if hints.template.walk_point_id:
-        ignored_directories |= metadata.inodes.unknown_fids & dirty.directories
-    if ignored_directories != expected_directories:
-        _, recorded = steps.copy_inodes(hints, BitMap64(), apply_records(ignored_directories))
-    unread = InodeResult(unread_fids=changes.unread_fids - metadata.inodes.fids)
-    entries = metadata.entries.merge_results([recorded])
-    return walk, metadata.add_inodes(unread)._replace(entries=entries)
+    return walk, metadata
 
 
 def _compare_changed_directories(
