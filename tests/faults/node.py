@@ -7,6 +7,7 @@ to stop. Steps are discovered as they run, so new request types are covered with
 """
 
 import collections
+import contextvars
 import errno
 import importlib
 import inspect
@@ -14,11 +15,13 @@ import itertools
 import logging
 import math
 import os
+import random
 import signal
 import sys
 import threading
 import time
 from array import array
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -47,11 +50,30 @@ IGNORED_STEP_SUFFIXES = (
     "RenewLease",
     "Sync",
 )
+
+
+def call_in_thread(function):
+    """A random delay reorders the calls of a task."""
+
+    def call_later():
+        time.sleep(random.uniform(0, 0.005))
+        return function()
+
+    executor = ThreadPoolExecutor(1)
+    future = executor.submit(contextvars.copy_context().run, call_later)
+    executor.shutdown(wait=False)
+    return future
+
+
 # Module, constant and value. A step otherwise needs 25,000 inodes per sender to have more tasks
 # than senders, and the volumes that lose power sync too slowly for log writes on the event loop.
+# Tasks otherwise use threads only after large uploads.
 RARE_PATH_THRESHOLDS = [
     ("fidsync.sender.coordinator.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
     ("fidsync.sender.coordinator.steps", "_INODES_PER_TASK", (1, 6)),
+    ("fidsync.sender.uplink", "call_inline", call_in_thread),
+    ("fidsync.sender.tasks.context", "_MIN_PIPELINED_BATCH_BYTES", 1),
+    ("fidsync.sender.tasks.inodes", "_MIN_SLOW_LOOKUP_COUNT", 1),
     ("fidsync.sim.segments", "_MAX_INLINE_SYNC_SECONDS", math.inf),
 ]
 
