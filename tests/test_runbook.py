@@ -22,7 +22,7 @@ from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.support.cli import build_command, start_fidsync
-from tests.support.failback import check_failback, route_through_link
+from tests.support.failback import UNREPLICATED_PATTERN, check_failback, route_through_link
 from tests.support.trees import (
     assert_restored_tree_equal,
     assert_trees_equal,
@@ -280,5 +280,9 @@ def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_pat
     (live / "log").write_bytes(b"copied by rsync")
     runbook.run_next_block("A source filled by other means", LIVE=live)
     request_sync(second.config, 120)
-    assert_backup_equals(second, read_tree(live), tmp_path / "new-epoch")
+    tree = read_source_tree(second.config)
+    moved_paths = set(filter(UNREPLICATED_PATTERN.match, tree)) - read_tree(live).keys()
+    assert any(path.endswith(b"/log") for path in moved_paths)
+    assert_trees_equal({path: tree[path] for path in tree.keys() - moved_paths}, live)
+    assert_backup_equals(second, tree, tmp_path / "new-epoch")
     assert_backup_equals(second, primary_tree, tmp_path / "old-epoch", last_point_id)

@@ -76,6 +76,7 @@ def run_failback(cluster, *options):
 
 @pytest.fixture
 def empty_cluster(create_cluster, model):
+    model.add_directory("run")
     model.publish()
     model.repository.promote_backup()
     url = model.repository.store.url
@@ -178,6 +179,27 @@ def test_later_passes_visit_only_changed_subtrees(empty_cluster, tmp_path):
     assert (live / "job/run").stat().st_ino in inode_numbers
     assert (live / "idle/run").stat().st_ino not in inode_numbers
     assert_trees_equal(read_source_tree(empty_cluster.config), live)
+
+
+def test_only_a_mirror_of_the_whole_tree_is_accepted(empty_cluster, model, run_command, tmp_path):
+    for name, path in {"part": "/run", "whole": "/"}.items():
+        run_command("mirror", "--once", "--workers", 1, "--path", path, tmp_path / name)
+    with pytest.raises(FidsyncError, match="mirrors only /run"):
+        run_failback(empty_cluster, "--from", tmp_path / "part", "--allow-smaller")
+
+    run_command("promote", "--yes", "--workers", 1, "--mirror", tmp_path / "whole")
+    with SimulatorClient(empty_cluster.config) as client:
+        client.mkdir("/run")
+    manifest = model.repository.read_manifest()
+    run_failback(empty_cluster, "--no-copy", "--mirror-index", tmp_path / "whole.fidsync-index")
+    run_command("mirror", "--once", "--workers", 1, tmp_path / "whole")
+
+    # As a second command that was paused after it had read the manifest.
+    with (
+        mock.patch.object(Repository, "pin_manifest", lambda _: contextlib.nullcontext(manifest)),
+        pytest.raises(FidsyncError, match="has completed this failback"),
+    ):
+        run_failback(empty_cluster)
 
 
 @given(*[st.lists(st.sampled_from([b"\0" * 5, b"\0", b"ab", b"c"])).map(b"".join)] * 2)

@@ -36,24 +36,30 @@ def stop_primary(cluster, restored_names):
 
 
 @contextlib.contextmanager
-def lose_published_changes(cluster, restored_names):
-    """Publish the changes of the block, and undo them on the source. The sender stays down."""
+def lose_changes(cluster, restored_names):
+    """Undo the changes of the block on the source. The sender stays down."""
     for directory in stop_primary(cluster, restored_names):
         shutil.copytree(directory, directory.with_suffix(".older"))
     cluster.start_nodes(*SERVER_NAMES)
     yield
-    cluster.start_nodes()
-    request_sync(cluster.config, timeout_seconds=60)
     for directory in stop_primary(cluster, restored_names):
         shutil.rmtree(directory)
         directory.with_suffix(".older").rename(directory)
     cluster.start_nodes(*SERVER_NAMES)
 
 
+@contextlib.contextmanager
+def lose_published_changes(cluster, restored_names):
+    with lose_changes(cluster, restored_names):
+        yield
+        cluster.start_nodes()
+        request_sync(cluster.config, timeout_seconds=60)
+
+
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster):
     # Only `sync` takes a cut, so that the data versions do not depend on timing.
-    cluster = create_module_cluster({"replication": MANUAL_CUTS})
+    cluster = create_module_cluster({"replication": MANUAL_CUTS, "paths": {"exclude": ["*.tmp"]}})
     with SimulatorClient(cluster.config) as client:
         fid = client.run_task(client.fids.mkdir(ROOT_FID, b"idle", shard_index=1))
         names = (b"%d" % index for index in range(IDLE_FILE_COUNT))
@@ -100,15 +106,70 @@ def test_failback_compares_the_share_of_a_rolled_back_server(cluster, restored_n
     assert_backup_equals_source(cluster)
 
 
+def accept_rollback(cluster):
+    """Return the ID of the last point before the rollback."""
+    point_id = Repository.open(cluster.config.repository).promote_backup().last_point_id
+    run_failback(cluster, "--no-copy")
+    cluster.start_nodes()
+    sync_cluster(cluster)
+    return point_id
+
+
+def test_rollback_of_a_rename_includes_the_files_on_other_shards(cluster):
+    with SimulatorClient(cluster.config) as client:
+        client.run_task(client.paths.mkdir("/project", shard_index=0))
+        client.run_task(client.paths.mkdir("/project/run", shard_index=1))
+    with lose_published_changes(cluster, ["mds0"]), SimulatorClient(cluster.config) as client:
+        client.rename("/project", "/project.tmp")
+        client.write_file("/project.tmp/run/output", b"data")
+    accept_rollback(cluster)
+    assert_backup_equals_source(cluster)
+
+
+def test_failback_to_a_point_before_a_rollback_restores_lost_stripes(cluster, tmp_path):
+    contents = {f"/striped{index}": random.randbytes(FILE_BYTES) for index in range(4)}
+    write_files(cluster, contents)
+    with lose_published_changes(cluster, ["oss0"]), SimulatorClient(cluster.config) as client:
+        for path, data in contents.items():
+            client.write_file(path, data, offset=0)
+    point_id = accept_rollback(cluster)
+    Repository.open(cluster.config.repository).promote_backup()
+    run_failback(cluster, "--point", point_id, "--index-directory", tmp_path)
+    with SimulatorClient(cluster.config) as client:
+        assert [path for path, data in contents.items() if client.read_file(path) != data] == []
+
+
+def test_failback_keeps_excluded_files_whose_directory_it_removes(cluster, tmp_path):
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/finished", "/finished/work"):
+            client.mkdir(path)
+        client.write_file("/finished/work/state", b"no restore returns this")
+        sync_cluster(cluster)
+        client.rename("/finished/work", "/finished/work.tmp")
+        sync_cluster(cluster)
+        Repository.open(cluster.config.repository).promote_backup()
+        client.rename("/finished/work.tmp", "/finished/kept")
+        report = run_failback(cluster, "--index-directory", tmp_path)
+        path = f"{report['unreplicated_directory']}/files/finished/kept/state"
+        assert client.read_file(path) == b"no restore returns this"
+
+
+def test_rollback_between_two_passes_permits_no_copy(cluster, tmp_path):
+    options = "--pre-copy", "--index-directory", tmp_path
+    with lose_changes(cluster, ["oss0"]):
+        Repository.open(cluster.config.repository).promote_backup()
+        run_failback(cluster, *options)
+    with pytest.raises(FidsyncError, match="oss0 was rolled back"):
+        run_failback(cluster, *options)
+    accept_rollback(cluster)
+
+
 def test_rename_of_a_name_without_an_inode_adds_no_entry(cluster):
     repository = Repository.open(cluster.config.repository)
     with lose_published_changes(cluster, ["mds0"]), SimulatorClient(cluster.config) as client:
         client.write_file("/lost", b"data")
         client.rename("/lost", "/idle/dangling")
-    repository.promote_backup()
-    run_failback(cluster, "--no-copy")
-    cluster.start_nodes()
-    sync_cluster(cluster)
+    accept_rollback(cluster)
     with SimulatorClient(cluster.config) as client:
         client.rename("/idle/dangling", "/dangling")
         with repository.open_point(sync_cluster(cluster)) as view:

@@ -137,6 +137,16 @@ def test_promotion_fences_the_source_and_a_new_epoch_keeps_history(repository):
     assert [run.epoch for run in list_runs(repository)] == [2]
 
 
+def test_a_plan_that_was_cut_before_a_failback_is_refused_after_it(repository):
+    History(repository).publish_windows(1)
+    plan = Window(repository).plan
+    repository.promote_backup()
+    repository.begin_epoch(plan.source_identity, plan.consumer)
+    with pytest.raises(StalePlanError, match="precede the last failback"):
+        repository.open_plan(plan)
+    assert repository.open_plan(replace(plan, failback_count=1)).plan
+
+
 def test_data_without_manifests_is_not_adopted(repository, tmp_path):
     History(repository).publish_windows()
     for prefix in ("manifests", "copies/manifests"):

@@ -114,6 +114,8 @@ def run_command(
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
             failback.check_filled(repository.open_view(manifest, None))
+            if mirror_index_path:
+                stack.enter_context(open_copy_index(index_path))  # See `_release_indexes`.
         else:
             if directory and mirror_index_path:
                 tree = stack.enter_context(

@@ -36,6 +36,7 @@ def summarize_manifest(manifest: Manifest) -> ReplicationState:
         promoted=manifest.promoted,
         is_adopting=manifest.adopted_point_id is not None,
         accepts_rollback=manifest.accepts_rollback,
+        failback_count=manifest.failback_count,
         position=position,
         plan=manifest.plan,
         plan_id=manifest.plan_id,

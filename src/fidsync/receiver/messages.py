@@ -36,6 +36,7 @@ class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
     promoted: bool
     is_adopting: bool = False
     accepts_rollback: bool = False
+    failback_count: int = 0
     position: ResumePosition | None
     plan: Plan | None
     plan_id: int | None
@@ -251,6 +252,7 @@ class IncludedInodes(msgspec.Struct, frozen=True, tag=True):
     """The files and subtrees whose data the base omits, but these patterns include."""
 
     exclude_patterns: list[str]
+    has_unknown_renames: bool = False  # Files outside the base's patterns can lack data too.
 
 
 InodeSelection = (

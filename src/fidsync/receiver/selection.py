@@ -53,6 +53,8 @@ def select_inodes(repository: Repository, request: messages.SelectInodes) -> Fid
             page = _collect_fids(pages, lambda rows: rows.remove("deleted"))
             linked_fids = to_bitmap(read_links(view, page.fids)["fid"]) | BitMap64([ROOT_FID])
             return FidPage(page.fids - linked_fids, page.next_fid)
+        case messages.IncludedInodes(patterns, has_unknown_renames=True):
+            return _scan_included(view, patterns, start_fid)
         case messages.IncludedInodes(patterns):
             return _select_included(view, patterns, start_fid)
         case messages.DamagedInodes(object_key):
@@ -115,6 +117,10 @@ def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage
     )
     if is_sufficient and all(damage.repaired_point_id for damage in view.manifest.damage):
         return FidPage(BitMap64(filter(None, (_resolve_path(view, p) for p in paths))), None)
+    return _scan_included(view, patterns, start_fid)
+
+
+def _scan_included(view: View, patterns: list[str], start_fid: int) -> FidPage:
     page = _collect_fids(
         view.scan_table(INODES, (start_fid,)),
         lambda rows: rows.filter(rows["data_version"].is_null()),

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.config import ReplicationConfig
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.index import CopyIndex, FailbackError
@@ -26,7 +26,7 @@ from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
 from fidsync.recovery.failback.writer import WriterClient
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -88,12 +88,18 @@ class Failback:
         """Run one pass. Also return whether it could read every entry that it had listed."""
         staging_name = b".fidsync-failback-%d" % self._number
         with self._create_snapshot() as snapshot_name:
+            self._check_promotion()
             report_progress("Listing the changes of the source", 0, None)
             checkpoint = Checkpoint(index.connection)
             base = tree.base if self._has_base_fids(tree) else None
             position, fids = self._list_changes(snapshot_name, tree, checkpoint)
             state = SourceState(
-                self._source, snapshot_name, index, base, fids if position.follows_base else None
+                self._source,
+                snapshot_name,
+                index,
+                base,
+                fids if position.follows_base else None,
+                self._list_rewritten_files(tree) if base else None,
             )
             attempt_id = self._mark_source(state)
             state.record_creations()
@@ -122,10 +128,10 @@ class Failback:
             SourceState(self._source, name, index).record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
+        self._check_promotion()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
         self._remove_attempts()
-        if self._is_marked():
-            self._state_store.delete(self._marker_key)
+        self._remove_marker()
         return manifest
 
     @contextmanager
@@ -164,6 +170,15 @@ class Failback:
     def _is_marked(self) -> bool:
         return self._state_store.get(self._marker_key) is not None
 
+    def _remove_marker(self) -> None:
+        if self._is_marked():
+            self._state_store.delete(self._marker_key)
+
+    def _check_promotion(self) -> None:
+        """Stop a delayed command, because clients may be using the source again."""
+        if self._repository.read_manifest().failback_count != self._manifest.failback_count:
+            raise FailbackError("another command has completed this failback meanwhile")
+
     def _remove_attempts(self) -> None:
         for key in self._state_store.list_keys(f"{self._marker_key}-attempts/"):
             self._state_store.delete(key)
@@ -171,6 +186,15 @@ class Failback:
     def _has_base_fids(self, tree: BackupTree) -> bool:
         manifest = self._manifest
         return (manifest.source_identity, manifest.epoch) == (self._identity, tree.base.point.epoch)
+
+    def _list_rewritten_files(self, tree: BackupTree) -> BitMap64:
+        """Return the files whose data a rollback after the base of `tree` may have changed."""
+        manifest, point_id = self._manifest, tree.base.point.point_id
+        if not manifest.list_rollbacks(point_id, manifest.last_point_id):
+            return BitMap64()
+        view = self._repository.open_view(manifest, manifest.last_point_id)
+        pages = view.scan_changes(CHUNKS, point_id)
+        return union_bitmaps(to_bitmap(rows["fid"]) for rows in pages) | PendingTree(view).fids
 
     def _list_changes(
         self, snapshot_name: str, tree: BackupTree, checkpoint: Checkpoint
@@ -212,6 +236,7 @@ class Failback:
         """
         unlogged = self._source.list_unlogged_changes(cursor, snapshot_name)
         if unlogged.rolled_back_servers:
+            self._remove_marker()  # No pass can finish the copy, so `--no-copy` must be accepted.
             raise _create_rollback_error(", ".join(unlogged.rolled_back_servers))
         if not cursor or unlogged.fids is None:
             return unlogged.cursor, None

@@ -21,6 +21,7 @@ from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.holds import is_mass_deletion
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.text import escape_text
 
 
 def open_point_tree(repository: Repository, manifest: Manifest, point_id: int | None) -> BackupTree:
@@ -59,7 +60,12 @@ def open_local_tree(
                     f"the mirror {directory} is between two points; "
                     "finish it with `fidsync promote --mirror`"
                 )
-            if state.path == b"/" and (view := open_base(state.repository_id, state.base.point_id)):
+            if state.path != b"/":
+                raise FailbackError(
+                    f"{directory} mirrors only {escape_text(state.path)}, but would replace the "
+                    "whole source; fail back from a point, and then copy it with rsync"
+                )
+            if view := open_base(state.repository_id, state.base.point_id):
                 return MirrorChanges(view, root, stack.enter_context(open_index(mirror_index_path)))
         point_id = None if manifest.newest_point else manifest.last_point_id
         return DirectoryChanges(repository.open_view(manifest, point_id), root)

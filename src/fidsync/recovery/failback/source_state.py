@@ -1,5 +1,6 @@
 """A snapshot of the source, and what in it the backup site also has."""
 
+import functools
 import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -8,10 +9,18 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
-from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids, to_bitmap
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    select_fids,
+    to_bitmap,
+)
+from fidsync.changelog.matching import LinkedPaths
 from fidsync.recovery.failback.index import Copy, CopyIndex
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.tree import Inode, iterate_inodes
+from fidsync.repository.query.links import read_links
 from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import Source
 
@@ -21,7 +30,10 @@ Listings = defaultdict[int, dict[bytes, int]]  # Parent FID to name to FID.
 
 
 class SourceState:
-    """`base` is None unless the source has its FIDs, and `changed_fids` unless they are known."""
+    """`base` is None unless the source has its FIDs, and `changed_fids` unless they are known.
+
+    The data of `rewritten_fids` can differ from that of the base although its version does not.
+    """
 
     def __init__(
         self,
@@ -30,6 +42,7 @@ class SourceState:
         index: CopyIndex,
         base: PointTree | None = None,
         changed_fids: BitMap64 | None = None,
+        rewritten_fids: BitMap64 | None = None,
     ) -> None:
         self.snapshot_name = snapshot_name
         self.snapshot = source.open_snapshot(snapshot_name)
@@ -43,6 +56,7 @@ class SourceState:
         self.changed_entries = self._compare_listings()
         self.moved_links: set[tuple[int, bytes]] = set()  # Moved aside since the snapshot.
         self._index = index
+        self._rewritten_fids = rewritten_fids or BitMap64()
 
     def read_inodes(self, fids: BitMap64) -> dict[int, Inode]:
         try:
@@ -59,6 +73,11 @@ class SourceState:
             return {}, BitMap64()
         stored_fids = to_bitmap(self.base.view.read_inodes(fids)["fid"])
         rows = self.base.read_inodes(stored_fids)
+        if patterns := self.base.point.exclude_patterns:
+            # Such a file can have data from before its exclusion, which no restore returns.
+            paths = LinkedPaths(functools.partial(read_links, self.base.view), stored_fids)
+            is_excluded = is_in_bitmap(paths.select_excluded(patterns))
+            rows = rows.remove(is_excluded & ~has_file_type(stat.S_IFDIR))
         inodes = _index_inodes(rows.filter(IS_AVAILABLE, pl.col("data_version").is_not_null()))
         return inodes, stored_fids - BitMap64(inodes)
 
@@ -113,6 +132,7 @@ class SourceState:
         # A source that cannot list its changes may have been rolled back, and repeat versions.
         is_comparable = self.changed_fids is not None or inode.mtime_ns == base_inode.mtime_ns
         is_same_version = inode.data_version == base_inode.data_version
+        is_same_version &= inode.fid not in self._rewritten_fids
         return is_comparable and is_same_version and inode.size == base_inode.size
 
     def _compare_listings(self) -> Listings:

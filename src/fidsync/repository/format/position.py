@@ -101,6 +101,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     source_identity: str
     consumer: str
+    failback_count: int = 0  # Of the repository, before the cut.
     base_snapshot_name: str | None  # The predecessor cut; None for the first window of an epoch.
     point_id: int  # Written on every row of the window.
     start_indexes: list[int]  # For the shards of `cut`.

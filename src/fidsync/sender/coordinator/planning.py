@@ -87,6 +87,7 @@ def create_plan(
     return Plan(
         source_identity=source_identity,
         consumer=consumer,
+        failback_count=state.failback_count,
         base_snapshot_name=base.cut.snapshot_name if base else None,
         point_id=last_point_id + 1,
         start_indexes=start_indexes,
