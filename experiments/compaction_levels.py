@@ -33,7 +33,7 @@ class Table:
             max_point_id=max(point_ids),
             row_count=len(keys),
             table="inodes",
-            key=str(next(self.ids)),
+            object_key=str(next(self.ids)),
             size=0,
             checksum="",
             footer_length=0,

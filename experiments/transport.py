@@ -24,10 +24,11 @@ from pyarrow import flight
 
 from fidsync.config import TlsConfig
 from fidsync.rpc.client import Client
-from fidsync.rpc.protocol import Request, create_tls_context
+from fidsync.rpc.protocol import Request, create_tls_context, get_common_name
 from fidsync.rpc.server import Server
 
 DURATION_SECONDS = 1.0
+REPEAT_COUNT = 3
 SMALL_PAYLOAD_BYTES = 100
 LARGE_PAYLOAD_BYTES = 16 << 20
 GRPC_OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.enable_http_proxy", 0)]
@@ -196,16 +197,17 @@ def measure_transport(name: str, tls: TlsConfig) -> list[float]:
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         command = (
-            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test "
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
             "-addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem"
         )
-        subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+        subject = ["-subj", f"/CN={get_common_name('primary')}"]
+        subprocess.run(command.split() + subject, cwd=directory, check=True, capture_output=True)
         certificate = f"{directory}/certificate.pem"
         tls = TlsConfig(
             ca_file=certificate, certificate_file=certificate, key_file=f"{directory}/key.pem"
         )
         print("transport | call us | call CPU us | MB/s | MB per CPU-second | MB/s, GIL contended")
-        for _ in range(3):
+        for _ in range(REPEAT_COUNT):
             for name in TRANSPORTS:
                 print(name, *map(round, measure_transport(name, tls)), sep=" | ", flush=True)
 

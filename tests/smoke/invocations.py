@@ -15,7 +15,8 @@ SMALL_SEGMENTS = "fidsync.sender.backlog.segments.SEGMENT_RECORD_COUNT = 2000"
 
 EXEMPT_SCRIPTS = {
     "benchmarks/hung_node.py",  # node_faults.py starts it.
-    "experiments/ost_access_log.py",  # It requires a Lustre server.
+    "experiments/lustre_barrier.py",  # These two require a Lustre server.
+    "experiments/ost_access_log.py",
 }
 
 # The slowest start first.
@@ -75,7 +76,7 @@ INVOCATIONS = [
     Invocation("benchmarks/roofline.py", "--files 200", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/simulator.py",
-        "--files 200 --rates 200 --duration 1 --shards 2 --storage-nodes 1",
+        "--files 200 --rates 200 --duration 5 --shards 2 --storage-nodes 1",
     ),
     Invocation(
         "benchmarks/slow_cuts.py",
@@ -119,13 +120,19 @@ INVOCATIONS = [
     Invocation("experiments/codec_choice.py", "docs/*.md"),
     Invocation("experiments/compaction_levels.py", "--files 1000000 --windows 20"),
     Invocation("experiments/lookup_structures.py", "--files 20000"),
-    Invocation("experiments/ordered_replay.py", constants="CHANGES_PER_SECOND = 500"),
+    Invocation(
+        "experiments/ordered_replay.py",
+        constants="CHANGES_PER_SECOND = 200; DIRECTORY_FIDS = range(1, 21)",
+    ),
     Invocation(
         "experiments/rocksdb_tables.py",
         "--windows 4",
         "ROWS_PER_WINDOW = 1000; SINGLE_LOOKUP_COUNT = 5; BATCH_LOOKUP_COUNT = 100",
     ),
-    Invocation("experiments/transport.py", constants="DURATION_SECONDS = 0.02"),
+    Invocation(
+        "experiments/transport.py",
+        constants="DURATION_SECONDS = 0.1; LARGE_PAYLOAD_BYTES = 1 << 16; REPEAT_COUNT = 1",
+    ),
     Invocation(
         "benchmarks/plot.py",
         "{}/plot.png",
