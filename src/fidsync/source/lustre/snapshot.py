@@ -1,5 +1,6 @@
 """The snapshot interface on Lustre. A read mounts whatever is not mounted."""
 
+import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import Future, wait
 from functools import partial
@@ -21,6 +22,7 @@ from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
 from fidsync.shards import format_shard_name
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.layouts import Layout
@@ -152,8 +154,17 @@ class LustreSnapshot:
                 agent.call(self._mount_targets())
                 return agent, agent.call(request)
 
-        router = self._router
-        return self._wait_for_read(router.submit_call(lambda: router.run_on_client(call_agent)))
+        start_read = partial(
+            self._router.submit_call, lambda: self._router.run_on_client(call_agent)
+        )
+        start_time = time.monotonic()
+        try:
+            return self._wait_for_read(start_read())
+        except UnreadableFileError:
+            if time.monotonic() - start_time < _REMOUNT_INTERVAL_SECONDS:
+                raise
+        # A target that was mounted again has evicted the client, which failed the waiting calls.
+        return self._wait_for_read(start_read())
 
     def _wait_for_read(self, call: Future[ReplyT]) -> ReplyT:
         while wait([call], _REMOUNT_INTERVAL_SECONDS).not_done:
