@@ -11,6 +11,7 @@ from fidsync.cluster.link import LinkEmulator, LinkSettings
 from fidsync.text import parse_rate
 from tests.cluster.test_link import connect_sites
 
+DURATION_SECONDS = 3
 BLOCK_BYTES = 1 << 20
 TLS_RECORD_BYTES = 16 << 10
 
@@ -39,7 +40,7 @@ def receive_blocks(connection, block_count):
 def measure_rate(bytes_per_second, connection_count):
     """Return Gbit/s and the emulator's CPU seconds per GB. Each endpoint is another process."""
     emulator = LinkEmulator(LinkSettings(bytes_per_second=bytes_per_second))
-    block_count = int(3 * bytes_per_second / BLOCK_BYTES / connection_count) + 1
+    block_count = int(DURATION_SECONDS * bytes_per_second / BLOCK_BYTES / connection_count) + 1
     processes = [
         multiprocessing.get_context("fork").Process(target=function, args=[end, block_count])
         for _ in range(connection_count)

@@ -23,6 +23,8 @@ from fidsync.sim.load.lab import LAB_RATE
 from fidsync.sim.load.workload import Profile, WorkloadSettings
 from fidsync.sim.server import run_server
 
+REPLICATION_SETTINGS = tomllib.loads(render_config("lustre", "repository"))["replication"]
+
 
 def run_servers(config, names, ready):
     async def serve_forever():
@@ -84,8 +86,7 @@ def run_benchmark(
         create_testbed(directory, options, source_roles=["mds", "link"]) as testbed,
         host_storage_servers(testbed.config, storage_processes),
     ):
-        settings = tomllib.loads(render_config("lustre", "repository"))
-        testbed.update_settings({"replication": settings["replication"]})
+        testbed.update_settings({"replication": REPLICATION_SETTINGS})
         testbed.set_retention(10)
         testbed.set_link(bytes_per_second=LinkSettings().bytes_per_second * rate / LAB_RATE)
         populate_files(testbed.config, replace(workload, mean_file_bytes=64), files)

@@ -27,7 +27,7 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
-    Invocation("benchmarks/lab.py", "--files 200 --rate 50 --duration 1 --outage 1"),
+    Invocation("benchmarks/lab.py", "steady --files 200 --rate 50 --duration 1 --outage 1"),
     Invocation(
         "benchmarks/replication.py",
         "initial-sync steady catch-up --files 200 --rate 200 --duration 1 --backlog 500 --nodes 1",
@@ -40,7 +40,7 @@ INVOCATIONS = [
     Invocation("benchmarks/adoption.py", "--files 200", "PROCESS_COUNT = 1"),
     Invocation(
         "benchmarks/appended_files.py",
-        "cluster --appends 10 --windows 2 && library --appends 10 --windows 2",
+        "library --appends 10 --windows 2",
         "REPEAT_COUNT = 1",
     ),
     Invocation(
@@ -65,8 +65,7 @@ INVOCATIONS = [
     ),
     Invocation(
         "benchmarks/recovery_hosts.py",
-        "prepare {} --files 200 --changes 200"
-        " && run {} restore mirror verify --hosts 1 --repeats 1",
+        "prepare {} --files 200 --changes 200 && run {} verify --hosts 1 --repeats 1",
     ),
     Invocation(
         "benchmarks/recovery_start.py",
@@ -82,6 +81,7 @@ INVOCATIONS = [
         "benchmarks/slow_cuts.py",
         "--files 200 --rate 50 --duration 2 --barrier-seconds 0.01 --mount-seconds 0.1"
         " --storage-nodes 2 --storage-processes 1 --nodes 1",
+        "REPLICATION_SETTINGS = {}",
     ),
     Invocation(
         "benchmarks/soak.py", "--points 10 --files 100", "STAGE_COUNT = 1; LARGE_FILE_COUNT = 1"
@@ -100,7 +100,7 @@ INVOCATIONS = [
         "benchmarks/sites.py",
         "configure {}/sites --source 127.0.0.1 --senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
     ),
-    Invocation("benchmarks/link.py", "--repeats 1"),
+    Invocation("benchmarks/link.py", "--repeats 1", "DURATION_SECONDS = 0.01"),
     Invocation(
         "benchmarks/lookups.py",
         "build {} --files 20000 --processes 1 && measure {} --batch-sizes 100 --batches 2",

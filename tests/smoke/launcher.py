@@ -5,6 +5,7 @@ A dotted name is a constant of another module.
 """
 
 import ast
+import multiprocessing
 import os
 from pathlib import Path
 from unittest import mock
@@ -22,11 +23,11 @@ def _compile_script(path, constants):
     return compile(module, path, "exec")
 
 
-def _shrink_clusters():
+def _reduce_costs():
     import msgspec
 
     from tests.support.cluster import SMALL_CLUSTER, Cluster
-    from tests.support.fork_server import ForkedNode
+    from tests.support.fork_server import PRELOADED_COMMANDS, ForkedNode
 
     configure, list_nodes = Cluster.configure, Cluster.list_nodes
 
@@ -34,12 +35,22 @@ def _shrink_clusters():
         counts = {
             key: min(getattr(options, key) or count, 2) for key, count in SMALL_CLUSTER.items()
         }
-        return configure(cluster, msgspec.structs.replace(options, **counts))
+        configure(cluster, msgspec.structs.replace(options, **counts))
+        # On a busy host, the default fraction would space the cuts by tens of seconds.
+        cluster.update_settings({"replication": {"max_frozen_fraction": 1}})
 
     Cluster.configure = configure_small_cluster
     Cluster.list_nodes = lambda cluster: [ForkedNode(**vars(node)) for node in list_nodes(cluster)]
 
+    # Imports would take most of the CPU time of a spawned process.
+    commands = [f"fidsync.cli.{name}" for name in PRELOADED_COMMANDS]
+    multiprocessing.set_forkserver_preload(["pyarrow.compute", "benchmarks.testbed", *commands])
+    get_context = multiprocessing.get_context
+    multiprocessing.get_context = lambda method=None: get_context(
+        "forkserver" if method == "spawn" else method
+    )
+
 
 if __name__ == "__main__":
-    _shrink_clusters()
+    _reduce_costs()
 exec(_compile_script(Path(os.environ["SMOKE_SCRIPT"]), os.environ["SMOKE_CONSTANTS"]))
