@@ -4,6 +4,7 @@ Lustre grants sequences in ranges of 2^30 per server, and at most 2^17 object ID
 43 bits of sequence therefore cover 8,000 servers.
 """
 
+import itertools
 from collections.abc import Iterable
 
 import msgspec
@@ -13,6 +14,8 @@ from fidsync.errors import FidsyncError
 
 OBJECT_ID_BITS = 20
 SEQUENCE_BITS = 63 - OBJECT_ID_BITS
+
+_SPREAD_RANGE_COUNT = 16
 
 
 class InvalidFidError(FidsyncError):
@@ -53,6 +56,18 @@ def union_bitmaps(bitmaps: Iterable[BitMap64]) -> BitMap64:
 
 def take_first_fids(fids: BitMap64, count: int) -> BitMap64:
     return fids.copy() if count >= len(fids) else fids[:count] if count > 0 else BitMap64()
+
+
+def take_spread_fids(fids: BitMap64, count: int) -> BitMap64:
+    """Return `count` of `fids` in evenly spaced ranges. Adjacent FIDs belong to one shard."""
+    if not 1 < count < len(fids):
+        return take_first_fids(fids, count)
+    range_count = min(count, _SPREAD_RANGE_COUNT)
+    gap = (len(fids) - count) // range_count
+    bounds = itertools.pairwise(count * index // range_count for index in range(range_count + 1))
+    return union_bitmaps(
+        fids[start + index * gap : end + index * gap] for index, (start, end) in enumerate(bounds)
+    )
 
 
 def slice_fids(fids: BitMap64, first_fid: int, last_fid: int) -> BitMap64:

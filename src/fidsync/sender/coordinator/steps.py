@@ -15,7 +15,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
 from fidsync.changelog.dirty import union_dirty_sets
-from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
+from fidsync.changelog.fid import MAX_FID, slice_fids, take_spread_fids
 from fidsync.receiver.messages import (
     InodeSelection,
     LookupAncestors,
@@ -162,7 +162,7 @@ class WindowSteps:
         """
         entries, children = self._replace_entries(directories, BitMap64())
         changed_fids = (entries.linked_fids | entries.unlinked_fids) - metadata.inodes.fids
-        compared_fids = take_first_fids(changed_fids, max_inode_count)
+        compared_fids = take_spread_fids(changed_fids, max_inode_count)
         metadata = self.compare_inodes(hints, metadata, compared_fids)
         # A shard that lost its last transactions can leave names without an inode on the others.
         if dangling_fids := children & metadata.inodes.absent_fids:

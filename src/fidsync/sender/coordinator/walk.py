@@ -9,7 +9,7 @@ import itertools
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import ROOT_FID, take_first_fids, union_bitmaps
+from fidsync.changelog.fid import ROOT_FID, take_spread_fids, union_bitmaps
 from fidsync.receiver.tasks import decode_frame
 from fidsync.repository.format.position import Plan, Walk
 from fidsync.sender.coordinator.budget import Budget
@@ -115,7 +115,7 @@ def advance_walk(
         directories = _choose_directories(
             walk, metadata, round_size - len(walk.pending_fids), initial_size
         )
-        compared_fids = take_first_fids(walk.pending_fids, round_size)
+        compared_fids = take_spread_fids(walk.pending_fids, round_size)
         if not directories and not compared_fids:
             break
         copied_count = len(metadata.inodes.fids)
@@ -154,7 +154,7 @@ def _choose_directories(
     mean_size = (known_count + initial_size) / (walk.listed_directory_count + 1)
     count, parts = int(child_count / max(mean_size, 1)) or 1, []
     for level in reversed(walk.directory_stack):
-        parts.append(take_first_fids(level & candidates, count))
+        parts.append(take_spread_fids(level & candidates, count))
         count -= len(parts[-1])
     return union_bitmaps(parts)
 
