@@ -38,6 +38,9 @@ _UPLOAD_GRACE_SECONDS = 4.0
 _CONCURRENT_BATCH_COUNT = 2  # One is read while the other is uploaded.
 _MAX_PREFETCHED_BYTES = 64 << 20
 _MIN_PIPELINED_BATCH_BYTES = 4 << 20
+# Beside a larger task, or one of a backfill job, all slots are busy. More threads would then only
+# contend for the GIL.
+_MAX_PIPELINED_TASK_BYTES = 48 << 20
 
 
 class UploadTimeoutError(FidsyncError):
@@ -109,7 +112,10 @@ class TaskContext(TaskOutput):
         self, function: Callable[[pl.DataFrame], T], chunks: pl.DataFrame, deadline: float
     ) -> list[T]:
         """Apply `function` to each batch of `split_batches`, and to several at a time."""
-        max_bytes = int(chunks["length"].sum()) // (3 * _CONCURRENT_BATCH_COUNT)
+        total_bytes = int(chunks["length"].sum())
+        if total_bytes > _MAX_PIPELINED_TASK_BYTES or deadline == math.inf:
+            return list(map(function, self.split_batches(chunks, deadline)))
+        max_bytes = total_bytes // (3 * _CONCURRENT_BATCH_COUNT)
         calls: list[Future[T]] = []
         for batch in self.split_batches(
             chunks, deadline, max(max_bytes, _MIN_PIPELINED_BATCH_BYTES)
