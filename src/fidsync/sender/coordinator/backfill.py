@@ -37,6 +37,9 @@ from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
 logger = logging.getLogger(__name__)
 
 _COMMIT_INTERVAL_SECONDS = 1.0
+_MAX_COMMIT_INTERVAL_SECONDS = 5.0
+_COMMIT_TIME_FRACTION = 0.1
+_LAST_BATCH_FACTOR = 4
 _TASK_SECONDS = 2.0  # A failure loses the running tasks, so their size follows the link's speed.
 
 
@@ -59,15 +62,23 @@ class BackfillJob:
     def run_batches(self) -> Iterator[ReplicationState]:
         """Yield the state after each commit. The last one ends the job."""
         completed: list[tuple[ChunkTask, ChunkResult]] = []
-        commit_time = self._executor.read_clock()
+        commit_time, batch_bytes = self._executor.read_clock(), 0
+        commit_seconds = 0.0
         for task, result in self._executor.run_tasks(self._create_tasks()):
             completed.append((cast(ChunkTask, task), result))
             now, (start_time, size) = self._executor.read_clock(), self._start_times.pop(id(task))
-            size = int(size * min(_TASK_SECONDS / max(now - start_time, 1e-9), 4))
+            size = int(size * min(_TASK_SECONDS / max(now - start_time, 1e-9), 16))
             self._task_bytes = min(max(size, BLOCK_BYTES), MAX_TASK_BYTES)
-            if now - commit_time >= _COMMIT_INTERVAL_SECONDS and self._start_times:
-                yield self._commit_batch(completed, is_last=False)
-                completed, commit_time = [], now
+            # No task starts during a commit, and the last tasks are too short to outlast one.
+            batch_bytes += result.stats.data_bytes
+            is_ending = self.remaining_bytes < _LAST_BATCH_FACTOR * batch_bytes
+            seconds = math.inf if is_ending else commit_seconds / _COMMIT_TIME_FRACTION
+            seconds = min(max(seconds, _COMMIT_INTERVAL_SECONDS), _MAX_COMMIT_INTERVAL_SECONDS)
+            if now - commit_time >= seconds and self._start_times:
+                state = self._commit_batch(completed, is_last=False)
+                commit_seconds = self._executor.read_clock() - now
+                completed, commit_time, batch_bytes = [], now, 0
+                yield state
         yield self._commit_batch(completed, is_last=True)
 
     def _create_tasks(self) -> Iterator[ChunkTask]:
@@ -80,8 +91,10 @@ class BackfillJob:
             queue = SpanQueue(spans, BitMap64())
             queued_bytes = queue.estimate_bytes()
             while len(queue.spans):
-                # The last tasks shrink, so that all senders finish together.
-                size = min(self._task_bytes, max(queued_bytes // self._slot_count, BLOCK_BYTES))
+                # The last tasks shrink, so that all senders finish together. Below one pack, their
+                # fixed cost would leave the link idle.
+                share = max(queued_bytes // self._slot_count, self._executor.pack_bytes)
+                size = min(self._task_bytes, max(share, BLOCK_BYTES))
                 queued_bytes -= size
                 task = create_chunk_task(
                     self._window, queue.take_spans(size), {}, searched_fids, math.inf
