@@ -98,3 +98,10 @@ def test_only_an_unused_copy_is_overwritten(history, repository, tmp_path):
     with mock.patch("os.path.realpath", str), pytest.raises(ConfigurationError, match="itself"):
         copy_to(Repository.open(str(tmp_path / "unused")), tmp_path / "second-mount")
     history.check_points(Repository.open(str(tmp_path / "unused")))
+
+
+def test_verify_of_the_copy_cannot_resume_from_the_original(history, repository, tmp_path):
+    repository.store.put("verify/digest.json", b"{}")
+    keys = (f"verify/digest/members/{index}" for index in itertools.count())
+    report = copy_to(repository, tmp_path / "copy", lambda _: repository.store.put(next(keys), b""))
+    assert report.is_complete and not (tmp_path / "copy/verify").exists()

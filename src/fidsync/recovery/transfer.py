@@ -17,6 +17,7 @@ import msgspec
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError
 from fidsync.files import TEMPORARY_SUFFIX
+from fidsync.recovery.verification.checkpoint import VERIFY_PREFIX
 from fidsync.repository.chain import ManifestChain
 from fidsync.repository.format.manifest import DATA_PREFIX, MANIFEST_PREFIX, Manifest
 from fidsync.repository.pins import PIN_PREFIX
@@ -34,7 +35,7 @@ from fidsync.scheduler.runner import run_tasks
 
 _MARKER_KEY = "copy.json"
 _DATA_PREFIXES = (DATA_PREFIX, COPY_PREFIX + DATA_PREFIX)
-_LOCAL_PREFIXES = (_MARKER_KEY, PIN_PREFIX, RESERVE_PREFIX, PROBE_KEY)
+_LOCAL_PREFIXES = (_MARKER_KEY, PIN_PREFIX, RESERVE_PREFIX, PROBE_KEY, VERIFY_PREFIX)
 _LAST_CHARACTER = "~"  # Sorts after every key.
 
 
@@ -119,7 +120,7 @@ def _prepare_destination(source: Store, destination: Store, manifest: Manifest) 
     is_copy = _MARKER_KEY in _list_keys_outside_data(source)
     if is_copy and source.get(_MARKER_KEY) == destination.get(_MARKER_KEY):
         raise ConfigurationError(f"destination {destination.url} is the repository itself")
-    state_keys = _list_state_keys(destination)
+    state_keys = _list_state_keys(destination) + destination.list_keys(VERIFY_PREFIX)
     for key in [*_sort_manifests(state_keys), *itertools.filterfalse(_is_manifest, state_keys)]:
         destination.delete(key)
 

@@ -14,6 +14,7 @@ from fidsync.files import write_file_atomically
 from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
 
 CHECKPOINT_INTERVAL_SECONDS = 10.0
+VERIFY_PREFIX = "verify/"  # Of the checkpoints and the mailboxes in the repository.
 
 # Nobody has asked to resume from a checkpoint in the repository, so it must not hide new damage.
 _MAX_STORED_AGE_SECONDS = 3600

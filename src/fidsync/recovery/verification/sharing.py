@@ -11,6 +11,7 @@ from fidsync.recovery.hosts.messages import TaskFunction
 from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.verification import compare, scrub, structure
 from fidsync.recovery.verification.checkpoint import (
+    VERIFY_PREFIX,
     CheckpointFile,
     CheckpointLocation,
     CheckpointObject,
@@ -20,7 +21,6 @@ from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 
-_KEY_PREFIX = "verify/"
 _TASK_FUNCTIONS: list[TaskFunction] = [
     *(scrub.check_object_batch, scrub.check_chunk_batch),
     *(compare.compare_inodes, compare.compare_chunks),
@@ -56,7 +56,7 @@ def verify_on_hosts(
 def _open_shared_state(
     repository: Repository, checkpoint_path: Path | None, digest: str
 ) -> Iterator[tuple[Mailbox, CheckpointLocation | None]]:
-    store, key = repository.store, _KEY_PREFIX + digest
+    store, key = repository.store, VERIFY_PREFIX + digest
     if checkpoint_path:
         with open_mailbox_directory(Path(f"{checkpoint_path.absolute()}.hosts")) as mailbox:
             yield mailbox, CheckpointFile(checkpoint_path)
