@@ -1,10 +1,16 @@
 """Files that HSM has released, or that are encrypted."""
 
+import stat
+from unittest import mock
+
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA
+from fidsync.repository.format.rollback import Rollback, RollbackProgress
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.sender.tasks.messages import InodeTask
+from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.source.interface import SkipReason
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
@@ -56,3 +62,18 @@ def test_only_a_copy_of_the_archived_version_is_kept(monkeypatch):
         simulation.client.execute_operation("unlink", get_path("encrypted"))
         set_reason("rewritten", None)
         assert replicate_changes() == (["copied", "rewritten"], {})
+
+
+def test_rollback_keeps_the_copy_of_an_unchanged_released_file():
+    fields = dict.fromkeys(["size", "mtime_ns", "ctime_ns", "data_version", "archive_version"], 1)
+    fields |= {"fid": [1, 2], "mode": stat.S_IFREG, "point_id": 1}
+    base = pl.DataFrame(fields).cast(pl.UInt64)
+    inodes = base.with_columns(
+        data_version=2, ctime_ns="fid", skip_reason=pl.lit(SkipReason.RELEASED.value)
+    ).cast({"data_version": pl.UInt64})
+    rollback = Rollback(point_id=2, metadata_servers=["MDT0000"], storage_servers=[])
+    arguments = dict.fromkeys(InodeTask.__struct_fields__, BitMap64())
+    task = InodeTask(**arguments | {"rollback": RollbackProgress(rollback=rollback)})
+    context = mock.Mock()
+    context.snapshot.select_stored_fids = lambda fids, servers: fids if servers else BitMap64()
+    assert list(mark_suspects(context, task, inodes, base, BitMap64()).task.unverified_fids) == [2]

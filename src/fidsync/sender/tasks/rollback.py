@@ -13,6 +13,7 @@ from fidsync.changelog.ranges import clip_ranges, merge_ranges
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.messages import InodeTask
+from fidsync.sender.tasks.skipped import mark_skipped_files
 
 _IS_FILE = has_file_type(stat.S_IFREG)
 _VERSION_COLUMNS = ["fid", "size", "mtime_ns", "ctime_ns", "data_version"]
@@ -50,6 +51,8 @@ def mark_suspects(
     resets = to_series(retyped_fids).to_frame()
     context.write_rows(CHUNKS, resets.with_columns(offset=0, resets_file=True, deleted=True))
 
+    # A released file cannot be verified, so as a suspect it would lose its data.
+    inodes = mark_skipped_files(task, inodes, base, pending_fids)
     fids &= select_fids(inodes, _IS_FILE & pl.col("data_version").is_not_null())
     unchanged = inodes.filter(is_in_bitmap(fids - pending_fids - task.damaged_fids))
     unchanged = unchanged.join(base, on=_VERSION_COLUMNS, how="semi")
