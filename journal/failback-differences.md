@@ -66,3 +66,15 @@ pass's file, and omitting entries from the subtree digest.
   charged nearly all of that to the repository's first lookup, which merges the small runs of a tier (up to 32 MiB).
 - A file that the former primary modified is moved aside and sent in full. A local copy and a patch would send
   less, but a rename cannot leave half a file behind.
+
+## Files that only the source has
+
+The campaign has no path rules and no HSM, so it missed these cases. Each was reproduced on the simulator.
+
+| Case | Wrong result | Now |
+|---|---|---|
+| Jobs create an excluded directory that the source also has | Its files on the source were moved aside | The directory is claimed by its name |
+| A job replaces a file that has an excluded hard link | The patch also changed the excluded path | The changed name gets a new inode |
+| A restore omits a skipped file, and is passed to `--from` | The file counted as deleted | Omitted entries of the base are added to the listing |
+| HSM releases a replicated file | Its new data version made it `modified` | The archived version is compared |
+| The source lacks a skipped file | An empty file, without a warning | It is omitted, and a warning names it |

@@ -32,6 +32,8 @@ def check_failback(config, live_tree, unreplicated_files):
         for path, match in matches.items()
         if match and match[1] and not stat.S_ISDIR(source_tree[path]["mode"])
     ]
+    for path in filter(matches.get, matches):
+        assert re.sub(rb"\.~\d+~\Z", b"", path) in source_tree, f"{path} needs no suffix"
     moved, expected = map(_describe_files, (moved_files, unreplicated_files))
     assert moved == expected, f"lost: {expected - moved}; wrongly moved aside: {moved - expected}"
     with SimulatorClient(config) as client:

@@ -77,7 +77,7 @@ class InodeWriter:
         for target in targets:
             old, new = target.inode, target.node.inode
             if old:
-                target.signature = self._get_signature(old)
+                target.signature = self.get_signature(old)
                 may_differ = target.may_lack_data or not has_attributes(old, new)
                 copies.append(target.describe_copy(is_modified=may_differ))
             else:
@@ -105,7 +105,7 @@ class InodeWriter:
         self._writer.execute_operations(operations)
         self._index.commit_copies(t.describe_copy(is_modified=t.is_modified) for t in targets)
 
-    def _get_signature(self, inode: Inode) -> bytes | None:
+    def get_signature(self, inode: Inode) -> bytes | None:
         if copy := self._index.get_copy(inode.fid):
             return copy.signature if copy.has_final_state(inode) else None
         return self._tree.get_base_signature(inode.fid)

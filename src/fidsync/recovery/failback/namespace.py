@@ -12,11 +12,13 @@ from typing import NamedTuple
 
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.matching import LinkedPaths
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.failback.changes import get_base_identity
 from fidsync.recovery.failback.checkpoint import Checkpoint
-from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError
+from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError, is_same_time
 from fidsync.recovery.failback.inodes import InodeWriter, Target, convert_inode
 from fidsync.recovery.failback.source_state import (
     BATCH_INODE_COUNT,
@@ -133,10 +135,11 @@ class NamespacePass:
             for fid, _, node, inode, *_ in directories
             if inode and self._state.changed_fids is not None and fid == node.identity.base_fid
         }
-        all_children = tree.read_children(
+        selections = (
             NameSelection(node, set(changed_names[fid]) if fid in changed_names else None)
             for fid, _, node, *_ in directories
         )
+        all_children = tree.read_children(selections, includes_unrestored=bool(self._state.base))
         pairs = []
         for directory, children in zip(directories, all_children, strict=True):
             if children:
@@ -185,6 +188,7 @@ class NamespacePass:
         replaceable_fids = self._state.select_replaceable(inodes)
         replaceable_fids |= self._claimed_fids & BitMap64(inodes)
         free_fids = replaceable_fids.copy()
+        self._protect_excluded_paths(entries, candidates, inodes, free_fids)
         targets: dict[bytes, Target] = {}
         links, added_links, removed_entries = [], [], []
         for entry, candidate_fids in zip(entries, candidates, strict=True):
@@ -239,6 +243,42 @@ class NamespacePass:
             return [*self._index.find_fids(key), base_fid]
         return self._index.find_fids(key)
 
+    def _protect_excluded_paths(
+        self,
+        entries: list[_Entry],
+        candidates: list[list[int]],
+        inodes: dict[int, Inode],
+        free_fids: BitMap64,
+    ) -> None:
+        """Adjust `candidates` and `free_fids`, so that what only the source has stays as it is.
+
+        An excluded directory is merged with one that jobs have created in its place. A file with
+        an excluded link is not patched.
+        """
+        if not (base := self._state.base) or not (patterns := base.point.exclude_patterns):
+            return
+        patched_claims = []
+        for entry, fids in zip(entries, candidates, strict=True):
+            if not entry.node:
+                continue
+            if stat.S_ISDIR((new := entry.node.inode).mode):
+                is_directory = entry.fid in inodes and stat.S_ISDIR(inodes[entry.fid].mode)
+                if is_directory and entry.parent.matcher.matches_name(entry.name, True):
+                    fids.insert(0, entry.fid)
+                    free_fids.add(entry.fid)
+                continue
+            for old in filter(None, map(inodes.get, fids)):
+                is_equal = old.size == new.size and is_same_time(old.mtime_ns, new.mtime_ns)
+                if not is_equal and (old.link_count > 1 or old.fid != entry.fid):
+                    patched_claims.append((fids, old.fid))
+        if patched_fids := BitMap64(fid for _, fid in patched_claims) - self._claimed_fids:
+            base_fids = to_bitmap(base.view.read_inodes(patched_fids)["fid"])
+            paths = LinkedPaths(self._state.snapshot.list_links, base_fids)
+            protected_fids = paths.select_matched(patterns, BitMap64())
+            for fids, fid in patched_claims:
+                if fid in protected_fids:
+                    fids.remove(fid)
+
     def _is_reassigned(self, fid: int) -> bool:
         return bool((copy := self._index.get_copy(fid)) and copy.key != get_base_identity(fid).key)
 
@@ -256,6 +296,9 @@ class NamespacePass:
         if node.omission or node.inode.is_excluded:
             if self._state.base and (inode := inodes.get(node.inode.fid)):  # It is the only copy.
                 return Target(node, link, inode, inode.fid, needs_update=False)
+            if self._tree.is_skipped(node):
+                self._writer.warn(f"not copied, because it has no data: {escape_text(entry.path)}")
+                return None
             if node.omission and self._state.base:
                 return None
             if node.omission:
@@ -271,10 +314,16 @@ class NamespacePass:
                     return (
                         None if is_directory else Target(node, link, None, fid, needs_update=False)
                     )
-            elif fid in free_fids and get_content(inodes[fid]) == get_content(node.inode):
+            elif fid in free_fids and self._can_hold_node(inodes[fid], node):
                 free_fids.remove(fid)
                 return Target(node, link, inodes[fid], fid)
         return Target(node, link)
+
+    def _can_hold_node(self, inode: Inode, node: Node) -> bool:
+        if inode.fid in self._state.released_fids:
+            signature = self._inode_writer.get_signature(inode)
+            return signature is not None and signature == node.signature
+        return get_content(inode) == get_content(node.inode)
 
     def _remove_entries(
         self, entries: list[_Entry], inodes: dict[int, Inode], replaceable_fids: BitMap64

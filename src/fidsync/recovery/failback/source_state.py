@@ -22,7 +22,7 @@ from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.links import read_links
 from fidsync.source.errors import BatchTooLargeError
-from fidsync.source.interface import Source
+from fidsync.source.interface import SkipReason, Source
 
 BATCH_INODE_COUNT = 20_000
 
@@ -55,13 +55,18 @@ class SourceState:
         # In the directories of the base: the entries that differ from it. An absent one has FID 0.
         self.changed_entries = self._compare_listings()
         self.moved_links: set[tuple[int, bytes]] = set()  # Moved aside since the snapshot.
+        self.released_fids = BitMap64()  # Among the inodes that were read. They cannot be hashed.
+        self._archived_fids = BitMap64()  # The subset whose archived version the base has.
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()
 
     def read_inodes(self, fids: BitMap64) -> dict[int, Inode]:
+        if not fids:
+            return {}
         try:
             if len(fids) <= BATCH_INODE_COUNT:
-                return _index_inodes(self.snapshot.read_inodes(fids)) if fids else {}
+                self._record_released_files(rows := self.snapshot.read_inodes(fids))
+                return _index_inodes(rows)
         except BatchTooLargeError:
             pass
         first_half = fids[: len(fids) // 2]
@@ -124,6 +129,16 @@ class SourceState:
             ]
             self._index.commit_copies(copies)
 
+    def _record_released_files(self, rows: pl.DataFrame) -> None:
+        """A release by HSM changes the data version, but not the data."""
+        if "skip_reason" not in rows:
+            return
+        rows = rows.filter(skip_reason=SkipReason.RELEASED.value)
+        self.released_fids |= (fids := to_bitmap(rows["fid"]))
+        if self.base and fids:
+            rows = rows.join(self.base.view.read_inodes(fids), ["fid", "archive_version"], "semi")
+            self._archived_fids |= to_bitmap(rows["fid"])
+
     def _has_base_content(self, inode: Inode, base_inode: Inode | None) -> bool:
         if not base_inode or get_content(inode) != get_content(base_inode):
             return False
@@ -132,6 +147,7 @@ class SourceState:
         # A source that cannot list its changes may have been rolled back, and repeat versions.
         is_comparable = self.changed_fids is not None or inode.mtime_ns == base_inode.mtime_ns
         is_same_version = inode.data_version == base_inode.data_version
+        is_same_version |= inode.fid in self._archived_fids
         is_same_version &= inode.fid not in self._rewritten_fids
         return is_comparable and is_same_version and inode.size == base_inode.size
 

@@ -88,11 +88,23 @@ class BackupTree:
         inode = local.read_local_inode(get_short_path(self._root, b""), os.fstat(self._root))
         return Node(self._add_base_properties(inode, ROOT_FID), identity, None, b"")
 
-    def read_children(self, selections: Iterable[NameSelection]) -> list[Children | None]:
-        """The result is None for a directory that a job has just removed or renamed."""
+    def is_skipped(self, node: Node) -> bool:
+        """Return whether `node` is a file whose data no snapshot could provide."""
+        lacks_data = node.inode.is_excluded and not node.omission
+        return lacks_data and node.inode.fid not in self.base.point.excluded_fids
+
+    def read_children(
+        self, selections: Iterable[NameSelection], *, includes_unrestored: bool
+    ) -> list[Children | None]:
+        """The result is None for a directory that a job has just removed or renamed.
+
+        `includes_unrestored` adds the entries that a local listing lacks because a restore omits
+        them, so that they do not count as deleted.
+        """
         results: list[Children | None] = []
         # By base FID: the result, its local names, which hide those of the base, and the selection.
         merges: dict[int, list[tuple[Children, set[bytes], set[bytes] | None]]] = {}
+        local_listings: dict[int, list[Children]] = {}
         listed_fids, keys = BitMap64(), set[tuple[int, bytes]]()
         for directory, names in selections:
             try:
@@ -108,12 +120,18 @@ class BackupTree:
                 for name in (names or set()) - nodes.keys():
                     keys.add((fid, name))
                     nodes[name] = None
+            elif fid and includes_unrestored:
+                local_listings.setdefault(fid, []).append(children)
+                listed_fids.add(fid)
         view = self.base.view
         for entries in itertools.chain(view.list_entries(listed_fids), [lookup_keys(view, keys)]):
             for parent_fid, name, node in self._read_base_nodes(entries):
-                for children, local_names, names in merges[parent_fid]:
+                for children, local_names, names in merges.get(parent_fid, ()):
                     if name not in local_names and (names is None or name in names):
                         children.nodes[name] = node
+                if node.omission or self.is_skipped(node):
+                    for children in local_listings.get(parent_fid, ()):
+                        children.nodes.setdefault(name, node)
         return results
 
     def read_files(self, nodes: list[Node]) -> Iterator[Extents | None]:
@@ -165,6 +183,13 @@ class BackupTree:
         path, time_ns = os.path.join(directory.local_path, name), time.time_ns()
         status = os.lstat(name, dir_fd=descriptor)
         identity = self.changes.identify_inode(directory.identity.base_fid, path, status)
+        is_placeholder = (status.st_mode, status.st_size) == (stat.S_IFREG, 0)
+        if identity.has_base_data or (
+            is_placeholder and identity.base_fid in self.base.point.excluded_fids
+        ):
+            [node] = self._convert_rows(self.base.read_inodes(BitMap64([identity.base_fid])))
+            if node.omission or node.inode.is_excluded:
+                return node
         signature = None
         if identity.has_base_data:
             signature = self.get_base_signature(identity.base_fid)
@@ -190,16 +215,14 @@ class BackupTree:
 
     def _read_base_nodes(self, entries: pl.DataFrame) -> Iterator[tuple[int, bytes, Node]]:
         rows = self.base.read_entries(entries)
-        links = rows.select("parent_fid", "name", "omission").iter_rows()
-        for (parent_fid, name, omission), inode in zip(links, iterate_inodes(rows), strict=True):
+        return zip(rows["parent_fid"], rows["name"], self._convert_rows(rows), strict=True)
+
+    def _convert_rows(self, rows: pl.DataFrame) -> Iterator[Node]:
+        for omission, inode in zip(rows["omission"], iterate_inodes(rows), strict=True):
             if inode.is_excluded and not omission:  # As in a restore.
                 inode = inode._replace(mode=stat.S_IFMT(inode.mode), size=0)
             signature = self.get_base_signature(inode.fid)
-            yield (
-                parent_fid,
-                name,
-                Node(inode, get_base_identity(inode.fid), signature, None, omission),
-            )
+            yield Node(inode, get_base_identity(inode.fid), signature, None, omission)
 
 
 def lookup_keys(view: View, keys: set[tuple[int, bytes]]) -> pl.DataFrame:

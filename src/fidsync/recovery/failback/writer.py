@@ -109,8 +109,8 @@ class WriterClient:
 
     def __init__(self, connection: WriterConnection, identity: str, warn: ReportWarning) -> None:
         self.sent_bytes = 0
+        self.warn = warn
         self._connection = connection
-        self._warn = warn
         self._session_id = secrets.token_hex(8)
         connection.call(OpenSession(self._session_id, identity))
 
@@ -121,7 +121,7 @@ class WriterClient:
             self.sent_bytes += byte_count
             fids += results.fids
             for warning in results.warnings:
-                self._warn(warning)
+                self.warn(warning)
         return fids
 
     def hash_ranges(self, requests: Iterable[HashRanges]) -> Iterator[tuple[int, int, int, bytes]]:
