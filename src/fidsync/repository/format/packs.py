@@ -84,8 +84,9 @@ def list_pack_chunks(key: str, pack: Buffer) -> pl.DataFrame:
     """Return the range and the location of each chunk, as they were passed to `encode_pack`."""
     frame = pack[-4 - int.from_bytes(pack[-4:], "little") : -4]
     try:
-        if zstandard.frame_content_size(frame) > _MAX_TRAILER_BYTES:
-            raise ValueError(f"its content exceeds {_MAX_TRAILER_BYTES} bytes")
+        # `decompress` does not verify a frame that declares 0 bytes.
+        if not 0 < zstandard.frame_content_size(frame) <= _MAX_TRAILER_BYTES:
+            raise ValueError(f"its content is empty or exceeds {_MAX_TRAILER_BYTES} bytes")
         planes = np.frombuffer(zstandard.decompress(frame), np.uint8)
         columns = planes.reshape(_TRAILER_COLUMN_COUNT, 8, -1).mT.copy().view("<i8")[:, :, 0]
     except (zstandard.ZstdError, ValueError) as error:
