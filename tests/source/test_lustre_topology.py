@@ -39,8 +39,10 @@ def test_mdt_restart_and_lost_records_need_no_full_comparison(lustre_site, deplo
     client.mkdir(f"{root}/remote", shard_index=1)
     for name in ("renamed", "removed"):
         client.write_file(f"{root}/remote/{name}", b"content")
+    boot_id = site.source.shards[1].get_log_state(site.consumer).boot_id
     with site.stop_target("MDT0001"):
         pass
+    assert site.source.shards[1].get_log_state(site.consumer).boot_id != boot_id
     deployment.verify_next_point()
 
     deployment.run("pause")
@@ -50,7 +52,7 @@ def test_mdt_restart_and_lost_records_need_no_full_comparison(lustre_site, deplo
     deployment.run("resume")
     deployment.verify_next_point()
     deployment.verify_repository()
-    assert len(deployment.list_log_events("records were lost")) == 2
+    assert len(deployment.list_log_events("records were lost")) == 1
 
 
 def test_added_ost_is_replicated(lustre_site, deployment):
