@@ -113,7 +113,6 @@ def find_changes(
         priority_patterns=plan.priority_patterns,
         walk_point_id=walk.start_point_id,
         has_skipped_files=bool(base and base.skipped_file_counts),
-        sends_new_blocks=not (budget.has_job or is_active(walk) or state.pending_file_count),
         max_data_seconds=budget.small_file_seconds,
     )
     return Changes(

@@ -135,8 +135,6 @@ class WindowSteps:
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
         template = replace(template, max_data_seconds=seconds)
-        if share < 1:
-            template = replace(template, sends_new_blocks=False)
         inode_tasks = [restrict_task(template, partition) for partition in partitions]
         results = collect_results(self.executor, _interleave_tasks(inode_tasks, reduce_tasks))
         return (

@@ -83,7 +83,6 @@ class InodeTask(Request[InodeResult], kw_only=True):
     priority_patterns: list[str]
     walk_point_id: int | None  # The `start_point_id` of a full walk.
     has_skipped_files: bool  # In the base.
-    sends_new_blocks: bool  # Of large files. The window has few tasks and no job beside it.
     max_data_seconds: float  # Further small files are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
 
