@@ -134,6 +134,8 @@ def decode_blocks(table: Table, blocks: Sequence[bytes], fids: NDArray[np.uint64
     records = np.concat([records for records, _ in results]).reshape(-1).view(record_type)
     if not len(records):
         return pl.DataFrame()
+    if (records["null_flags"] & 1).any():
+        raise ValueError("a lookup block has a row without a FID")
     columns = []
     for index, (name, dtype) in enumerate(table.schema.items()):
         null_indexes = (records["null_flags"] & 1 << index).nonzero()[0]
