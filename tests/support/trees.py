@@ -5,6 +5,7 @@ import hashlib
 import os
 import stat
 
+from fidsync.recovery.access import limit_mode_for_other_group
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.tree import read_all_files
 
@@ -60,6 +61,12 @@ def assert_trees_equal(actual, expected, ignored_fields=()):
     actual, expected = (
         tree if isinstance(tree, dict) else read_tree(tree) for tree in (actual, expected)
     )
+    if "gid" in ignored_fields and os.geteuid() != 0:  # A restore then reduces the permissions.
+        expected = expected | {
+            path: expected[path] | {"mode": limit_mode_for_other_group(expected[path]["mode"])}
+            for path in expected.keys() & actual.keys()
+            if expected[path]["gid"] != actual[path]["gid"]
+        }
     differences = [
         *(f"missing: {path!r}" for path in sorted(expected.keys() - actual.keys())),
         *(f"unexpected: {path!r}" for path in sorted(actual.keys() - expected.keys())),

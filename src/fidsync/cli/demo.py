@@ -1,4 +1,5 @@
 import contextlib
+import os
 import shutil
 import signal
 import stat
@@ -21,6 +22,7 @@ from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import Config
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS, StatusReader
+from fidsync.recovery.access import limit_mode_for_other_group
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
@@ -146,10 +148,21 @@ def _print_result(text: str, color: str | None = None) -> None:
     typer.secho(f"   {text}", fg=color)
 
 
+def _predict_restored_mode(mode: int, gid: int) -> int:
+    """A restore reduces the permissions of a file whose group it cannot set."""
+    if os.geteuid() == 0 or gid in (os.getegid(), *os.getgroups()):
+        return mode
+    return stat.S_IFMT(mode) | limit_mode_for_other_group(stat.S_IMODE(mode))
+
+
 def _fingerprint_source(config: Config) -> Fingerprints:
     with SimulatorClient(config) as client:
         return {
-            path or b".": (attributes.mode, attributes.mtime_ns, blake3(data).digest())
+            path or b".": (
+                _predict_restored_mode(attributes.mode, attributes.gid),
+                attributes.mtime_ns,
+                blake3(data).digest(),
+            )
             for path, attributes, data in read_all_files(client)
         }
 
