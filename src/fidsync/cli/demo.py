@@ -152,7 +152,7 @@ def _predict_restored_mode(mode: int, gid: int) -> int:
     """A restore reduces the permissions of a file whose group it cannot set."""
     if os.geteuid() == 0 or gid in (os.getegid(), *os.getgroups()):
         return mode
-    return stat.S_IFMT(mode) | limit_mode_for_other_group(stat.S_IMODE(mode))
+    return limit_mode_for_other_group(mode)
 
 
 def _fingerprint_source(config: Config) -> Fingerprints:
