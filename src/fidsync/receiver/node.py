@@ -3,6 +3,7 @@
 import functools
 import logging
 import math
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -21,6 +22,7 @@ from fidsync.repository.store.base import (
     StoreError,
     open_store,
 )
+from fidsync.rpc.cancellation import check_cancellation
 from fidsync.rpc.router import Handlers
 from fidsync.rpc.server import Server
 
@@ -31,6 +33,9 @@ _ERROR_REPORT_SECONDS = 5.0
 _PROBE_PREFIX = "probes/"
 # Every sender probes every receiver. This counts from a probe's start, so a slow one is not reused.
 _PROBE_REUSE_SECONDS = 0.3
+# Concurrent writes of one key slow each other down, so only a probe this old is overtaken.
+_STUCK_PROBE_SECONDS = 3.0
+_PROBE_POLL_SECONDS = 0.01
 
 
 class Receiver:
@@ -42,7 +47,8 @@ class Receiver:
         self._maintenance_error: str | None = None
         self._request_error: str | None = None
         self._request_error_time = 0.0
-        self._probe_time = -math.inf
+        self._passed_probe_time = self._running_probe_time = -math.inf  # When they started.
+        self._probe_lock = threading.Lock()
 
     def run(
         self, extra_handlers: Handlers, supervise_maintenance: Callable[[ErrorReporter], None]
@@ -89,10 +95,27 @@ class Receiver:
             raise
 
     def _probe_storage(self, repository: Repository, _request: messages.ProbeStorage) -> None:
-        if (start_time := time.monotonic()) > self._probe_time + _PROBE_REUSE_SECONDS:
+        min_start_time = time.monotonic() - _PROBE_REUSE_SECONDS
+        while self._passed_probe_time < min_start_time:
+            with self._probe_lock:
+                start_time = time.monotonic()
+                if may_start := start_time > self._running_probe_time + _STUCK_PROBE_SECONDS:
+                    self._running_probe_time = start_time
+            if may_start:
+                self._run_probe(repository, start_time)
+                return
+            check_cancellation()
+            time.sleep(_PROBE_POLL_SECONDS)
+
+    def _run_probe(self, repository: Repository, start_time: float) -> None:
+        try:
             repository.read_manifest()
             repository.store.put(f"{_PROBE_PREFIX}{self._node.name}", b"probe")
-            self._probe_time = start_time
+            self._passed_probe_time = max(self._passed_probe_time, start_time)
+        finally:
+            with self._probe_lock:
+                if self._running_probe_time == start_time:
+                    self._running_probe_time = -math.inf
 
     def _set_maintenance_error(self, error: str | None) -> None:
         self._maintenance_error = error
