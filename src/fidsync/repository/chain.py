@@ -7,6 +7,7 @@ authoritative, and a process that finds only the first creates the second before
 
 import contextlib
 import operator
+import random
 import secrets
 import threading
 import time
@@ -39,6 +40,7 @@ MAX_CLOCK_LEAD_NS = 2 * 10**9
 REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8
+_COPY_POLL_SECONDS = 0.02
 
 T = TypeVar("T")
 
@@ -279,7 +281,7 @@ class ManifestChain:
     def _complete_commit(self, manifest: Manifest) -> bool:
         sequence, key = manifest.sequence, get_manifest_key(manifest.sequence)
         try:
-            data, has_copy = self._fetch_manifest(sequence)
+            data, has_copy = self._wait_for_copy(sequence)
         except ObjectMissingError:
             if (self.find_newest_sequence() or 0) > sequence:
                 return True  # It was collected, so it has durable successors.
@@ -289,6 +291,17 @@ class ManifestChain:
             return False
         self._store.fsync_object(get_copy_key(key) if has_copy else key)
         return has_copy or self._create_copy(key, data)
+
+    def _wait_for_copy(self, sequence: int) -> tuple[bytes, bool]:
+        """Like `_fetch_manifest`. The delays are random, so that one reader times out first."""
+        deadline = time.monotonic() + self._store.writer_timeout_seconds
+        delay_seconds = _COPY_POLL_SECONDS
+        while True:
+            data, has_copy = self._fetch_manifest(sequence)
+            if has_copy or time.monotonic() >= deadline:
+                return data, has_copy
+            time.sleep(delay_seconds)
+            delay_seconds *= random.uniform(1, 3)
 
     def _create_copy(self, key: str, data: bytes) -> bool:
         """Return False, and correct the first copy, if the second holds another manifest."""

@@ -38,6 +38,8 @@ class Store(abc.ABC):
     """Objects under slash-separated keys. Thread-safe; writes are atomic and durable on return."""
 
     url: str
+    # For how long a reader lets a manifest's writer create its second copy.
+    writer_timeout_seconds = 0.0
 
     @abc.abstractmethod
     def initialize(self) -> None:

@@ -39,6 +39,7 @@ def _get_segment_bytes(key: str) -> int:
 class EncryptedStore(Store):
     def __init__(self, store: Store, key_path: Path) -> None:
         self.url = store.url
+        self.writer_timeout_seconds = store.writer_timeout_seconds
         self.keyring = Keyring(store, key_path)
         self._store = store
 

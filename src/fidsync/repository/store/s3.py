@@ -31,6 +31,9 @@ _RETRY_TIMEOUT = timedelta(seconds=100)
 
 
 class S3Store(Store):
+    # A server locks the key for each write, so the readers' writes would stall each other.
+    writer_timeout_seconds = 1.0
+
     def __init__(self, url: str) -> None:
         self.url = url
         self._executor = ThreadPoolExecutor(_CONCURRENT_READ_COUNT)
