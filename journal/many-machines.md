@@ -12,3 +12,65 @@ on separate machines, in two sites 4 ms apart:
 2. Is the p99 age within 10 s with 100 million files, 32 shards and 160,000 changes/s?
 3. Is the age within 20 s after a power loss of a sender's machine, a receiver's and an S3 node?
 4. Does a restart take as long with 100 million files as with 1 million?
+
+## Method
+
+One session of 15 minutes at 2ba4bc6, on 94 virtual machines with 684 cores. Two deployments ran at
+once, because populating the larger one takes minutes. Traffic passed through tunnels that cost about
+one core per store machine, and up to 20% of a machine's CPU time was stolen by other tenants.
+
+| Machines | Source | Clients | Senders | Receivers | MinIO |
+|---|---|---|---|---|---|
+| A: 32 shards, 32 storage servers, 16 senders and receivers | 16 | 8 | 8 | 8 | 12 |
+| B: 16 shards, 16 storage servers, 1 million files; one backup with 16 of each, one with 2 | 8 | 4 | 8 | 8 | 12 |
+
+MinIO had erasure sets of 3+1. That build lacks the [quorum fix](minio-conditional-writes.md), so the
+check was overridden with `FIDSYNC_MINIO_HAS_QUORUM_FIX=1`, which is acceptable only for disposable data.
+Each client process had its own tree on 8 shards, with its own checkpoint file.
+
+```sh
+sites() { python -m benchmarks.sites "$@"; }   # Needs the AWS_* variables of the store.
+sites configure DIR --source HOSTS --senders HOSTS --receivers HOSTS --nodes 16 --nodes 2
+sites store INDEX HOST:9000/DIRECTORY...       # On each store host.
+sites start DIR/16.toml HOST                   # On each source, sender and receiver host.
+sites populate DIR/16.toml 0 1 2 3 --files N   # On each client, with its own tree numbers.
+sites load DIR/16.toml 0 1 2 3 --rate 5000
+sites ages DIR/16.toml                         # Or: catch-up DIR/16.toml DIR/2.toml
+sites restart DIR/16.toml HOST UNIX_TIME       # With: first-point DIR/16.toml UNIX_TIME
+```
+
+## Results
+
+**All four targets were missed, and neither backup was verified**: `verify --against-source` on B had
+printed nothing after 90 s, when the session ended.
+
+| Question | Result |
+|---|---|
+| 1 | B, 10 to 11 million records under 40,000 changes/s: 320,000 records/s with 2 nodes and 699,000 with 16, or 2.2 times. In the second round, 16 nodes reached 94,000, and 2 had not finished after 160 s, which include a restart of their receivers. |
+| 2 | Populating stopped at 59 million files, because replication followed at only about 200,000 files/s. The clients achieved 159,700 changes/s for 335 s. Windows grew from 20 to 90 s and became partial. The age reached 325 s and was still rising. |
+| 3 | Not measurable, because the age was already over 20 s. On B, during a catch-up, the lease moved 3 s after the power loss of the coordinator's machine. That window's tasks continued through the losses of a receiver's machine and an S3 node, but it was not published in the next two minutes. |
+| 4 | Without load: 1.9, 1.9 and 2.0 s on B, and 4.3 and 3.0 s on A with 59 million files and compaction in progress. |
+
+During the load on A, no shard was cleared beyond the published position, and no point ID decreased.
+Receivers were restarted once in that period, and maintenance was paused on most of them twice.
+
+## The limit is fidsync's use of the store
+
+The sampled sender machines were about a third busy. Opening a plan, which is one commit, took 0.2 s on an idle
+store and up to 7 s under load. Publishing took up to 43 s. Stack samples of the receivers showed:
+
+| Cause | State |
+|---|---|
+| Every sender probed every receiver, and every node polled every receiver. Each call listed the store twice. | Fixed before the run: a result is shared for 0.3 and 1 s. |
+| Abandoned probes piled up behind the lock of one key, up to 180 per machine. | Fixed during the run: one probe runs at a time. Later samples had about 5 or fewer. |
+| Every reader of a new manifest wrote its second copy, and those writes waited for each other. | Reduced during the run: readers wait 1 s for the writer. It still happened when the store was slower than that. |
+| Every receiver detects mass changes and measures link usage, so 16 read the same runs. | Open |
+| A slow pass of the collector looks like a dead one, so nearly all receivers collected at once. | Open |
+| The compactions of 16 receivers commit to the same chain as windows, and a publication that loses starts again. | Open. Inferred from the samples; conflicts were not counted. |
+| Slow uploads are taken for a slow link, so inode tasks defer small files. Each then needs a lookup of its chunks, which is one more request to the slow store. Chunk steps took 30 to 54 s with a budget of 3 s. | Open. This feedback is probably why neither deployment recovered. |
+
+None of the fixes was timed by itself, and together they did not restore the rate. Pausing maintenance on
+14 of 16 receivers was followed by publications of 1.1, 6.7 and 3.9 s, but the chunk steps stayed long.
+
+The next steps are to elect one receiver for the shared maintenance and monitoring queries, to let
+compactions yield to a window's commit, and to copy a deferred small file without a lookup.

@@ -32,6 +32,15 @@ The lead on ext4 depends on the disk. rsync writes, renames and deletes individu
 writes a few packs. This volume has no journal and is mounted with `discard`, which probably makes
 each deletion wait for the device. A volume without that option was not measured.
 
+## Release 0.2
+
+With 300,000 files on tmpfs, beside other work, 250,000 changes drained in 1.38, 1.44 and 1.46 s, without
+verification. Starting `fidsync resume` and the cut take 0.47 s, the scan 0.24, inodes 0.56, and data and
+publication 0.12. Twice the rate of 32 local rsync processes would be 0.42 s in all.
+
+For 10 million files, use `--idle-files 9000000 --rounds 3`. Those files are empty, because two trees of
+1 KiB files would take 100 GB of tmpfs, which also needs `nr_inodes=30m`. That comparison has not finished yet.
+
 ## Cleanup
 
 At 8202964, a timeout of 200 s per tool interrupted the single-threaded removal of the trees. The

@@ -94,6 +94,67 @@ processes avoid both.
 In catch-up the senders use about a third of a core each and wait for the simulator, whose servers
 are single Python processes that the running load already keeps 85% busy.
 
+## Release 0.2
+
+Most timings shared the machine with other work, which at times exhausted its cores and memory. Unless
+noted, each is one run without verification. CPU times of single functions are the best of five.
+
+### Catch-up
+
+On one thread, a record costs 1 to 2 µs and a changed inode 10 to 12 µs. 20 million records with 4.6
+million inodes are therefore about 80 CPU-seconds, or 10 s on eight senders: 2 million records/s is the
+roofline of this code on eight cores.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Header positions guessed with NumPy and proved by their lengths, per 200,000 records | 80 ms | 25–38 ms | Yes |
+| Polars sorts FIDs instead of NumPy, and duplicates are dropped: the dirty set | 52 ms | 22–27 ms | Yes |
+| Weights summed by one sort of a struct, which the run's encoder reuses | 90 ms | 61 ms | Yes |
+| No query plans for conforming and measuring rows: the fixed cost of a run | 8 ms | 4.5 ms | Yes |
+| One thread at a time hashes small chunks; with 3 and with 9 threads | 145, 70 MB/s | 170, 127 MB/s | Yes; a second trial with 3 threads saved 10% of CPU time, but was slower |
+| Inode tasks do not defer small files on a fast link (measured with a longer deadline): the chunk step | 0.7–4.4 s | 0.5 s | Yes |
+| The link emulator drops connections that were abandoned during an outage: time to the cut | 1.0–1.5 s in 0.1 | 0.5 s | Yes |
+| Batched dictionary lookups in the simulator, per file | 6.4 µs | 7.7 µs | No |
+| 16 senders instead of 8: the inode step, for 1.6 instead of 1.4 million inodes | 4.1 s | 4.3 s | No |
+| 5 tasks per sender; a frozen garbage collector with a 2 ms switch interval; huge pages | | Within the noise | No |
+
+With 10 million files, 20.3 million records took 15.1 s: 0.6 before the scan, 4.5 for it, 9.6 for inodes
+and 0.7 for data and publication. That run's verification was lost to an error in a script. Senders used
+0.7 cores each, and the simulated metadata servers 0.8, most of it for the load.
+
+### TLS and the GIL
+
+One process that receives, hashes and sends 8 MiB messages reaches 300 MB/s with one thread, 520 with
+three and 260 with six, at 2.9, 3.7 and 7.6 ms of CPU time per MB.
+
+| Attempt | Result |
+|---|---|
+| `MemoryBIO`, with one system call per 256 KiB | 400 MB/s with three threads, 180 with six |
+| One or two threads at a time in non-blocking bursts of 64 records | 250 instead of 190 MB/s with nine threads, 390 instead of 480 with three. No gain on a cluster. |
+| Calling libssl through `ctypes`; encrypting bodies outside TLS | Not built: one depends on CPython's private structures, and the other is a private protocol. |
+
+### Large files
+
+| Change | Large files | Climate data |
+|---|---|---|
+| Start (13.9 GB with 12 senders; 17.5 GB with 16; verified) | 67% of the link | 6.6 Gb/s |
+| One batch at a time in a task, by itself (8 senders, 5 to 6 GB) | 43 instead of 60 CPU-seconds | 6.5 instead of 5.0 Gb/s |
+| That, job tasks that grow 16 times per round and stay above one pack, and fewer commits at the end (8 and 16 senders; verified) | 77%, 72% | 6.8 Gb/s |
+| Commits take at most a tenth of a job's time (verified) | 75% | 8.6 Gb/s |
+| A job's first tasks have two packs | Not kept: a test's burst on a link that had just slowed down sent 1.34 times its bytes | |
+
+The link is about 98% busy in the middle of a job. About 1.5 s are lost at the start, 0.7 s between the
+window and its job, and 1 s at the end, out of 14.5. Release 0.1, which had no such handover, reached 82
+to 90% on another machine. Climate data costs a sender 11 ms per MB, twice the cost of its parts on one
+thread, so 20 Gb/s would take 28 cores of senders alone.
+
+### Initial sync
+
+A round of the walk took the lowest FIDs, which belong to one or two shards. 10 million files took 47 s,
+with senders a third busy. Rounds now take 16 evenly spaced ranges. That was not timed at 10 million files.
+With 1 million, it takes 5.8 and 5.9 s, against 4.0 and 4.0 s for release 0.1 in alternating, verified
+runs, so the regression remains. Inode tasks take 2.6–3.3 s instead of 1.8–1.9; the cause was not found.
+
 ## Appends to open files
 
 A ten-minute run filled its 23 GB disk after eight minutes. Data per window had grown from 23 to
