@@ -3,9 +3,10 @@ import struct
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from pyroaring import BitMap64
 
 from fidsync.changelog.decoder import decode_records
-from fidsync.changelog.fid import ROOT_FID, InvalidFidError, format_fid, parse_fid
+from fidsync.changelog.fid import ROOT_FID, InvalidFidError, format_fid, parse_fid, take_spread_fids
 from fidsync.changelog.records import CLF_JOBID, HEADER_BYTES, RecordType, encode_record
 from fidsync.errors import CorruptDataError, FidsyncError
 from tests.changelog.capture import CAPTURE_DIRECTORY
@@ -86,3 +87,12 @@ def test_corrupted_log_is_decoded_or_rejected(corruptions):
 def test_fid_text_round_trips():
     assert parse_fid("[0x200000007:0x1:0x0]") == ROOT_FID
     assert format_fid(ROOT_FID) == "0x200000007:0x1:0x0"
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 17, 999, 1000, 1001])
+def test_spread_fids_are_a_subset_with_both_halves(count):
+    fids = BitMap64(range(0, 3000, 3))
+    taken = take_spread_fids(fids, count)
+    assert taken <= fids
+    assert len(taken) == min(count, len(fids))
+    assert count < 2 or taken.min() < 1500 <= taken.max()
