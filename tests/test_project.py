@@ -1,6 +1,7 @@
 """The lock file, the journal's index and the checks of CI are complete."""
 
 import os
+import re
 import subprocess
 import sys
 import tomllib
@@ -53,3 +54,9 @@ def test_unexpected_skip_fails(tmp_path):
     )
     assert result.returncode == 1
     assert "1 failed, 1 skipped, 1 error" in result.stdout
+
+
+def test_journal_index_lists_every_entry():
+    links = re.findall(r"\]\(([^/)]+\.md)\)", (ROOT / "journal" / "README.md").read_text())
+    names = {path.name for path in (ROOT / "journal").glob("*.md")} - {"README.md"}
+    assert set(links) == names, "update journal/README.md"
