@@ -6,19 +6,12 @@ import signal
 import pytest
 
 from tests.source import client_node
-from tests.source.deployment import TIMEOUT_SECONDS, remove_lustre_xattrs, start_deployment
+from tests.source.deployment import TIMEOUT_SECONDS, remove_lustre_xattrs
 from tests.support.failback import UNREPLICATED_PATTERN
 from tests.support.trees import assert_trees_equal, read_tree
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(1800)
-
-
-@pytest.fixture
-def deployment(lustre_site, tmp_path):
-    with start_deployment(lustre_site, tmp_path) as deployment:
-        yield deployment
-    deployment.run("deregister", "--yes")
 
 
 @pytest.fixture
