@@ -1,0 +1,75 @@
+# The independent check of release 0.2
+
+A model that wrote none of the code listed the promises, read the code that is new since 519421a for ways
+to break them, and then ran the fault campaigns with new seeds. It also wrote the fixes below, so
+only their tests and the campaigns check those.
+
+## The promises
+
+[Guarantees](../docs/guarantees.md) has 27 promises, each with its check. They cover all that the lab asked for:
+
+| Requirement | Promises |
+|---|---|
+| A record is purged only once its data and the position are durable | Purge safety, Durability |
+| No duplicate, resurrected file or rescan after a crash | Idempotence, No rescan, Resumption, Recovery, Failover |
+| Points only advance, and each is one moment on all shards | Monotonicity, Consistency, `sync` |
+| Lag under 5 minutes at 40,000 changes/s; flags above the cap | Lag, No silent lag, Backlog cap, Protection of the primary |
+| Cross-shard renames; a hot checkpoint | Consistency, Merging |
+
+Other pages promise more:
+
+| Page | Promise | Checked by |
+|---|---|---|
+| Failback | The source equals the tree. Unreplicated and excluded files survive. | Procedure `failback`; reading |
+| Epochs | The first complete point after a copy or rollback equals the source. Held points do not change. | Procedure `adoption`; reading |
+| Runbook | A copy of the repository opens only when complete. Added and retired servers cause no walk. | Procedures `seeding`, `servers` |
+| Recovery | Hosts can be killed or paused. Every command resumes. | Procedure `hosts` |
+| Deployment | An upgrade sends no data again. | Procedure `upgrade` |
+| Architecture | Points stay exact while included files are searched, and when a job moves to a newer point. | A modified simulation, below |
+| Holds, Maintenance, Deployment | Locks, automatic holds, the reserve, encryption | Only `make test` |
+
+## Found by reading
+
+Every fault lies between two features that no campaign combines: the procedures use no path rules, and
+never follow a rollback with a copying failback.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The rollback of a shard undoes the rename of a directory into an excluded path. | A **complete point lacked the files** below it on other shards. | A second pass searches the backup for included files without data. Walking each relinked directory would have missed one that is renamed again during the comparison. |
+| A failback selects a point from before the rollback of a storage server. | Data versions were equal, so **the source kept the wrong stripes**. | A file whose chunks changed since that point is moved aside and copied. |
+| A file is replicated and later excluded, and a failback removes its directory. | **The file was deleted**, although no restore returns it. | Exclusion is decided by the base's paths, and not by the absence of data. |
+| The docs sent a former primary with a rolled-back server to `rsync --delete`. | **Unreplicated files were deleted.** | The command has `--backup-dir`. |
+| A paused coordinator opens its plan after a promotion and a failback. | The first point lacked the jobs' output, which a mirror would then delete. | A plan names the number of failbacks. |
+| A second failback command is paused until the first has ended. | It modified a source that was in use. | It reads the manifest again. One that is paused inside its pass is excluded only by the lock on the index. |
+| `--from` names the mirror of a subtree. | If that was most of the tree, it replaced the root. | Refused |
+| A server is rolled back between two passes. | Copying and `--no-copy` each referred to the other. | `--no-copy` is accepted. |
+| `--no-copy` follows `promote --mirror`. | The mirror could never resume. | `--mirror-index` resumes it. |
+
+The first three were reproduced on a cluster before their fix. The others follow from the code, and have
+tests that were run only with it.
+
+Reading found nothing in the threads of tasks, in moving jobs, or in added and retired servers. But trials upload
+so little that senders rarely used threads, so `--rare-paths` now forces them, with random delays. No seed of the
+simulation reaches a search of several windows either, because a page has 500,000 FIDs.
+
+## Changes to the fault tests since 519421a
+
+| Change | Judgment |
+|---|---|
+| Shards are compared by index instead of position. | As strict. It skips only a shard that one of two cuts lacks. |
+| `pending_records` ignores the rows of unverified files. | Correct, and narrow: a lost tombstone exposes those rows. It does trust the manifest's list, but `consistency` still checks the files. |
+| The suffix `#N` is removed from damaged keys. | As strict. With it, the key named no object. |
+| The procedure `servers` counts reads on an idle shard, after its first bound had failed. | Stricter: it allows no read, instead of 10,000. |
+
+## Limits that remain
+
+These can cost data or a full comparison, and were not fixed:
+
+- A rolled-back repository needs a full comparison. The source has cleared the records, and on Lustre it has released
+  the bookmarks too.
+- A virtual machine whose clock was stopped can write late into a shared restore. POSIX offers no fence.
+- On Lustre, the rollback of an OST is not detected together with that of every MDT, or after `deregister`.
+- With every sender down, nothing enforces the backlog cap.
+- `fidsync exclude` names a FID, which a rolled-back shard can give to another file. Restores report that file as excluded.
+
+## Campaigns
