@@ -174,4 +174,6 @@ def test_rename_of_a_name_without_an_inode_adds_no_entry(cluster):
         client.rename("/idle/dangling", "/dangling")
         with repository.open_point(sync_cluster(cluster)) as view:
             assert view.lookup_entry(ROOT_FID, b"dangling") is None
+        with pytest.raises(FileNotFoundError):
+            client.write_file("/dangling", b"data")
         client.unlink("/dangling")

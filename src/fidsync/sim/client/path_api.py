@@ -119,6 +119,7 @@ class PathApi:
         """Open a regular file. `flags` has an access mode, and O_CREAT, O_EXCL or O_TRUNC."""
         creates = bool(flags & os.O_CREAT)
         is_exclusive = creates and bool(flags & os.O_EXCL)
+        absent_fid = 0
         while True:
             parent_fid, name, fid = yield from self._find_path(path, not is_exclusive, creates)
             if fid and not is_exclusive:
@@ -126,6 +127,9 @@ class PathApi:
                 try:
                     return (yield from self.fids.open(fid, is_writable, bool(flags & os.O_TRUNC)))
                 except FileNotFoundError:
+                    if fid == absent_fid:  # A rolled-back shard has left a name without an inode.
+                        raise
+                    absent_fid = fid
                     continue  # The file was removed or replaced after the lookup.
             if not creates:
                 raise create_os_error(errno.ENOENT)
