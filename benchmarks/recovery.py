@@ -80,9 +80,9 @@ def run_benchmark(
         testbed.stop()
         print(f"entries: {testbed.read_newest_point().entry_count:,}")
 
+        measure_fidsync(testbed, "mirror of 1,000 changes", "mirror", "--once", mirror)
         file_path = next(mirror.glob("jobs/*/*/*.nc"))
         path = file_path.relative_to(mirror)
-        measure_fidsync(testbed, "mirror of 1,000 changes", "mirror", "--once", mirror)
         measure_fidsync(testbed, "points", "points")
         measure_fidsync(testbed, "ls", "ls", path.parent)
         measure_fidsync(testbed, "history", "history", path)

@@ -48,7 +48,7 @@ source's mode. CI runs as root, and so cannot see such a failure.
 ## Benchmarks in CI
 
 Two experiments no longer ran: `compaction_levels` used a renamed field, and `transport` a certificate that
-servers now refuse. Nothing had imported them since.
+servers now refuse. `benchmarks/recovery.py` could choose a file that the load had since deleted.
 
 `make smoke` runs each script through `tests/smoke/launcher.py`. Options alone were not enough: many scripts
 fix a cluster of 17 processes or a size in a constant, and an option for each would serve only CI. The
