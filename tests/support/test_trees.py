@@ -33,9 +33,12 @@ def test_comparison_reports_each_difference(tmp_path, modify_file, expected_mess
 
 
 def test_owners_are_ignored_only_in_a_tree_restored_without_root(monkeypatch):
-    actual, expected = ({b".": {"uid": uid}} for uid in (1000, 0))
+    actual = {b".": {"uid": 1000, "gid": 1000, "mode": 0o644}}
+    expected = {b".": {"uid": 0, "gid": 0, "mode": 0o664}}
     monkeypatch.setattr(os, "geteuid", lambda: 1000)
     assert_restored_tree_equal(actual, expected)
+    with pytest.raises(AssertionError, match="mode is"):
+        assert_restored_tree_equal({b".": actual[b"."] | {"mode": 0o664}}, expected)
     with pytest.raises(AssertionError, match="uid is"):
         assert_trees_equal(actual, expected)
     monkeypatch.setattr(os, "geteuid", lambda: 0)
