@@ -162,6 +162,18 @@ def test_a_file_that_a_client_modifies_during_a_pass_is_kept(
     check_failback(empty_cluster.config, read_tree(live), [(b"run/log", fields)])
 
 
+def test_a_file_is_moved_aside_before_its_directory_is_renamed(empty_cluster, tmp_path):
+    live = tmp_path / "live"
+    (live / "run").mkdir(parents=True)
+    run_failback(empty_cluster, "--from", live, "--pre-copy")
+    with SimulatorClient(empty_cluster.config) as client:
+        client.write_file("/run/log", b"primary site")
+    fields = read_source_tree(empty_cluster.config)[b"run/log"]
+    (live / "run").rename(live / "finished")
+    run_failback(empty_cluster, "--from", live)
+    check_failback(empty_cluster.config, read_tree(live), [(b"run/log", fields)])
+
+
 def test_later_passes_visit_only_changed_subtrees(empty_cluster, tmp_path):
     live = tmp_path / "live"
     for name in ("idle", "job", "client"):

@@ -107,6 +107,8 @@ class Failback:
             unreplicated = UnreplicatedDirectory(name, state, index, writer)
             staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
+            if fids and not position.follows_base:
+                unreplicated.collect_files(fids, tree.base.point.exclude_patterns, staging_name)
             checkpoint.commit_position(position, state, fids)
             preload = functools.partial(preload_nodes, self._repository, self._identity, tree)
             namespace = NamespacePass(

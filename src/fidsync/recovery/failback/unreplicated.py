@@ -9,9 +9,10 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.ancestors import derive_values
+from fidsync.changelog.ancestors import derive_values, read_ancestor_links
 from fidsync.changelog.columns import is_in_bitmap
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.patterns import Matcher, compile_patterns
@@ -92,14 +93,7 @@ class UnreplicatedDirectory:
         linked_fids = (fid for names in state.changed_entries.values() for fid in names.values())
         for fids in split_fids(state.changed_fids | BitMap64(filter(None, linked_fids))):
             inodes = state.read_inodes(fids)
-            entries = []
-            for parent_fid, name, fid in state.changed_links.filter(is_in_bitmap(fids)).rows():
-                if fid in inodes and parent_fid in directories:
-                    parent_path, matcher = directories[parent_fid]
-                    path = os.path.join(parent_path, name)
-                    is_excluded = matcher.matches_name(name, stat.S_ISDIR(inodes[fid].mode))
-                    if not is_excluded and path.split(b"/")[1] not in (self.name, staging_name):
-                        entries.append(SourceEntry(parent_fid, name, path, inodes[fid]))
+            entries = self._list_entries(state.changed_links, directories, inodes, staging_name)
             base_inodes, omitted_fids = state.read_base_inodes(fids)
             if is_first_pass:
                 self._index.commit_differences(self._describe_entries(entries, base_inodes))
@@ -107,6 +101,19 @@ class UnreplicatedDirectory:
             kept_fids = state.select_replaceable(inodes) | omitted_fids
             self.move_entries([entry for entry in entries if entry.inode.fid not in kept_fids])
         self.write_list()
+
+    def collect_files(self, fids: BitMap64, patterns: list[str], staging_name: bytes) -> None:
+        """Move aside the files among `fids`, for a pass that compares the whole source."""
+        state, root = self._state, (b"/", compile_patterns(patterns))
+        for batch in split_fids(fids):
+            inodes = state.read_inodes(batch)
+            moved_fids = BitMap64(fid for fid in inodes if not stat.S_ISDIR(inodes[fid].mode))
+            moved_fids -= state.select_replaceable(inodes)
+            moved_fids -= state.read_base_inodes(moved_fids)[1]
+            links = read_ancestor_links(state.snapshot.list_links, moved_fids)
+            directories = derive_values(links, root, _enter_directory)
+            inodes = {fid: inodes[fid] for fid in moved_fids}
+            self.move_entries(self._list_entries(links, directories, inodes, staging_name))
 
     def move_entries(self, entries: list[SourceEntry]) -> None:
         """A directory can contain replicated files, so only an empty copy of it is made."""
@@ -148,6 +155,24 @@ class UnreplicatedDirectory:
         self._writer.execute_operations(list_writes(fid, len(data), iter([(0, data)]), []))
         self._writer.execute_operations([SetAttributes(fid, attributes)])
         self._index.mark_differences_written()
+
+    def _list_entries(
+        self,
+        links: pl.DataFrame,
+        directories: dict[int, tuple[bytes, Matcher]],
+        inodes: dict[int, Inode],
+        staging_name: bytes,
+    ) -> list[SourceEntry]:
+        """Return the links to `inodes`, except excluded ones and those of the failback itself."""
+        entries = []
+        for parent_fid, name, fid in links.filter(is_in_bitmap(BitMap64(inodes))).rows():
+            if fid in inodes and parent_fid in directories:
+                parent_path, matcher = directories[parent_fid]
+                path = os.path.join(parent_path, name)
+                is_excluded = matcher.matches_name(name, stat.S_ISDIR(inodes[fid].mode))
+                if not is_excluded and path.split(b"/")[1] not in (self.name, staging_name):
+                    entries.append(SourceEntry(parent_fid, name, path, inodes[fid]))
+        return entries
 
     def _create_directories(self, paths: set[bytes]) -> None:
         """Find or create the absolute `paths` and their ancestors, and list them."""
