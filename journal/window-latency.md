@@ -60,6 +60,9 @@ Two runs of 10 minutes on that cluster lost a metadata server, presumably for la
 128 GB were free at their start. Deleted data is freed only when compaction has rewritten its `chunks`
 rows, at 50,000 rows/s. With 10 million files that is 200 s or more, and so over 55 GB of garbage.
 
+Two verified runs of 110 s with 10 million files gave 8.2 and 6.8 s. Their maximum per tenth rose from
+5.4 to 8.9 and from 4.6 to 7.7 s, while free memory fell to 16 GB. We do not know whether it would level off.
+
 In a catch-up after 15 s without a link (22.7 s, or 6.0 times the link's minimum), a window beside the
 job deferred 85,000 small files, which needed a second job. Windows now defer nothing beside a short job.
 That was not measured again.
