@@ -177,3 +177,15 @@ def test_rename_of_a_name_without_an_inode_adds_no_entry(cluster):
         with pytest.raises(FileNotFoundError):
             client.write_file("/dangling", b"data")
         client.unlink("/dangling")
+
+
+def test_deletion_of_an_inode_with_an_uncounted_name_leaves_no_entry(cluster):
+    write_files(cluster, ["/counted"], length=1)
+    with lose_published_changes(cluster, ["mds0"]), SimulatorClient(cluster.config) as client:
+        client.link("/counted", "/idle/uncounted")
+    accept_rollback(cluster)
+    sync_cluster(cluster)
+    with SimulatorClient(cluster.config) as client:
+        client.unlink("/counted")
+        with Repository.open(cluster.config.repository).open_point(sync_cluster(cluster)) as view:
+            assert view.lookup_entry(client.resolve_path("/idle"), b"uncounted") is None

@@ -87,6 +87,10 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     rebuild_cursors: dict[str, int | None] = {}
     dangling_fids: BitMap64 = default_to_empty()  # They lack an inode, so their names are omitted.
     rollback: RollbackProgress | None = None
+    # After the rollback of a shard, these can have more names than their link count. The window
+    # has changed the first, and the second are known to have several names.
+    relinked_fids: BitMap64 = default_to_empty()
+    miscounted_fids: BitMap64 = default_to_empty()
     skipped_file_counts: dict[str, int] = {}  # By the `skip_reason` of their `inodes` rows.
     orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.
 

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
@@ -38,6 +39,7 @@ class Changes(NamedTuple):
     unread_fids: BitMap64  # Earlier windows could not read these inodes.
     recheck_fids: BitMap64  # For the next window,
     uncleared_fids: BitMap64  # as are these.
+    miscounted_fids: BitMap64  # Their deletion can leave a name that no record removes.
 
 
 def find_changes(
@@ -130,7 +132,15 @@ def find_changes(
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,
+        miscounted_fids=_select_miscounted(steps, base) if base else BitMap64(),
     )
+
+
+def _select_miscounted(steps: WindowSteps, base: ResumePosition) -> BitMap64:
+    if not base.relinked_fids:
+        return base.miscounted_fids
+    fids = steps.lookup_ancestors(base.relinked_fids)["fid"]
+    return base.miscounted_fids | to_bitmap(fids.filter(fids.is_duplicated()))
 
 
 def _select_changed(snapshot: Snapshot, base: ResumePosition, fids: BitMap64) -> BitMap64:

@@ -96,6 +96,11 @@ def advance_comparison(
     return replace(progress, absent_fids=absent_fids) if is_active else None
 
 
+def is_comparing_shard(changes: Changes) -> bool:
+    progress = changes.hints.template.rollback
+    return bool(progress and progress.rollback.metadata_servers)
+
+
 def _select_share(
     steps: WindowSteps,
     snapshot: Snapshot,

@@ -20,7 +20,11 @@ from fidsync.repository.format.position import Plan, ResumePosition, Walk
 from fidsync.repository.format.tables import PENDING, PendingReason
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.changes import Changes, find_changes
-from fidsync.sender.coordinator.comparison import add_comparison, advance_comparison
+from fidsync.sender.coordinator.comparison import (
+    add_comparison,
+    advance_comparison,
+    is_comparing_shard,
+)
 from fidsync.sender.coordinator.data import copy_data
 from fidsync.sender.coordinator.moves import find_excluded_pending, find_moved_subtrees
 from fidsync.sender.coordinator.pending import create_inode_rows
@@ -79,6 +83,7 @@ def replicate_window(
     for reason, change in inodes.skipped_count_changes:
         skipped_counts[reason] += change
     dangling_fids = (base.dangling_fids if base else BitMap64()) - changes.dirty.created
+    relinked_fids = inodes.changed_fids | metadata.entries.linked_fids
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -95,6 +100,8 @@ def replicate_window(
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
         rollback=rollback,
+        relinked_fids=relinked_fids if is_comparing_shard(changes) else BitMap64(),
+        miscounted_fids=changes.miscounted_fids - inodes.absent_fids,
         dangling_fids=dangling_fids | metadata.dangling_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
@@ -192,9 +199,11 @@ def _compare_changed_directories(
     directories = changes.listed_directories - (
         inodes.fids - inodes.directories - inodes.absent_fids - inodes.unread_fids
     )
-    if steps.plan.lists_changed_inodes:
-        # A restarted shard can have lost the removal of a name, whose inode another has deleted.
-        deleted_fids = inodes.absent_fids - inodes.unknown_fids
+    # A restarted shard can have lost the removal of a name, whose inode another has deleted.
+    deleted_fids = inodes.absent_fids - inodes.unknown_fids
+    if not (steps.plan.lists_changed_inodes or is_comparing_shard(changes)):
+        deleted_fids &= changes.miscounted_fids
+    if deleted_fids:
         links = steps.lookup_ancestors(deleted_fids).filter(is_in_bitmap(deleted_fids))
         directories |= to_bitmap(links["parent_fid"])
     if walk.start_point_id:

@@ -51,6 +51,7 @@ class InodeResult(TaskResult, frozen=True):
     directories: BitMap64 = default_to_empty()  # In the snapshot or, if compared, in the base.
     found_directories: BitMap64 = default_to_empty()  # A full walk had not found these yet.
     absent_fids: BitMap64 = default_to_empty()
+    changed_fids: BitMap64 = default_to_empty()  # Only with `rollback`, and without new inodes.
     unknown_fids: BitMap64 = default_to_empty()  # Compared, and absent from the base too.
     unread_fids: BitMap64 = default_to_empty()  # No rows were written for these,
     unreadable_fids: BitMap64 = default_to_empty()  # and for these the cause is an I/O error.
