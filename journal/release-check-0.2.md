@@ -73,3 +73,33 @@ These can cost data or a full comparison, and were not fixed:
 - `fidsync exclude` names a FID, which a rolled-back shard can give to another file. Restores report that file as excluded.
 
 ## Campaigns
+
+On one 32-core virtual machine. The procedures shared 9 of its cores.
+
+| Procedure | Seeds | Runs | Result |
+|---|---|---|---|
+| `hosts`, `seeding`, `servers` | 31000 to 31003 | 12 | Passed |
+| `upgrade` | 31000 to 31007 | 8 | Passed. In a first attempt, release 0.1 could not import its libraries. |
+| `failback` | 31000 to 31023 | 24 | Seed 31016 failed (A). |
+| `failback`, after that fix | 31016 to 31035 | 20 | Passed, with 546 kills |
+| `adoption` | 8, 19, 25, and from 31000 | 13 | Seeds 31003 and 31005 hung (B), and the campaign was stopped. |
+| `adoption`, after that fix | 31000 to 31023 | 24 | Seeds 31021 and 31023 failed (C). |
+| `adoption`, after that fix | 31021 to 31023, 32000 to 32029 | 33 | Passed, with 538 kills |
+
+- **A.** On a new source, a pass renamed a directory before it moved a client's file aside, so the file was kept under
+  the wrong path. Only a former primary had collected such files first.
+- **B.** The simulator's client retried the open of a name without an inode forever.
+- **C.** A rolled-back shard forgot a link on another shard. A client later deleted the inode, no record named the
+  other entry, and **complete points had an entry without an inode**. The position now lists the inodes that the
+  comparison changed and that have several names. Looking up the links of every deleted inode would have been simpler,
+  but would cost every window. A shard that is restored from a copy after the last cut can have the same
+  effect. That case follows from the code, and is documented but not fixed.
+
+The regression tests of A and C fail without their fixes.
+
+The simulation ran 130 seeds from 50000, 51000 and 52000, modified to search 6 FIDs per page, to move jobs at random,
+and to defer half of the calls inside tasks. The check that a point has exactly the configured rules was off, because
+a search records the former ones too. There was no violation. The last 100 seeds had 288 pages and 174 moves.
+
+A first trial of the lab profile, with `--rare-paths` on two overloaded cores (seed 31900), had no recovery point
+within 120 s. Its second window was still storing the results of its 631 tasks at a steady rate.
