@@ -1,5 +1,6 @@
 """One server's copy of the membership, and its connections to the other servers."""
 
+import time
 from contextlib import suppress
 
 from fidsync.config import Config
@@ -20,6 +21,7 @@ from fidsync.sim.tables import Table
 from fidsync.sim.transport import Peer
 
 _ROW_KEY = 0
+_STORAGE_REPORT_INTERVAL_SECONDS = 10.0
 
 
 class Peers:
@@ -33,6 +35,7 @@ class Peers:
         database.add_table("membership", self._table, in_snapshots=server_id == ROOT_SERVER_ID)
         self._peers: dict[str, Peer] = {}
         self._reported_state: MemberState | None = None
+        self._next_report_time = 0.0
 
     @property
     def membership(self) -> Membership:
@@ -79,6 +82,7 @@ class Peers:
         request = UpdateMember(self.server_id, member, storage_count, self.membership)
         self.store_membership(await self.call(ROOT_SERVER_ID, request))
         self._reported_state = state
+        self._next_report_time = time.monotonic() + _STORAGE_REPORT_INTERVAL_SECONDS
 
     async def retire_server(self) -> None:
         """Refuse clients from now on. After a crash, `sync_membership` completes the rest."""
@@ -86,9 +90,10 @@ class Peers:
         await self.report_state()
 
     async def sync_membership(self) -> None:
-        """Storage servers are many and place no data, so they call only to report a change."""
+        """Storage servers call rarely. One may have the only copy that a restored shard 0 lacks."""
         state = MemberState.RETIRED if self.is_retired else MemberState.ACTIVE
         is_due = state != self._reported_state or not is_storage(self.server_id)
+        is_due |= time.monotonic() >= self._next_report_time
         if is_due and self.server_id != ROOT_SERVER_ID:
             with suppress(UnreachableError):
                 await self.report_state()
