@@ -78,7 +78,8 @@ def test_ost_that_was_rolled_back_is_adopted(lustre_site, deployment):
         client.call(client_node.run_fidsync, "detach", f"{site.config.source.file_system}-OST0001")
         client.run_command("zfs", "rollback", "-r", copy)
         client.run_command("zfs", "destroy", copy)
-    client.run_command("lctl", "set_param", "ldlm.namespaces.*.lru_size=clear")
+    parameter = f"ldlm.namespaces.{site.config.source.file_system}-*.lru_size"
+    client.run_command("lctl", "set_param", f"{parameter}=clear")
     deployment.run("resume")
     wait_until(
         lambda: (
