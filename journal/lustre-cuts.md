@@ -43,3 +43,32 @@ The mount starts at the thaw, beside the send streams and the scan, on all clien
 it; each used to call every target. We found no mount option that avoids the MGS's synchronous commit per
 target, so the mount itself is not shorter. Reading data from the send streams would remove it, but needs a
 second implementation of Lustre's on-disk metadata.
+
+`benchmarks.slow_cuts` ran four times. Two runs gave a p99 age of 220 and 217 s, frozen for 3.5 and 3.6%. The
+first two gave no result, on a machine that other jobs had overloaded. In one, the kernel killed 100 of the
+storage servers for lack of memory. In the other, clients stalled for 95 s and 532 of their operations failed.
+
+## The barrier
+
+The barrier visits the OSTs' queues in turn, and each waits for its own commit. The agent drains them before
+the barrier, and flushes them in parallel during it. We did not measure the two separately.
+`experiments/lustre_barrier.py` alternated five barriers of each kind under unlinks, with 16 OSTs:
+
+| `barrier_freeze` | Commits of the MDT | Seconds |
+|---|---|---|
+| Plain | 24, 23, 21, 24, 24 | 0.26, 0.38, 0.61, 0.31, 0.34 |
+| Drained and flushed | 6, 14, 7, 9, 8 | 0.08, 0.20, 0.08, 0.11, 0.17 |
+
+## The guest runs of release 0.2
+
+44 tests passed on a953d22, in six new guests, and the two failback tests on bfecae6. Only 00fecd1 changed the
+source afterwards. The agent had only the packages of `deploy/agent-requirements.txt`. Besides the two defects
+above, the earlier runs found errors in the tests and their harness:
+
+| Error | Correction |
+|---|---|
+| The guest's command server ignored SIGCHLD, so every set-up command seemed to succeed. An expected `pool is busy` revealed it. | The signal is reset. All results above are from after that. |
+| Nanoseconds were expected after a failback. | Lustre stores whole seconds. |
+| An MDT's restart was expected to log `records were lost`. | It is silent by design; the test compares boot IDs. |
+| The contract test did not expect the attribute with the layout. | It ignores that attribute. |
+| The rollback test inherited a paused state store, and then hung in set-up, probably while cancelling the locks of a snapshot whose OST was unmounted. | One deployment; only the live mount's locks |
