@@ -51,7 +51,7 @@ INVOCATIONS = [
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
-        "mass-changes small-files --files 200 --rate 100 --duration 1",
+        "mass-changes small-files --files 20000 --rate 100 --duration 1",
     ),
     Invocation("benchmarks/peers/__main__.py", "fidsync rsync --files 200 --changes 100"),
     Invocation(
