@@ -10,7 +10,8 @@ those seconds, in about 700 starts of Python. The fault trial used 300, and the 
 | Commands and nodes are forks of one process | They import almost nothing. Fault trials keep new interpreters, because restart time is part of their faults. |
 | Slow modules first | The fault trial no longer runs beside an idle worker. |
 
-The total has not been measured since. The default remains one worker per core, because the fault trial
+With 200 more tests the total is again 15.5 minutes, one of which was the timeout of a failing test.
+The default remains one worker per core, because the fault trial
 limits the latency of clients. A profile of the simulation was flat. Clusters were not shared further,
 because a forked one is cheap.
 
