@@ -15,7 +15,7 @@ on separate machines, in two sites 4 ms apart:
 
 ## Method
 
-One session of 15 minutes at 2ba4bc6, on 94 virtual machines with 684 cores. Two deployments ran at
+One run of 15 minutes at 2ba4bc6, on 94 virtual machines with 684 cores. Two deployments ran at
 once, because populating the larger one takes minutes. Traffic passed through tunnels that cost about
 one core per store machine, and up to 20% of a machine's CPU time was stolen by other tenants.
 
@@ -42,7 +42,7 @@ sites restart DIR/16.toml HOST UNIX_TIME       # With: first-point DIR/16.toml U
 ## Results
 
 **All four targets were missed, and neither backup was verified**: `verify --against-source` on B had
-printed nothing after 90 s, when the session ended.
+printed nothing after 90 s, when the machines were stopped.
 
 | Question | Result |
 |---|---|
