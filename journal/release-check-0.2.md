@@ -103,3 +103,25 @@ a search records the former ones too. There was no violation. The last 100 seeds
 
 A first trial of the lab profile, with `--rare-paths` on two overloaded cores (seed 31900), had no recovery point
 within 120 s. Its second window was still storing the results of its 631 tasks at a steady rate.
+
+[Testing](../docs/testing.md#the-campaign) has the three campaigns of trials: 1,104 faults without a violation.
+
+## The lab workload under faults
+
+**This check failed.** Seed 35000 ran at 40,000 changes/s, with 8 shards, 8 storage servers, 4 senders and 4 receivers. Its
+first round stopped a storage server, hung a backup disk, made files unreadable and damaged an object.
+
+- It violated `recovery`: 21 partial points, up to 24 s apart, but no complete one within 120 s. The seed limits backfill jobs to
+  2 s and the logs to 20,048 records, and the load began by creating 16 GB. Eight jobs were abandoned. Pending files fell
+  steadily from 62,293 to 122, so this looks like those settings and not a stall, but no run has confirmed that.
+- The volumes took 28 GB and the repository 24 GB, both in memory. The load was stopped after 86 s, and the trial was
+  killed after 147 s. Its history violates no other promise, but the final `verify` and `restore` did not run.
+
+At 14,675 changes/s the same seed passed, with 11 faults, including 4 stopped storage servers and 3 power losses of
+source servers. That does not replace the failed run, which needs a machine with about 100 GB of disk.
+
+## Not checked
+
+- Faults on Lustre, on several machines, or on S3 outside `seeding` and `upgrade`; the outage test.
+- Rollback or failback with random path rules. The fixes above have only scripted tests.
+- Changes after 00fecd1 with the campaign of 1,000 faults. The procedures other than `adoption` preceded fix C.
