@@ -72,3 +72,13 @@ above, the earlier runs found errors in the tests and their harness:
 | An MDT's restart was expected to log `records were lost`. | It is silent by design; the test compares boot IDs. |
 | The contract test did not expect the attribute with the layout. | It ignores that attribute. |
 | The rollback test inherited a paused state store, and then hung in set-up, probably while cancelling the locks of a snapshot whose OST was unmounted. | One deployment; only the live mount's locks |
+
+## Intermittent failures
+
+A repetition at 2bd7408, on a busier host, failed three tests that had passed. We did not repeat them again.
+
+| Test | Failure | Suspected cause, not confirmed |
+|---|---|---|
+| Overwrite of an open file | The restored mtime was 1 s older than the live one. That window also read 21 MB, against a bound of 12.6. | The test compares with the live tree, where the writer's client has its own time. For the bytes, a mirrored file may have been read in full. |
+| Holes, truncations and new layouts | `lfs mirror resync` found the file busy. | The previous test had left it open. |
+| Added OST | `lfs setstripe -o` refused the new index. | The MDT had not connected to it yet. |
