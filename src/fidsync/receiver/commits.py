@@ -16,6 +16,7 @@ from fidsync.receiver.messages import ReplicationState
 from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, get_plan_prefix
 from fidsync.repository.format.runs import Run, read_pack_usage, read_run
 from fidsync.repository.format.tables import PENDING, WEIGHTS
+from fidsync.repository.publication import StalePlanError, get_open_plan
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
 from fidsync.repository.store.redundancy import get_copy_key
@@ -88,12 +89,14 @@ def open_plan(repository: Repository, request: messages.OpenPlan) -> Replication
 
 
 def publish_window(repository: Repository, request: messages.Publish) -> ReplicationState:
-    runs = list(request.runs)
-    if repository.read_manifest().plan_id == request.plan_id:
-        for key, checksum in request.run_lists.items():
-            verify_checksum(key, data := repository.store.get(key), checksum)
-            runs += decode_msgpack(data, list[Run], f"object {key}")
-        _check_outputs(repository, request.plan_id, runs)
+    manifest, runs = repository.read_manifest(), list(request.runs)
+    if manifest.position == request.position:  # The request was repeated.
+        return summarize_manifest(manifest)
+    get_open_plan(manifest, request.plan_id)
+    for key, checksum in request.run_lists.items():
+        verify_checksum(key, data := repository.store.get(key), checksum)
+        runs += decode_msgpack(data, list[Run], f"object {key}")
+    _check_outputs(repository, request.plan_id, runs)
     return summarize_manifest(
         repository.publish_window(
             request.plan_id, request.position, runs, request.stats, request.pending_changes
@@ -102,24 +105,33 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
 
 
 def open_backfill(repository: Repository, request: messages.OpenBackfill) -> ReplicationState:
-    return summarize_manifest(repository.open_backfill(request.point_id, request.snapshot_name))
+    return summarize_manifest(
+        repository.open_backfill(request.point_id, request.snapshot_name, request.request_id)
+    )
 
 
 def commit_backfill(repository: Repository, request: messages.CommitBackfill) -> ReplicationState:
     batch = request.batch
-    if repository.read_manifest().backfill == batch.job:
-        # A listing would include the outputs of all earlier batches.
-        keys = _list_output_keys(repository, batch.job.job_id, batch.runs)
-        with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-            list(executor.map(lambda key: repository.store.get_range(key, 0, 1), keys))
-            frames = executor.map(functools.partial(read_run, repository.store), batch.runs)
-            fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in frames)
-        # The primary site must not be able to alter what a published point has as exact.
-        pending = repository.open_plan_view(batch.job.job_id).read_rows(PENDING, fids)
-        if exact_fids := fids - to_bitmap(pending["fid"]):
-            raise CorruptDataError(
-                f"FID {format_fid(exact_fids.min())} is not pending in point {batch.job.point_id}"
-            )
+    manifest = repository.read_manifest()
+    if manifest.sequence < batch.job.batch_id:  # The job would take a reply as an acknowledgment.
+        raise StalePlanError(
+            f"manifest {manifest.sequence} precedes batch {batch.job.batch_id} "
+            f"of backfill job {batch.job.job_id}"
+        )
+    if manifest.backfill != batch.job:  # The request was repeated, or its job was fenced.
+        return summarize_manifest(manifest)
+    # A listing would include the outputs of all earlier batches.
+    keys = _list_output_keys(repository, batch.job.job_id, batch.runs)
+    with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
+        list(executor.map(lambda key: repository.store.get_range(key, 0, 1), keys))
+        frames = executor.map(functools.partial(read_run, repository.store), batch.runs)
+        fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in frames)
+    # The primary site must not be able to alter what a published point has as exact.
+    pending = repository.open_plan_view(batch.job.job_id).read_rows(PENDING, fids)
+    if exact_fids := fids - to_bitmap(pending["fid"]):
+        raise CorruptDataError(
+            f"FID {format_fid(exact_fids.min())} is not pending in point {batch.job.point_id}"
+        )
     return summarize_manifest(repository.commit_backfill(batch))
 
 

@@ -4,6 +4,8 @@ A `plan_id` names an open plan or backfill job, and a lookup reads its base. A f
 without another description is a frame from `encode_frame`.
 """
 
+import secrets
+
 import msgspec
 from pyroaring import BitMap64
 
@@ -89,6 +91,7 @@ class Publish(Request[ReplicationState]):
 class OpenBackfill(Request[ReplicationState]):
     point_id: int
     snapshot_name: str
+    request_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
 
 
 class CommitBackfill(Request[ReplicationState]):

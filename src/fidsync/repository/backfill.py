@@ -22,12 +22,17 @@ class BackfillBatch(msgspec.Struct, frozen=True, kw_only=True):
     is_last: bool
 
 
-def open_job(manifest: Manifest, point_id: int, snapshot_name: str) -> Manifest:
+def open_job(
+    manifest: Manifest, point_id: int, snapshot_name: str, request_id: str | None = None
+) -> Manifest:
     """Open a job on the last point, or take over the job that is open on `point_id`."""
     pending, last_point = manifest.pending, manifest.last_point
     job, job_id = manifest.backfill, manifest.sequence + 1
+    if job and request_id and job.request_id == request_id:
+        return manifest
     if job and job.point_id == point_id:
-        return replace(manifest, backfill=replace(job, job_id=job_id, batch_id=job_id))
+        job = replace(job, job_id=job_id, batch_id=job_id, request_id=request_id)
+        return replace(manifest, backfill=job)
     # The window of an open plan may be writing data of the files that the job would own.
     is_blocked = manifest.plan or manifest.promoted or not manifest.position
     if is_blocked or not last_point or last_point.point_id != point_id or last_point.is_complete:
@@ -43,6 +48,7 @@ def open_job(manifest: Manifest, point_id: int, snapshot_name: str) -> Manifest:
         unavailable_servers=last_point.unavailable_servers,
         exclude_patterns=manifest.position.applied_patterns,
         start_clock_ns=manifest.clock_ns,
+        request_id=request_id,
     )
     return replace(manifest, backfill=job, pending=pending.open_job())
 

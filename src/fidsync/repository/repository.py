@@ -112,9 +112,13 @@ class Repository:
             )
         )
 
-    def open_backfill(self, point_id: int, snapshot_name: str) -> Manifest:
-        """Open a backfill job, which fences the previous one."""
-        return self.chain.commit(lambda manifest: open_job(manifest, point_id, snapshot_name))
+    def open_backfill(
+        self, point_id: int, snapshot_name: str, request_id: str | None = None
+    ) -> Manifest:
+        """Open a backfill job, which fences the previous one. Idempotent for one `request_id`."""
+        return self.chain.commit(
+            lambda manifest: open_job(manifest, point_id, snapshot_name, request_id)
+        )
 
     def commit_backfill(self, batch: BackfillBatch) -> Manifest:
         """Commit `batch` if its job is still open. Idempotent."""

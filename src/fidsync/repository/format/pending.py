@@ -19,6 +19,7 @@ class Backfill(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     unavailable_servers: list[str] = []
     exclude_patterns: list[str] = []
     start_clock_ns: int = 0  # When the first job on this point was opened.
+    request_id: str | None = None  # Of the request that opened the job, which can be repeated.
 
 
 class PendingChanges(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

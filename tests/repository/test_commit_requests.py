@@ -1,0 +1,70 @@
+"""A receiver's commits stay correct if a request is repeated or a manifest read is stale."""
+
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.encoding import encode_msgpack
+from fidsync.receiver import commits, messages
+from fidsync.repository.backfill import BackfillBatch
+from fidsync.repository.format.manifest import WindowStats, generate_key
+from fidsync.repository.format.pending import PendingChanges
+from fidsync.repository.format.position import ResumePosition
+from fidsync.repository.publication import StalePlanError
+from fidsync.repository.store.base import compute_checksum
+from tests.repository.model import Window, read_state
+
+
+def test_publication_after_a_stale_read_omits_no_run(repository, monkeypatch):
+    stale_manifest = repository.read_manifest()
+    window = Window(repository)
+    window.set_entry(1, b"file", 2)
+    window.set_inode(2, 4)
+    window.set_chunk(2, 0, b"data")
+    window.write_outputs()
+    key, data = generate_key(window.plan_id, "outputs"), encode_msgpack(window.runs[1:])
+    repository.store.put(key, data)
+    position = ResumePosition(
+        point_id=1, cut=window.plan.cut, recheck_fids=BitMap64(), walk=None, directory_aliases={}
+    )
+    run_lists = {key: compute_checksum(data)}
+    request = messages.Publish(
+        window.plan_id, position, window.runs[:1], WindowStats(), PendingChanges(), run_lists
+    )
+
+    with monkeypatch.context() as patch, pytest.raises(StalePlanError):
+        patch.setattr(repository, "read_manifest", lambda: stale_manifest)
+        commits.publish_window(repository, request)
+    assert repository.list_points() == []
+
+    state = commits.publish_window(repository, request)
+    assert commits.publish_window(repository, request) == state
+    with repository.open_point() as view:
+        assert read_state(repository, view) == window.state
+
+
+def test_backfill_batch_is_refused_after_a_stale_read(repository, monkeypatch):
+    stale_manifest = Window(repository).publish(unread_fids=BitMap64([1]))
+    job = repository.open_backfill(1, "snapshot").backfill
+    batch = BackfillBatch(
+        job=job,
+        runs=[],
+        changes=PendingChanges(),
+        remaining_file_count=0,
+        remaining_bytes=0,
+        is_last=True,
+    )
+    monkeypatch.setattr(repository, "read_manifest", lambda: stale_manifest)
+    with pytest.raises(StalePlanError):
+        commits.commit_backfill(repository, messages.CommitBackfill(batch))
+    assert repository.chain.read_newest().backfill == job
+
+
+def test_only_a_new_request_fences_the_backfill_job(repository):
+    Window(repository).publish(unread_fids=BitMap64([1]))
+    job_ids = set()
+    for _ in range(2):
+        request = messages.OpenBackfill(1, "snapshot")
+        job = commits.open_backfill(repository, request).backfill
+        assert commits.open_backfill(repository, request).backfill == job
+        job_ids.add(job.job_id)
+    assert len(job_ids) == 2
