@@ -1,6 +1,7 @@
 """A sender process: executes tasks, enforces the backlog cap and, with the lease, coordinates."""
 
 import contextlib
+import functools
 import logging
 import threading
 import time
@@ -35,6 +36,7 @@ logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.5
 _STALLED_SNAPSHOT_SECONDS = 600.0  # A snapshot retains overwritten data, so its size grows.
+_MAX_STALLED_SNAPSHOT_SECONDS = 16 * _STALLED_SNAPSHOT_SECONDS
 _ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
 # Coordinating can itself make a sender slow, and the lease must not move before each publication.
 _MIN_CYCLES_BEFORE_YIELD = 3
@@ -59,8 +61,15 @@ class Sender:
         self._senders = ServerPool(list(self._clients.values()), messages.ProbeSites())
         self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
         self._uplink.receivers.on_suspicion = self._report_receiver
-        self._coordinator = Coordinator(config, source, self._uplink, self._create_dispatcher)
-        self._progress = Progress()
+        # With one record, the calls of a backfill job would hide a hung window, and vice versa.
+        self._progress, self._job_progress = Progress(), Progress()
+        self._coordinator = Coordinator(
+            config,
+            source,
+            self._uplink,
+            functools.partial(self._create_dispatcher, self._progress),
+            functools.partial(self._create_dispatcher, self._job_progress),
+        )
         self._is_paused = False
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
@@ -122,7 +131,7 @@ class Sender:
             is_coordinator=self._lease.is_held,
             errors=sorted(errors),
             sent_bytes=self._uplink.sent_bytes,
-            activity=progress.activity,
+            activity=progress.activity or self._job_progress.activity,
         )
 
     def _coordinate_once(self) -> None:
@@ -152,18 +161,19 @@ class Sender:
 
     def _watch_coordinator(self) -> None:
         """End work that must not continue, even if its calls never return."""
-        idle_seconds = time.monotonic() - self._progress.completion_time
-        is_stalled = (
-            idle_seconds > self._stall_seconds + self._coordinator.controller.cut_interval_seconds
-        )
+        timeout_seconds = self._stall_seconds + self._coordinator.controller.cut_interval_seconds
+        cutoff_time = time.monotonic() - timeout_seconds
+        is_stalled = self._progress.completion_time < cutoff_time
+        must_stop = self._is_paused or not self._lease.is_held
         if is_stalled and self._cycle_lock.locked() and self._uplink.receivers.has_idle_server():
             # One call, such as the source's list of changes, may simply need more time.
-            self._stall_seconds *= 2
-        if is_stalled or self._is_paused or not self._lease.is_held:
+            self._stall_seconds = min(2 * self._stall_seconds, _MAX_STALLED_SNAPSHOT_SECONDS)
+        if is_stalled or must_stop:
             self._cycle_token.cancel()
+        if self._job_progress.completion_time < cutoff_time or must_stop:
             self._coordinator.jobs.cancel_job()
         if is_stalled and self._lease.is_held:
-            self._coordinator.release_snapshots()
+            self._coordinator.release_stalled_snapshots()
             self._progress.completion_time = time.monotonic()
 
     def _probe_if_stalled(self) -> None:
@@ -271,9 +281,11 @@ class Sender:
             return None
         return True
 
-    def _create_dispatcher(self, plan_id: int, is_resumed: bool) -> Dispatcher:
+    def _create_dispatcher(self, progress: Progress, plan_id: int, is_resumed: bool) -> Dispatcher:
         self._has_network_error = False  # The cycle has reached both sites, so it keeps the lease.
-        return Dispatcher(self._senders, self._uplink, self._progress, plan_id, is_resumed)
+        if progress is self._job_progress:
+            progress.completion_time = time.monotonic()  # Each job has its own timeout.
+        return Dispatcher(self._senders, self._uplink, progress, plan_id, is_resumed)
 
     def _execute_task(self, task: Any) -> object:
         consumer = self._config.replication.consumer

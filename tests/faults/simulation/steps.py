@@ -306,7 +306,10 @@ class Simulation:
         yield_control()
 
     def _create_coordinator(self):
-        return Coordinator(self._config, self.source, self._executor, lambda *_: self._executor)
+        def get_executor(*_):
+            return self._executor
+
+        return Coordinator(self._config, self.source, self._executor, get_executor, get_executor)
 
     def _start_coroutine(self, function):
         def run_function():

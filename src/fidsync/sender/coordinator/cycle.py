@@ -58,11 +58,12 @@ class Coordinator:
         source: Source,
         uplink: Uplink,
         create_executor: Callable[[int, bool], Executor],
+        create_job_executor: Callable[[int, bool], Executor],
     ) -> None:
         self.sync_requests = SyncRequests()
         self.controller = SourceController(source, config.replication)
         self.jobs = JobSupervisor(
-            config, source, uplink, create_executor, self.sync_requests.interrupt_wait
+            config, source, uplink, create_job_executor, self.sync_requests.interrupt_wait
         )
         self._config = config
         self._source = source
@@ -122,16 +123,22 @@ class Coordinator:
             self._release_source(state)
         return False
 
-    def release_snapshots(self, state: ReplicationState | None = None) -> set[str]:
+    def release_snapshots(self, state: ReplicationState) -> set[str]:
         """Destroy the snapshots that `state` does not use, and return the others."""
         names = self.sync_requests.list_kept_snapshots()
-        if state and state.plan and state.plan.cut.shard_names == self.controller.shard_names:
+        if state.plan and state.plan.cut.shard_names == self.controller.shard_names:
             names.add(state.plan.cut.snapshot_name)
-        if state and state.backfill:
+        if state.backfill:
             names.add(state.backfill.snapshot_name)
-        if state and state.position and self._needs_job and self._has_time_for_job():
+        if state.position and self._needs_job and self._has_time_for_job():
             names.add(state.position.cut.snapshot_name)  # For the job's successor.
         return self.controller.destroy_snapshots(names)
+
+    def release_stalled_snapshots(self) -> None:
+        """Keep only the snapshots of a running job and of `sync` requests. Needs no link."""
+        self.controller.destroy_snapshots(
+            self.sync_requests.list_kept_snapshots() | self.jobs.list_used_snapshots()
+        )
 
     def _read_state(self) -> ReplicationState:
         publication = self._state.read_publication()

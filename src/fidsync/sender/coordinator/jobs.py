@@ -38,6 +38,7 @@ _JOB_ERRORS = (CorruptDataError, ObjectMissingError, SnapshotMissingError)
 class _RunningJob:
     job_id: int
     job: BackfillJob
+    snapshot_name: str
     start_time: float
     token: CancellationToken = dataclasses.field(default_factory=CancellationToken)
     window_bytes: int = 0
@@ -48,7 +49,7 @@ class _RunningJob:
 
 
 class JobSupervisor:
-    """Only `cancel_job` and `error` may be used outside the coordinator's thread."""
+    """Other threads may use only `cancel_job`, `list_used_snapshots` and `error`."""
 
     def __init__(
         self,
@@ -74,13 +75,19 @@ class JobSupervisor:
         logger.info("backfill opened", extra={"job_id": job_id, "point_id": point_id})
         executor = self._create_executor(job_id, False)
         job = BackfillJob(executor, state, len(self._config.senders))
-        self._running = _RunningJob(job_id, job, time.monotonic())
+        self._running = _RunningJob(job_id, job, snapshot_name, time.monotonic())
         threading.Thread(target=self._run_job, args=[self._running], daemon=True).start()
         return state
 
     def cancel_job(self) -> None:
         if running := self._running:
             running.token.cancel()
+
+    def list_used_snapshots(self) -> set[str]:
+        running = self._running
+        if not running or running.is_stopped or running.token.is_cancelled:
+            return set()
+        return {running.snapshot_name}
 
     def supervise_job(self, state: ReplicationState, snapshot_names: set[str]) -> ReplicationState:
         """End the open job if it cannot or need not finish, and take it over if it has stopped."""
