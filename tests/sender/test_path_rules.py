@@ -54,3 +54,17 @@ def test_only_included_data_is_read(create_cluster):
     error = cluster.run("exclude", "/scratch", expected_exit_code=2).stderr
     assert "is a directory" in error and "[paths]" in error
     assert "Excluded files: 1" in cluster.run("exclude", "/scratch/e").stdout
+
+
+def test_sync_refuses_excluded_paths(create_cluster):
+    cluster = create_cluster({"paths": {"exclude": ["scratch/", "*.tmp"]}}, storage_nodes=1)
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/scratch", "/run"):
+            client.mkdir(path)
+        for path in ("/scratch/a", "/run/b.tmp", "/run/scratch", "/unreadable"):
+            client.write_file(path, b"data")
+    cluster.run("exclude", "/unreadable")
+    for path in ("/scratch", "/scratch/a", "/run/b.tmp", "/unreadable"):
+        error = cluster.run("sync", "--path", path, expected_exit_code=2).stderr
+        assert f"{path!r} is excluded" in error
+    cluster.run("sync", "--path", "/", "--path", "/run", "--path", "/run/scratch")

@@ -9,7 +9,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import format_fid
 from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
-from fidsync.cli.source_access import open_source_state, resolve_target
+from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.source.interface import Source
@@ -42,7 +42,7 @@ def run_command(
 
 def _refuse_directories(source: Source, fids: BitMap64) -> None:
     for fid, path in source.resolve_fids(fids).items():
-        if source.resolve_path(path.rstrip(b"/") + b"/.") == fid:
+        if is_directory(source, path, fid):
             raise ConfigurationError(
                 f"{os.fsdecode(path)!r} is a directory, and this command excludes only files; "
                 "add it to `exclude` under [paths] in the configuration, and restart the senders"

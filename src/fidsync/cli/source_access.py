@@ -27,3 +27,7 @@ def resolve_target(source: Source, target: str) -> int:
     if (fid := source.resolve_path(os.fsencode(target))) is None:
         raise ConfigurationError(f"path {target!r} does not exist in the source")
     return fid
+
+
+def is_directory(source: Source, path: bytes, fid: int) -> bool:
+    return source.resolve_path(path.rstrip(b"/") + b"/.") == fid

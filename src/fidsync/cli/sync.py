@@ -1,5 +1,6 @@
 """`fidsync sync`."""
 
+import functools
 import os
 import posixpath
 from typing import Annotated
@@ -8,8 +9,10 @@ import typer
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_line
-from fidsync.cli.source_access import open_source_state, resolve_target
-from fidsync.config import load_config
+from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
+from fidsync.config import Config, load_config
+from fidsync.errors import ConfigurationError
+from fidsync.patterns import Matcher, compile_patterns
 from fidsync.sender.client import request_sync
 
 
@@ -35,10 +38,7 @@ def run_command(
         os.fsencode(posixpath.normpath(posixpath.join("/", path))) for path in paths or []
     ]
     if paths:
-        # An absent path is exact at once, so a typing error would report protection.
-        with open_source_state(config) as (source, _):
-            for path in encoded_paths:
-                resolve_target(source, os.fsdecode(path))
+        _require_replicated_paths(config, encoded_paths)
     point_id = request_sync(config, timeout, hold, encoded_paths)
     if as_json:
         print_json({"point_id": point_id})
@@ -46,3 +46,20 @@ def run_command(
         print_line(f"Point {point_id} is published, with nothing pending under the given paths.")
     else:
         print_line(f"Recovery point {point_id} is published.")
+
+
+def _require_replicated_paths(config: Config, paths: list[bytes]) -> None:
+    """Nothing is pending under an absent or excluded path, so it would be reported as protected."""
+    root_matcher = compile_patterns(config.paths.exclude)
+    with open_source_state(config) as (source, state):
+        excluded_fids = state.read_controls().excluded_fids
+        for path in paths:
+            fid = resolve_target(source, os.fsdecode(path))
+            *parent_names, name = path.lstrip(b"/").split(b"/")
+            matcher = functools.reduce(Matcher.enter_directory, parent_names, root_matcher)
+            is_matched = name and matcher.matches_name(name, is_directory(source, path, fid))
+            if is_matched or fid in excluded_fids:
+                cause = "paths.exclude" if is_matched else "`fidsync exclude`"
+                raise ConfigurationError(
+                    f"path {os.fsdecode(path)!r} is excluded from the backup by {cause}"
+                )
