@@ -1,5 +1,6 @@
 """The agent's snapshot reader, on local files and mock attributes."""
 
+import errno
 import os
 import stat
 from types import SimpleNamespace
@@ -50,6 +51,18 @@ def test_large_attributes_are_refused_only_in_a_batch(reader, monkeypatch):
     with pytest.raises(BatchTooLargeError):
         reader.read_inodes(messages.ReadInodes("name", FIDS))
     assert len(reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))) == 1
+
+
+@pytest.mark.parametrize("function_name", ["MountedFiles._open_file", "read_properties"])
+def test_file_is_unreadable_if_its_properties_are(reader, monkeypatch, function_name):
+    layout = (CAPTURE_DIRECTORY / "node/lov-plain.bin").read_bytes()
+    reader.status.st_mode = stat.S_IFREG
+    monkeypatch.setattr(reader._files, "_read_xattr", lambda *_: layout)
+    function = mock.Mock(side_effect=OSError(errno.EIO, os.strerror(errno.EIO)))
+    monkeypatch.setattr(f"fidsync.source.lustre.agent.files.{function_name}", function)
+    with pytest.raises(UnreadableFileError, match=format_fid(FIDS[0])):
+        reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))
+    assert function.called
 
 
 def test_links_name_the_directory_of_a_stripe(reader, monkeypatch):

@@ -134,13 +134,17 @@ class MountedFiles:
         """Lustre's version sums per-OST counters, so it is comparable only within one layout."""
         value = self._read_xattr(inode.fid, "lustre.lov")
         layout, reason = Layout(value), None
+        has_properties = False
         try:
             with self._open_file(inode.fid) as descriptor:  # It restores no released file.
                 _add_properties(xattrs, descriptor, inode)
+                has_properties = True
                 version = 0 if layout.is_released else _read_version(descriptor, layout)
         except OSError as error:
-            # Reading the data reports the error, unless the file is excluded.
-            if error.errno != errno.ENOKEY and not layout.is_released:
+            if error.errno != errno.ENOKEY:
+                if not has_properties:
+                    raise
+                # A random version forces a read of the data, unless the file is excluded.
                 return inode._replace(data_version=secrets.randbits(63))
             version, reason = 0, SkipReason.ENCRYPTED
         if layout.is_released:
