@@ -80,6 +80,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An independent check of the promises](fault-checker.md)
 - [Checking partial points, backfill and damage](fault-checker-format-2.md)
 - [The independent check of release 0.2](release-check-0.2.md)
+- [Faults found after release 0.2](faults-after-0.2.md)
 - [First use](first-use.md)
 - [Black-box check of the command line](first-use-check.md)
 - [Bad input, compatibility and CI before release 0.2](release-checks.md)

@@ -17,6 +17,11 @@ def test_crlf_and_a_byte_order_mark_change_nothing(tmp_path):
     assert load_text(tmp_path, TEXT.replace("\n", "\r\n"), "utf-8-sig") == load_text(tmp_path, TEXT)
 
 
+def test_durations_accept_units(tmp_path):
+    text = TEXT.replace("# keep_all_seconds = 3600", 'keep_all_seconds = "365d"')
+    assert load_text(tmp_path, text).retention.keep_all_seconds == 365 * 86400
+
+
 def test_relative_paths_start_at_the_configuration_file(tmp_path):
     config = load_text(tmp_path, TEXT)
     assert config.repository == f"{tmp_path}/repository"
@@ -37,7 +42,7 @@ def test_absolute_locations_are_unchanged(tmp_path, location):
         ("# keep_all_seconds = 3600", "keep_all_seconds = -1", ">= 0.*keep_all_seconds"),
         ("# keep_all_seconds = 3600", "keep_all_seconds = nan", "keep_all_seconds"),
         ("# keep_all_seconds = 3600", "keep_all_seconds = inf", "keep_all_seconds"),
-        ("# keep_all_seconds = 3600", 'keep_all_seconds = "1h"', "got `str`.*keep_all_seconds"),
+        ("# keep_all_seconds = 3600", 'keep_all_seconds = "1x"', "keep_all_seconds: .*1x"),
         ('"sender1"', '"sender0"', "2 nodes have the name 'sender0'"),
         ('"sender1"', '"../sender1"', r"senders\[1\].name"),
         (":7401", ":7400", "2 nodes have the address"),

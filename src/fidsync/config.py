@@ -13,6 +13,7 @@ import msgspec
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
 from fidsync.shards import format_shard_name
+from fidsync.text import parse_duration
 
 _MAX_SECONDS = 1e9  # 31 years. TOML also has `inf`, which no timer accepts.
 
@@ -221,7 +222,7 @@ def read_settings(path: Path) -> dict[str, Any]:
 
 def parse_config(settings: dict[str, Any], path: Path) -> Config:
     try:
-        return msgspec.convert(_resolve_paths(settings, path.absolute().parent), Config)
+        return msgspec.convert(_normalize_values(settings, path.absolute().parent), Config)
     except (msgspec.ValidationError, ConfigurationError) as error:
         raise ConfigurationError(f"configuration {path} is invalid: {error}") from error
 
@@ -233,13 +234,18 @@ def resolve_location(location: str, base_directory: Path) -> str:
     return location if "://" in location else str(base_directory / os.path.expanduser(location))
 
 
-def _resolve_paths(value: Any, base_directory: Path, key: str = "") -> Any:
+def _normalize_values(value: Any, base_directory: Path, key: str = "") -> Any:
     if isinstance(value, dict):
-        return {key: _resolve_paths(item, base_directory, key) for key, item in value.items()}
+        return {key: _normalize_values(item, base_directory, key) for key, item in value.items()}
     if isinstance(value, list):
-        return [_resolve_paths(item, base_directory, key) for item in value]
+        return [_normalize_values(item, base_directory, key) for item in value]
     if isinstance(value, str) and "\0" in value:
         raise ConfigurationError(f"{key} {value!r} contains a NUL character")
     if isinstance(value, str) and key in _PATH_KEYS:
         return resolve_location(value, base_directory)
+    if isinstance(value, str) and key.endswith("_seconds"):
+        try:
+            return parse_duration(value)
+        except ConfigurationError as error:
+            raise ConfigurationError(f"{key}: {error}") from error
     return value

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver import messages
 from fidsync.receiver.handlers import HANDLERS
@@ -33,6 +34,7 @@ from tests.repository.model import (
     read_state,
     read_table,
 )
+from tests.support.waiting import wait_until
 
 DAY = timedelta(days=1)
 TODAY = datetime.now(UTC).date()
@@ -81,6 +83,35 @@ def test_prune_asks_before_it_removes_points_that_the_receivers_keep(create_clus
     assert "would remove permanently: 2" in refused.stderr
     assert len(repository.list_points()) == 3
     assert cluster.run_json("prune", "--yes", "--no-reclaim")["point_ids"] == [1, 2]
+
+
+def test_receivers_keep_the_recorded_retention_until_a_shorter_one_is_saved(create_cluster):
+    cluster = create_cluster(start=False)
+    repository = Repository.open(cluster.config.repository, create=True)
+    History(repository).publish_windows(3)
+    create_maintenance(repository, node_index=0).apply_retention(cluster.config.retention)
+    cluster.update_settings({"retention": msgspec.to_builtins(KEEP_NOTHING)})
+    create_maintenance(repository, node_index=0).apply_retention(KEEP_NOTHING)
+    cluster.start_nodes("receiver0", "link")
+
+    def is_reported(*command):
+        return "--save-retention" in cluster.run(*command, "--json", expected_exit_code=None).stdout
+
+    wait_until(lambda: is_reported("status"))
+    assert is_reported("check", "--site", "backup")
+    assert len(repository.list_points()) == 3
+
+    cluster.run("prune", "--save-retention", "--dry-run")
+    assert repository.read_manifest().retention != KEEP_NOTHING
+    cluster.run("prune", "--save-retention", "--no-reclaim")
+    assert repository.read_manifest().retention == KEEP_NOTHING
+    wait_until(lambda: len(repository.list_points()) == 1 and not is_reported("status"))
+
+
+def test_receivers_record_only_the_longer_retention_settings(repository):
+    for retention in (RetentionConfig(10, 20, 30), RetentionConfig(5, 25, 0)):
+        create_maintenance(repository, node_index=0).apply_retention(retention)
+    assert repository.read_manifest().retention == RetentionConfig(10, 25, 30)
 
 
 class Primary:

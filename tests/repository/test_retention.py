@@ -3,9 +3,12 @@ import time
 
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
 from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.format.tables import INODES
+from fidsync.repository.losses import describe_unknown_rows
 from fidsync.repository.maintenance.retention import (
     DAY_NS,
     HOUR_NS,
@@ -118,3 +121,11 @@ def test_mass_deletion_holds_the_point_before_it(repository, entry_counts, expec
         manifest = Window(repository).publish(stats=stats)
     expected = {f"mass-deletion-{expected_point_id}": expected_point_id}
     assert manifest.holds == (expected if expected_point_id else {})
+
+
+def test_repaired_damage_protects_only_the_points_up_to_the_repair(repository):
+    for point_id in range(1, 8):
+        Window(repository).publish(unread_fids=BitMap64([1] if point_id > 2 else []))
+    damage = replace(describe_unknown_rows("data/lost", INODES, 1, 2, 2), repaired_point_id=3)
+    repository.chain.commit(lambda manifest: replace(manifest, damage=[damage]))
+    assert [point.point_id for point in prune_points(repository, KEEP_NOTHING)] == [4, 5, 6]

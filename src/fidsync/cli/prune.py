@@ -4,6 +4,7 @@ import threading
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_table
@@ -26,6 +27,12 @@ def run_command(
     is_confirmed: Annotated[
         bool, typer.Option("--yes", help="Do not ask before pruning points that receivers keep.")
     ] = False,
+    save_retention: Annotated[
+        bool,
+        typer.Option(
+            "--save-retention", help="Make receivers apply this retention, even if it is shorter."
+        ),
+    ] = False,
     is_json: JsonOption = False,
 ) -> None:
     """Remove the recovery points that the retention policy no longer keeps.
@@ -39,7 +46,9 @@ def run_command(
     points = prune_points(repository, config.retention, dry_run=True)
     if not dry_run:
         expired_ids = {point.point_id for point in points}
-        if not is_confirmed:
+        if save_retention:
+            repository.chain.commit(lambda base: replace(base, retention=config.retention))
+        elif not is_confirmed:
             _confirm_shorter_retention(repository, config.retention, expired_ids)
         expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
         points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)

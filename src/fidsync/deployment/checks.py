@@ -17,6 +17,7 @@ from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver.messages import GetManifest, ReplicationState
 from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.maintenance.retention import describe_shorter_retention
 from fidsync.repository.publication import check_source
 from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
@@ -124,8 +125,10 @@ def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterat
                 yield _describe_failure(node.name, error, "give it access to the repository")
     if "backup" in sites:
         try:
-            manifests["this host"] = _probe_repository(config.repository)
+            manifests["this host"] = newest = _probe_repository(config.repository)
             yield Finding("ok", "repository", f"{config.repository} is readable and writable")
+            if message := describe_shorter_retention(newest.retention, config.retention):
+                yield Finding("warning", "retention", message)
             if config.encryption.key_file:
                 yield from _check_key_mode("encryption", config.encryption.key_file)
         except FidsyncError as error:

@@ -151,7 +151,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     holds: dict[str, int] = {}  # Label to point ID.
     hold_locks: dict[str, int] = {}  # Label to the Unix time, in seconds, until which it is locked.
     mass_changes: list[MassChange] = []
-    retention: RetentionConfig | None = None  # Of the receiver that started last.
+    retention: RetentionConfig | None = None  # Receivers apply it, and can only extend it.
     mass_deletion: MassDeletion | None = None
     prune_clock_ns: int = 0  # When points were last pruned,
     prune_point_id: int = 0  # and `last_point_id` at that time.

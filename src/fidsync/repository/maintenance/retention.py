@@ -5,10 +5,11 @@ publication. So no wall clock can expire history, and neither can an outage.
 """
 
 import itertools
+import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 import polars as pl
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
@@ -46,6 +47,34 @@ def select_expired_points(
         if max(end_ns - _get_active_time(point), 0) / 1e9 >= keep_seconds[point.point_id]
         and point.point_id not in held_ids
     ]
+
+
+def extend_retention(
+    recorded: RetentionConfig | None, configured: RetentionConfig
+) -> RetentionConfig:
+    """Return the longer value of each setting, so that a typing error deletes no history."""
+    old_values = asdict(recorded or configured)
+    return RetentionConfig(
+        **{key: max(value, old_values[key]) for key, value in asdict(configured).items()}
+    )
+
+
+def describe_shorter_retention(
+    recorded: RetentionConfig | None, configured: RetentionConfig
+) -> str | None:
+    """Return a message that names the settings which receivers ignore, if there are any."""
+    applied = asdict(extend_retention(recorded, configured))
+    differences = [
+        f"{key} is {value:,.12g}, but the repository keeps {applied[key]:,.12g}"
+        for key, value in asdict(configured).items()
+        if value < applied[key]
+    ]
+    if not differences:
+        return None
+    return (
+        f"{'; '.join(differences)}; correct [retention], or confirm it with "
+        "`fidsync prune --save-retention`"
+    )
 
 
 def prune_points(
@@ -99,11 +128,11 @@ def _list_expired(
 ) -> list[Point]:
     # Until a complete point follows damage, an older one may be the last that can be restored.
     complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
-    for damage in manifest.damage:
-        is_repaired = damage.repaired_point_id and damage.repaired_point_id <= complete_id
-        if damage.epoch == manifest.epoch and not is_repaired:
-            return []
     held_ids = set(manifest.holds.values())
+    for damage in manifest.damage:
+        repaired_id = damage.repaired_point_id or math.inf
+        if damage.epoch == manifest.epoch and complete_id < repaired_id:
+            held_ids.update(point.point_id for point in points if point.point_id <= repaired_id)
     if manifest.adopted_point_id:
         held_ids.add(manifest.adopted_point_id)
     if manifest.backfill:

@@ -15,7 +15,7 @@ import polars as pl
 from msgspec.structs import replace
 
 from fidsync.config import RetentionConfig
-from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.repository.format.manifest import Manifest, close_writers
 from fidsync.repository.format.runs import Run
 from fidsync.repository.liveness import AgeTracker
@@ -35,7 +35,11 @@ from fidsync.repository.maintenance.levels import (
 )
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.maintenance.retention import (
+    describe_shorter_retention,
+    extend_retention,
+    prune_points,
+)
 from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
 from fidsync.repository.repository import Repository
@@ -160,12 +164,18 @@ class Maintenance:
             if held_bytes != self._fenced_held_bytes and (not held_bytes or self._fence_if_full()):
                 self._fenced_held_bytes = held_bytes
 
-    def apply_retention(self, retention: RetentionConfig) -> None:
-        """Prune only points whose successors have been examined for mass changes."""
+    def apply_retention(self, configured: RetentionConfig) -> None:
+        """Prune by the recorded policy, which `configured` can only extend.
+
+        A point stays until its successors have been examined for mass changes.
+        """
         repository = self._repository
-        if not self._has_recorded_retention:  # `fidsync prune` compares its own with it.
-            repository.chain.commit(lambda manifest: replace(manifest, retention=retention))
+        if not self._has_recorded_retention:
+            repository.chain.commit(
+                lambda base: replace(base, retention=extend_retention(base.retention, configured))
+            )
             self._has_recorded_retention = True
+        retention = repository.chain.read_newest().retention or configured
         try:
             may_prune = detect_mass_changes(repository)
         except Exception:
@@ -176,6 +186,12 @@ class Maintenance:
             raise
         self._detector_failure_count = 0
         prune_points(repository, retention, may_prune=may_prune)
+
+    def check_retention(self, configured: RetentionConfig) -> None:
+        """Raise an error for as long as the recorded policy overrides `configured`."""
+        recorded = self._repository.chain.read_newest().retention
+        if message := describe_shorter_retention(recorded, configured):
+            raise ConfigurationError(message)
 
     def clean_chain(self) -> None:
         """Cancel abandoned compactions and delete old manifests."""
@@ -317,6 +333,7 @@ def run_maintenance(
         ("retention", lambda _: maintenance.apply_retention(retention), 2 * period),
         ("parent index", build_parent_index, 2 * period),
         ("integrity check", lambda _: maintenance.check_integrity(), 2 * period),
+        ("settings check", lambda _: maintenance.check_retention(retention), 2 * period),
     ]
     # Every task is safe to abandon at any time.
     threads = [threading.Thread(target=run_task, args=task, daemon=True) for task in tasks]
