@@ -54,14 +54,16 @@ def test_large_attributes_are_refused_only_in_a_batch(reader, monkeypatch):
 
 
 @pytest.mark.parametrize("function_name", ["MountedFiles._open_file", "read_properties"])
-def test_file_is_unreadable_if_its_properties_are(reader, monkeypatch, function_name):
+def test_file_is_unreadable_if_its_properties_are(reader, tmp_path, monkeypatch, function_name):
+    fid = FIDS.max() + 1
+    (tmp_path / f".lustre/fid/[{format_fid(fid)}]").touch()
     layout = (CAPTURE_DIRECTORY / "node/lov-plain.bin").read_bytes()
     reader.status.st_mode = stat.S_IFREG
     monkeypatch.setattr(reader._files, "_read_xattr", lambda *_: layout)
     function = mock.Mock(side_effect=OSError(errno.EIO, os.strerror(errno.EIO)))
     monkeypatch.setattr(f"fidsync.source.lustre.agent.files.{function_name}", function)
-    with pytest.raises(UnreadableFileError, match=format_fid(FIDS[0])):
-        reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))
+    with pytest.raises(UnreadableFileError, match=format_fid(fid)):
+        reader.read_inodes(messages.ReadInodes("name", BitMap64([fid])))
     assert function.called
 
 
