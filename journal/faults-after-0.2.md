@@ -1,6 +1,6 @@
 # Faults found after release 0.2
 
-Model reviews of 7b2cecb found these. Each has a test that fails on that commit.
+Model reviews of 7b2cecb found these. Each has a regression test, not yet run against that commit.
 
 ## Commits after a stale read
 
