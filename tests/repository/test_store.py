@@ -1,16 +1,20 @@
 """The contract of a store, on both backends, and what is particular to each."""
 
+import contextlib
 import http.client
 import http.server
+import itertools
 import os
 import stat
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.repository.store import s3
 from fidsync.repository.store.base import ObjectMissingError, StoreError, open_store
 
 
@@ -121,11 +125,12 @@ class FaultyProxy(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append(self)
         if reply := self.server.override_reply(self):
-            status, headers = reply
+            status, headers, *reply_body = reply
             self.send_response_only(status)
             for name, value in headers.items():
                 self.send_header(name, value)
-            return self.end_headers()
+            self.end_headers()
+            return self.wfile.write(b"".join(reply_body))
         connection = http.client.HTTPConnection(self.server.upstream)
         connection.request(self.command, self.path, body, dict(self.headers))
         reply = connection.getresponse()
@@ -137,9 +142,9 @@ class FaultyProxy(http.server.BaseHTTPRequestHandler):
         for name, value in ({"ETag": '"0"'} | dict(reply.headers)).items():
             self.send_header(name, value)
         self.end_headers()
-        return self.wfile.write(reply.read())
+        return self.server.send_body(self, reply.read())
 
-    do_GET = do_HEAD = do_PUT = forward_request  # noqa: N815
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
 
 
 @pytest.fixture
@@ -148,6 +153,7 @@ def proxy(s3_url, monkeypatch):
         server.upstream = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
         server.lost_reply_count, server.ignores_conditions = 0, False
         server.requests, server.override_reply = [], lambda _request: None
+        server.send_body = lambda request, body: request.wfile.write(body)
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
         threading.Thread(target=server.serve_forever, args=[0.02]).start()
         yield server
@@ -190,13 +196,95 @@ def test_s3_read_outlasts_throttling(s3_url, proxy):
     assert store.get("key") == b"data"
 
 
-def test_s3_create_ends_if_the_conflicting_object_never_appears(s3_url, proxy):
+def test_s3_create_ends_if_the_conflicting_object_never_appears(s3_url, proxy, monkeypatch):
+    monkeypatch.setattr(s3, "_RETRY_SECONDS", 0.5)
     statuses = {"PUT": 412, "HEAD": 404}
     proxy.override_reply = lambda request: (
         len(proxy.requests) < 50 and (statuses[request.command], {})
     )
     with pytest.raises(StoreError, match="cannot write key"):
         open_store(s3_url).create("key", b"data")
+
+
+def create_error_reply(status, code):
+    return status, {}, f"<Error><Code>{code}</Code></Error>".encode()
+
+
+@pytest.mark.parametrize(
+    ("status", "code"),
+    [(400, "RequestTimeout"), (409, "OperationAborted"), (500, "InternalError"), (503, "SlowDown")],
+)
+def test_every_s3_operation_outlasts_a_transient_error(s3_url, proxy, status, code):
+    def fail_once(operation, *arguments):
+        replies = [create_error_reply(status, code)]
+        proxy.override_reply = lambda _request: replies and replies.pop()
+        result = operation(*arguments)
+        assert not replies
+        return result
+
+    store = open_store(s3_url)
+    fail_once(store.put, "a", b"data")
+    assert fail_once(store.create, "b", b"data")
+    assert fail_once(store.get, "a") == b"data"
+    assert fail_once(store.get_range, "b", 1, 2) == b"at"
+    assert fail_once(store.list_keys, "") == ["a", "b"]
+    fail_once(store.delete, "a")
+    fail_once(store.delete_objects, ["b"])
+    assert store.list_keys("") == []
+
+
+@pytest.mark.parametrize(("code", "request_count"), [("InternalError", 2), ("AccessDenied", 1)])
+def test_s3_bulk_deletion_is_repeated_after_a_transient_error(s3_url, proxy, code, request_count):
+    key = f"{s3_url.rpartition('/')[2]}/a"
+    error = f"<Error><Key>{key}</Key><Code>{code}</Code><Message>Failed</Message></Error>"
+    replies = [(200, {}, f"<DeleteResult>{error}</DeleteResult>".encode())]
+    proxy.override_reply = lambda _request: replies and replies.pop()
+    with pytest.raises(StoreError) if request_count == 1 else contextlib.nullcontext():
+        open_store(s3_url).delete_objects(["a"])
+    assert len(proxy.requests) == request_count
+
+
+@pytest.mark.parametrize(("status", "code"), [(400, "InvalidArgument"), (507, "StorageFull")])
+def test_permanent_s3_error_is_not_retried(s3_url, proxy, status, code):
+    proxy.override_reply = lambda _request: create_error_reply(status, code)
+    with pytest.raises(StoreError, match=code):
+        open_store(s3_url).put("key", b"data")
+    assert len(proxy.requests) == 1
+
+
+def test_s3_reads_and_listings_continue_after_truncated_replies(s3_url, proxy):
+    def truncate_every_other_body(request, body):
+        is_truncated = body and next(body_counts) % 2 == 0
+        request.wfile.write(body[: len(body) // 2] if is_truncated else body)
+
+    store, keys, body_counts = (
+        open_store(s3_url),
+        [f"{i:04}" for i in range(1010)],
+        itertools.count(),
+    )
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(store.put, keys, itertools.repeat(b"data")))
+    proxy.send_body = truncate_every_other_body
+    assert store.get("0000") == b"data"
+    assert store.get_range("0000", 1, 3) == b"ata"
+    assert list(store.scan_keys("")) == keys
+    assert next(body_counts) == 8
+
+
+def test_s3_transfer_that_progresses_has_no_timeout(s3_url, proxy, monkeypatch):
+    def send_slowly(request, body):
+        for index in range(len(body)):
+            request.wfile.write(body[index : index + 1])
+            time.sleep(0.2)
+
+    monkeypatch.setattr(s3, "_IDLE_TIMEOUT_SECONDS", 2)
+    store = open_store(s3_url)
+    proxy.override_reply = lambda request: request.path.endswith("large") and time.sleep(3)
+    store.put("large", bytes(1 << 20))
+    store.put("small", bytes(15))
+    proxy.send_body = send_slowly
+    assert store.get("small") == bytes(15)
+    assert len(proxy.requests) == 3
 
 
 def test_missing_bucket_is_not_a_missing_object(s3_url):

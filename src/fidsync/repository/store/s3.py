@@ -1,12 +1,15 @@
 """A store in an S3 bucket, configured by the AWS environment variables."""
 
 import contextlib
+import functools
+import random
 import re
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from typing import TypeVar
 
 import obstore.store
 from obstore.exceptions import AlreadyExistsError, BaseError, GenericError
@@ -24,10 +27,22 @@ from fidsync.repository.store.base import (
 from fidsync.repository.store.minio import refuse_erasure_coded_server
 
 _WRITE_ID_ATTRIBUTE = "fidsync-write-id"
-_CREATE_DELAYS_SECONDS = (0, 0.05, 0.1, 0.2, 0.4, 0.8)  # Before each attempt.
 _CONCURRENT_READ_COUNT = 32
-# A restore or a mount has no other retries. The client's timeout for one request is 30 s.
-_RETRY_TIMEOUT = timedelta(seconds=100)
+_RETRY_SECONDS = 100.0  # From the first failure. A restore or a mount has no other retries.
+_MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.1, 5.0
+_IDLE_TIMEOUT_SECONDS = 30
+_MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10  # 32 concurrent uploads on a link of 5 Mbit/s.
+_MAX_REQUEST_TIME = timedelta(days=1)
+
+_STATUS_PATTERN = re.compile(r"status code: ([0-9]{3})")
+_TRANSIENT_STATUSES = {"408", "409", "429", "499", "500", "502", "503", "504"}
+# These have status 400, or are the result of one key in a bulk deletion.
+_TRANSIENT_CODE_PATTERN = re.compile(
+    r"\b(RequestTimeout|IncompleteBody|BadDigest|ExpiredToken|TokenRefreshRequired"
+    r"|InternalError|SlowDown|ServiceUnavailable|OperationAborted)\b"
+)
+
+T = TypeVar("T")
 
 
 class S3Store(Store):
@@ -37,18 +52,8 @@ class S3Store(Store):
     def __init__(self, url: str) -> None:
         self.url = url
         self._executor = ThreadPoolExecutor(_CONCURRENT_READ_COUNT)
-        with self._translate_errors("open", "the bucket"):
-            self._client = obstore.store.S3Store.from_url(
-                url,
-                # Applies only if AWS_ENDPOINT_URL names an http:// endpoint.
-                client_options={"allow_http": True},
-                checksum_algorithm="SHA256",  # Buckets with Object Lock require a checksum.
-                retry_config={
-                    "retry_timeout": _RETRY_TIMEOUT,
-                    "max_retries": 1000,
-                    "backoff": {"max_backoff": timedelta(seconds=5)},
-                },
-            )
+        self._get_client = functools.cache(self._create_client)
+        self._client = self._get_client(_IDLE_TIMEOUT_SECONDS)
 
     def initialize(self) -> None:
         with self._translate_errors("identify", "the server"):
@@ -61,35 +66,32 @@ class S3Store(Store):
             )
 
     def put(self, key: str, data: Buffer) -> None:
+        client, body = self._get_upload_client(data), bytes(data)
         # A crash during a multipart upload would leave parts that no listing shows.
-        with self._translate_errors("write", key):
-            self._client.put(validate_key(key), bytes(data), use_multipart=False)
+        self._send("write", validate_key(key), lambda: client.put(key, body, use_multipart=False))
 
     def create(self, key: str, data: Buffer) -> bool:
-        write_id = secrets.token_hex(16)
-        attributes = {_WRITE_ID_ATTRIBUTE: write_id}
-        with self._translate_errors("write", validate_key(key)):
-            for delay_seconds in _CREATE_DELAYS_SECONDS:
-                time.sleep(delay_seconds)
-                try:
-                    self._client.put(key, bytes(data), mode="create", attributes=attributes)
-                    return True
-                except (AlreadyExistsError, GenericError) as error:
-                    # The client does not repeat a conditional write whose connection was closed.
-                    last_error = error
-                # An attempt whose reply was lost may have created the object, and after status
-                # 409 a concurrent request may have left none.
-                with contextlib.suppress(FileNotFoundError):
-                    existing = self._client.get(key, options={"head": True})
-                    return existing.attributes.get(_WRITE_ID_ATTRIBUTE) == write_id
-            raise last_error
+        client, write_id = self._get_upload_client(data), secrets.token_hex(16)
+
+        def create_object() -> bool:
+            with contextlib.suppress(AlreadyExistsError):
+                client.put(
+                    key, bytes(data), mode="create", attributes={_WRITE_ID_ATTRIBUTE: write_id}
+                )
+                return True
+            try:  # An attempt whose reply was lost may have created the object.
+                existing = client.get(key, options={"head": True})
+            except FileNotFoundError:
+                raise GenericError("a conflicting write has left no object") from None
+            return existing.attributes.get(_WRITE_ID_ATTRIBUTE) == write_id
+
+        return self._send("write", validate_key(key), create_object)
 
     def fsync_object(self, key: str) -> None:
         """An S3 object is durable before it is visible."""
 
     def get(self, key: str) -> bytes:
-        with self._translate_errors("read", key):
-            return bytes(self._client.get(validate_key(key)).bytes())
+        return bytes(self._send("read", validate_key(key), lambda: self._client.get(key).bytes()))
 
     def get_range(self, key: str, offset: int, length: int) -> bytes:
         return self.get_ranges([(key, offset, length)])[0]
@@ -107,27 +109,76 @@ class S3Store(Store):
 
     def _get_clipped_range(self, object_range: ObjectRange) -> bytes:
         key, offset, length = object_range
-        with self._translate_errors("read", key):
+
+        def read_range() -> bytes:
             try:
-                return bytes(self._client.get_range(validate_key(key), start=offset, length=length))
+                return bytes(self._client.get_range(key, start=offset, length=length))
             except (GenericError, OverflowError, ValueError):
                 validate_range(key, offset, min(length, 1), self._client.head(key)["size"])
                 raise
 
+        return self._send("read", validate_key(key), read_range)
+
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
-        # The client lists whole path segments only.
-        directory = prefix.rpartition("/")[0]
-        with self._translate_errors("list", prefix):
-            for page in self._client.list(directory, offset=start_after or None, chunk_size=1000):
-                yield from (item["path"] for item in page if item["path"].startswith(prefix))
+        directory = prefix.rpartition("/")[0]  # The client lists whole path segments only.
+        open_listings: list[Iterator[Sequence[obstore.ObjectMeta]]] = []
+
+        def read_page() -> list[str]:
+            """A listing that has failed is discarded, and the next starts after the last key."""
+            if open_listings:
+                pages = open_listings.pop()
+            else:
+                pages = self._client.list(directory, offset=start_after or None, chunk_size=1000)
+            keys = [item["path"] for item in next(pages, [])]
+            open_listings.append(pages)
+            return keys
+
+        while keys := self._send("list", prefix, read_page):
+            start_after = keys[-1]
+            yield from (key for key in keys if key.startswith(prefix))
 
     def delete(self, key: str) -> None:
-        with contextlib.suppress(ObjectMissingError), self._translate_errors("delete", key):
-            self._client.delete(validate_key(key))
+        with contextlib.suppress(ObjectMissingError):
+            self._send("delete", validate_key(key), lambda: self._client.delete(key))
 
     def delete_objects(self, keys: Sequence[str]) -> None:
-        with self._translate_errors("delete", f"{len(keys)} objects"):
-            self._client.delete(list(map(validate_key, keys)))
+        keys = list(map(validate_key, keys))
+        self._send("delete", f"{len(keys)} objects", lambda: self._client.delete(keys))
+
+    def _create_client(self, read_timeout_seconds: int) -> obstore.store.S3Store:
+        with self._translate_errors("open", "the bucket"):
+            return obstore.store.S3Store.from_url(
+                self.url,
+                client_options={
+                    "allow_http": True,  # Applies only if AWS_ENDPOINT_URL starts with http://.
+                    "timeout": _MAX_REQUEST_TIME,
+                    "read_timeout": timedelta(seconds=read_timeout_seconds),
+                },
+                checksum_algorithm="SHA256",  # Buckets with Object Lock require a checksum.
+                # The client's retries omit truncated replies, status 400 and conditional writes.
+                retry_config={"max_retries": 0},
+            )
+
+    def _get_upload_client(self, data: Buffer) -> obstore.store.S3Store:
+        """The progress of an upload does not reset the read timeout, which is set per client."""
+        timeout_seconds = _IDLE_TIMEOUT_SECONDS
+        while timeout_seconds * _MIN_UPLOAD_BYTES_PER_SECOND < len(data):
+            timeout_seconds *= 2
+        return self._get_client(timeout_seconds)
+
+    def _send(self, operation: str, key: str, request: Callable[[], T]) -> T:
+        """Return the result of the idempotent `request`, and repeat it after a transient error."""
+        deadline, backoff_seconds = None, _MIN_BACKOFF_SECONDS
+        with self._translate_errors(operation, key):
+            while True:
+                try:
+                    return request()
+                except (AlreadyExistsError, GenericError) as error:  # The first is status 409.
+                    deadline = deadline or time.monotonic() + _RETRY_SECONDS
+                    if time.monotonic() >= deadline or not _is_transient(str(error)):
+                        raise
+                time.sleep(random.uniform(0.5, 1) * backoff_seconds)
+                backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     @contextlib.contextmanager
     def _translate_errors(self, operation: str, key: str) -> Iterator[None]:
@@ -140,3 +191,12 @@ class S3Store(Store):
             raise error_class(
                 f"cannot {operation} {key} in repository {self.url}: {cause}"
             ) from error
+
+
+def _is_transient(message: str) -> bool:
+    """The client has no error class for a status. An error without one is a broken transfer."""
+    if _TRANSIENT_CODE_PATTERN.search(message):
+        return True
+    if status := _STATUS_PATTERN.search(message):
+        return status[1] in _TRANSIENT_STATUSES
+    return "DeleteFailed" not in message
