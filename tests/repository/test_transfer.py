@@ -8,17 +8,37 @@ import pytest
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.transfer import copy_repository
+from fidsync.repository.format.packs import read_chunk_data
+from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.directory import DirectoryStore
 from fidsync.repository.store.keyring import create_key_file
 from tests.faults.wrapping import patch_function
 from tests.repository.model import History
-from tests.support.cli import run_fidsync_json
+from tests.support.cli import run_fidsync, run_fidsync_json
 
 
-def copy_to(repository, url, report_bytes=lambda _: None):
-    return copy_repository(repository, str(url), 1, report_bytes)
+def copy_to(repository, url, report_progress=lambda *_: None):
+    return copy_repository(repository, str(url), 1, report_progress)
+
+
+def list_packs(repository):
+    return [key for key in repository.store.list_keys("data/") if key.endswith(".pack")]
+
+
+def restore_newest_tree(repository):
+    with repository.open_point() as view:
+        return view.point_id, [
+            read_chunk_data(repository.store, rows) for rows in view.scan_table(CHUNKS)
+        ]
+
+
+def damage_object(store, key, kind):
+    if kind == "deleted":
+        store.delete(key)
+    else:
+        store.put(key, bytes(len(store.get(key)) if kind == "zeroed" else 0))
 
 
 @pytest.fixture
@@ -63,18 +83,77 @@ def test_interrupted_copy_is_either_no_repository_or_complete(history, repositor
 
 
 def test_repeated_copy_transfers_only_the_changes(history, repository, tmp_path):
-    repository.store.put("data/000000000001/collected.pack", b"")
-    repository.store.put("data/000000000001/large.pack", bytes(1 << 20))
+    old_keys, old_tree = set(repository.store.list_keys("")), restore_newest_tree(repository)
     commits = map(history.publish_windows, [1])
-    assert not copy_to(repository, tmp_path / "copy", lambda _: next(commits, None)).is_complete
-    with pytest.raises(FidsyncError, match="but no manifest"):
-        Repository.open(str(tmp_path / "copy"), create=True)
+    assert not copy_to(repository, tmp_path / "copy", lambda *_: next(commits, None)).is_complete
+    copy = Repository.open(str(tmp_path / "copy"))
+    assert restore_newest_tree(copy) == old_tree
 
-    repository.store.delete("data/000000000001/collected.pack")
+    copy.store.put("data/000000000001/collected.pack", b"")
+    new_keys = [key for key in set(repository.store.list_keys("")) - old_keys if "data/" in key]
     report = run_fidsync_json("copy", "--repository", repository.store.url, tmp_path / "copy")
-    assert report["is_complete"] and report["copied_bytes"] < 1 << 20
-    history.check_points(copy := Repository.open(str(tmp_path / "copy")))
+    assert report["is_complete"] and report["copied_object_count"] == len(new_keys)
+    history.check_points(copy)
     assert copy.store.list_keys("data/") == repository.store.list_keys("data/")
+
+
+def test_copy_keeps_its_points_at_each_step_of_an_update(history, repository, tmp_path):
+    def check_copy(original, store, *arguments):
+        result = original(store, *arguments)
+        if store.url == url and not arguments[0].startswith("pins/"):
+            trees.append(restore_newest_tree(Repository.open(url)))
+        return result
+
+    url, trees = str(tmp_path / "copy"), [restore_newest_tree(repository)]
+    copy_to(repository, url)
+    history.publish_windows(2)
+    with contextlib.ExitStack() as stack:
+        for name in ("put", "create", "delete"):
+            stack.enter_context(patch_function(DirectoryStore, name, check_copy))
+        assert copy_to(repository, url).is_complete
+    distinct_trees = [tree for tree, _ in itertools.groupby(trees)]
+    assert distinct_trees == [trees[0], restore_newest_tree(repository)]
+
+
+@pytest.mark.parametrize("kind", ["deleted", "zeroed", "truncated"])
+@pytest.mark.parametrize("location", ["repository", "copy"])
+def test_update_keeps_or_restores_the_intact_objects(history, repository, tmp_path, kind, location):
+    copy_to(repository, tmp_path / "copy")
+    store = Repository.open(str(tmp_path / location)).store
+    run_key = repository.catalog.list_runs(repository.read_manifest())[0].object_key
+    for key in (list_packs(repository)[0], run_key):
+        damage_object(store, key, kind)
+    assert copy_to(repository, tmp_path / "copy").is_complete
+    history.check_points(copy := Repository.open(str(tmp_path / "copy")))
+    assert copy.store.get(run_key) == copy.store.get(f"copies/{run_key}")
+
+
+@pytest.mark.parametrize("kind", ["deleted", "zeroed"])
+def test_damage_is_reported_and_never_replaces_intact_points(history, repository, tmp_path, kind):
+    copy_to(repository, tmp_path / "old")
+    old_tree, old_keys = restore_newest_tree(repository), list_packs(repository)
+    history.publish_windows()
+    key = max(set(list_packs(repository)) - set(old_keys))
+    damage_object(repository.store, key, kind)
+
+    arguments = "copy", "--repository", repository.store.url, tmp_path / "old"
+    assert key in run_fidsync(*arguments, expected_exit_code=3).stdout
+    assert restore_newest_tree(Repository.open(str(tmp_path / "old"))) == old_tree
+    for _ in range(2):  # A damaged repository can still be moved.
+        report = copy_to(repository, tmp_path / "new")
+        assert (report.is_complete, report.is_updated) == (False, True)
+        assert report.damaged_objects == [key]
+
+
+def test_copy_is_updated_after_a_test_restore(history, repository, tmp_path):
+    copy_to(repository, tmp_path / "copy")
+    copy = Repository.open(str(tmp_path / "copy"))
+    for _ in range(5):  # The copy's sequence number passes that of the repository.
+        copy.add_hold("restore", None)
+        copy.release_hold("restore")
+    history.publish_windows()
+    assert copy_to(repository, tmp_path / "copy").is_complete
+    history.check_points(copy)
 
 
 def test_only_an_unused_copy_is_overwritten(history, repository, tmp_path):
@@ -103,5 +182,7 @@ def test_only_an_unused_copy_is_overwritten(history, repository, tmp_path):
 def test_verify_of_the_copy_cannot_resume_from_the_original(history, repository, tmp_path):
     repository.store.put("verify/digest.json", b"{}")
     keys = (f"verify/digest/members/{index}" for index in itertools.count())
-    report = copy_to(repository, tmp_path / "copy", lambda _: repository.store.put(next(keys), b""))
+    report = copy_to(
+        repository, tmp_path / "copy", lambda *_: repository.store.put(next(keys), b"")
+    )
     assert report.is_complete and not (tmp_path / "copy/verify").exists()

@@ -12,7 +12,7 @@ from fidsync.cli.recovery_options import (
     open_repository,
     show_progress,
 )
-from fidsync.recovery.transfer import copy_repository
+from fidsync.recovery.transfer import CopyReport, copy_repository
 
 
 def run_command(
@@ -28,27 +28,36 @@ def run_command(
 ) -> None:
     """Copy the repository to an empty location, or bring an unused copy of it up to date.
 
-    The copy cannot be opened until it is complete. If the repository changes meanwhile, the exit
-    code is 3: stop the receivers and run the command again, which copies only what is missing.
+    The copy keeps its earlier points until it has read all the new ones back. The exit code is 3
+    if an object is damaged, or if the repository has changed meanwhile.
     """
     repository = open_repository(config_path, url)
     with show_progress() as report_progress:
-        report = copy_repository(
-            repository,
-            destination,
-            thread_count,
-            lambda size: report_progress("Copying", size, None),
-        )
+        report = copy_repository(repository, destination, thread_count, report_progress)
     if is_json:
         print_json(report)
     else:
         print_line(
             f"Objects copied: {report.copied_object_count:,} ({report.copied_bytes:,} bytes)."
         )
-        print_line(
-            f"The copy at {destination} is complete."
-            if report.is_complete
-            else "The repository changed meanwhile. Stop the receivers, and copy it again."
-        )
+        for key in report.damaged_objects:
+            print_line(f"Damaged in both locations: {key}")
+        print_line(_describe_result(report, destination))
     if not report.is_complete:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _describe_result(report: CopyReport, destination: str) -> str:
+    if report.is_complete:
+        return f"The copy at {destination} is complete."
+    if not report.is_updated:
+        return (
+            "The copy keeps its earlier points. Update it once the damaged points are repaired "
+            "or pruned, or copy the repository to an empty location."
+        )
+    if report.damaged_objects:
+        return "The copy has the same damage as the repository. `fidsync verify` names the files."
+    return (
+        "The copy is intact, but the repository changed meanwhile. "
+        "To move it, stop the receivers and copy it again."
+    )

@@ -1,56 +1,76 @@
-"""Copies a repository to another location, object by object and without decrypting it.
+"""Copies a repository to another location, or updates such a copy.
 
-Data objects are immutable, so a repeated copy transfers only the missing ones. The manifests go
-last, and only if nothing was committed meanwhile, so that an incomplete copy never opens.
+The destination receives the objects of one pinned manifest, reads them all back, and then commits
+that manifest. Until then nothing is deleted, so its earlier points stay restorable.
 """
 
-import heapq
-import itertools
+import contextlib
 import os
 import secrets
+import threading
 from collections.abc import Callable, Iterable, Iterator
-from operator import itemgetter
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from fidsync.encoding import decode_json, encode_json
-from fidsync.errors import ConfigurationError
-from fidsync.files import TEMPORARY_SUFFIX
+from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.verification.checkpoint import VERIFY_PREFIX
-from fidsync.repository.chain import ManifestChain
-from fidsync.repository.format.manifest import DATA_PREFIX, MANIFEST_PREFIX, Manifest
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.runs import Run, read_pack_usage
+from fidsync.repository.maintenance.collector import Collector
+from fidsync.repository.maintenance.copies import read_copies
+from fidsync.repository.mass_changes.counters import COUNTERS_KEY
 from fidsync.repository.pins import PIN_PREFIX
+from fidsync.repository.query.damaged_chunks import (
+    find_damaged_chunks,
+    read_damaged_rows,
+    scan_stored_chunks,
+    split_by_length,
+)
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import (
     PROBE_KEY,
+    MediaError,
     ObjectMissingError,
     Store,
-    StoreError,
+    compute_checksum,
     open_backend,
+    open_store,
 )
-from fidsync.repository.store.redundancy import COPY_PREFIX
+from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key
 from fidsync.repository.store.reserve import RESERVE_PREFIX
 from fidsync.scheduler.runner import run_tasks
 
 _MARKER_KEY = "copy.json"
-_DATA_PREFIXES = (DATA_PREFIX, COPY_PREFIX + DATA_PREFIX)
 _LOCAL_PREFIXES = (_MARKER_KEY, PIN_PREFIX, RESERVE_PREFIX, PROBE_KEY, VERIFY_PREFIX)
-_LAST_CHARACTER = "~"  # Sorts after every key.
+# No manifest refers to these objects, and they cannot be recomputed.
+_STATE_PREFIXES = ("encryption/", get_copy_key("encryption/"), COUNTERS_KEY)
+_CHECKED_BATCH_BYTES = 16 << 20  # For each thread.
+
+TaskT = TypeVar("TaskT")
+ResultT = TypeVar("ResultT")
 
 
 class CopyReport(msgspec.Struct):
-    is_complete: bool = False  # False if the source changed during the copy.
+    is_complete: bool = False  # The copy is intact, and the source has not changed meanwhile.
+    is_updated: bool = False  # False if the copy keeps its earlier points, because of new damage.
+    damaged_objects: list[str] = []  # Points need them, and neither location has them intact.
     copied_object_count: int = 0
     copied_bytes: int = 0
 
 
 class _Marker(msgspec.Struct, frozen=True):
-    """Allows a later copy to overwrite the destination, unless that has a commit of its own."""
+    """Allows a later copy to update the destination, unless that has changes of its own."""
 
     repository_id: str
-    sequence: int  # Of the newest manifest that a copy may have written, or -1.
+    sequence: int  # Of the newest source manifest that a copy may have committed, or -1.
     write_id: str = ""  # Reveals two URLs of one location, such as two mounts.
+    state_digests: list[str] = []  # Of the manifests before and after that commit.
+    damaged_objects: list[str] = []  # The committed manifest lacks them already.
 
 
 class _Threads(NamedTuple):
@@ -64,114 +84,208 @@ class _Threads(NamedTuple):
 
 
 def copy_repository(
-    repository: Repository, url: str, thread_count: int, report_bytes: Callable[[int], None]
+    source: Repository, url: str, thread_count: int, report_progress: ReportProgress
 ) -> CopyReport:
-    source, destination = open_backend(repository.store.url), open_backend(url)
-    state_keys, manifest = _list_state_keys(source), repository.read_manifest()
-    _prepare_destination(source, destination, manifest)
-    report = CopyReport()
-
-    def copy_object(key: str) -> int | None:
-        try:
-            data = source.get(key)
-        except ObjectMissingError:
-            return None
-        destination.put(key, data)
-        return len(data)
-
-    def copy_objects(keys: Iterable[str], thread_count: int) -> bool:
-        """Return False if an object was deleted from the source."""
-        has_all_objects = True
-        for _, size in run_tasks(keys, copy_object, _Threads(thread_count)):
-            has_all_objects &= size is not None
-            report.copied_object_count += size is not None
-            report.copied_bytes += size or 0
-            report_bytes(report.copied_bytes)
-        return has_all_objects
-
-    data_keys = (_reconcile_keys(source, destination, prefix) for prefix in _DATA_PREFIXES)
-    keys = itertools.chain(*data_keys, itertools.filterfalse(_is_manifest, state_keys))
-    if copy_objects(keys, thread_count) and _list_state_keys(source) == state_keys:
-        _write_marker(destination, _Marker(manifest.repository_id, manifest.sequence))
-        report.is_complete = copy_objects(_sort_manifests(state_keys)[::-1], thread_count=1)
+    store = open_store(url)
+    if isinstance(store, EncryptedStore) and isinstance(source.store, EncryptedStore):
+        store.keyring = source.store.keyring  # The destination may lack the slot of this key file.
+    destination = Repository(store)
+    with source.pin_manifest() as manifest:
+        source.chain.sync_manifest(manifest)
+        transfer = _Transfer(source, destination, manifest, thread_count, report_progress)
+        transfer.claim_destination()
+        transfer.copy_objects()
+        transfer.commit_manifest()
+    report = transfer.report
+    if report.is_updated:
+        transfer.delete_obsolete_objects()
+    is_current = source.chain.find_newest_sequence() == manifest.sequence
+    report.is_complete = is_current and not report.damaged_objects
     return report
 
 
-def _prepare_destination(source: Store, destination: Store, manifest: Manifest) -> None:
-    """Leave only the marker, and the data objects of an earlier copy of the same repository."""
-    first_url, second_url = sorted(f"{os.path.realpath(s.url)}/" for s in (source, destination))
-    if second_url.startswith(first_url):
-        raise ConfigurationError(f"destination {destination.url} overlaps the repository")
-    destination.initialize()
-    try:
-        marker = decode_json(destination.get(_MARKER_KEY), _Marker, f"object {_MARKER_KEY}")
-    except ObjectMissingError:
-        if any(not key.startswith(_LOCAL_PREFIXES) for key in destination.scan_keys("")):
-            raise ConfigurationError(f"destination {destination.url} is not empty") from None
-        marker = _Marker(manifest.repository_id, -1)
-    if marker.repository_id != manifest.repository_id:
-        raise ConfigurationError(f"destination {destination.url} is a copy of another repository")
-    sequence = ManifestChain(destination).find_newest_sequence()
-    if sequence is not None and sequence > min(marker.sequence, manifest.sequence):
-        raise ConfigurationError(
-            f"destination {destination.url} has commits that did not come from {source.url}"
+class _Transfer:
+    def __init__(
+        self,
+        source: Repository,
+        destination: Repository,
+        manifest: Manifest,
+        thread_count: int,
+        report_progress: ReportProgress,
+    ) -> None:
+        self.report = CopyReport()
+        self._source, self._destination, self._manifest = source, destination, manifest
+        # Packs are copied as they are stored, because a damaged one would fail to decrypt.
+        self._source_backend = open_backend(source.store.url)
+        self._backend = open_backend(destination.store.url)
+        self._marker = _Marker(manifest.repository_id, -1)
+        self._threads = _Threads(thread_count)
+        self._report_progress = report_progress
+        self._lock = threading.Lock()
+
+    def claim_destination(self) -> None:
+        """Refuse a location that is neither empty nor an unchanged copy of the same repository."""
+        source, backend = self._source_backend, self._backend
+        first_url, second_url = sorted(f"{os.path.realpath(s.url)}/" for s in (source, backend))
+        if second_url.startswith(first_url):
+            raise ConfigurationError(f"destination {backend.url} overlaps the repository")
+        backend.initialize()
+        try:
+            self._marker = decode_json(backend.get(_MARKER_KEY), _Marker, f"object {_MARKER_KEY}")
+        except ObjectMissingError:
+            if any(not key.startswith(_LOCAL_PREFIXES) for key in backend.scan_keys("")):
+                raise ConfigurationError(f"destination {backend.url} is not empty") from None
+        if self._marker.repository_id != self._manifest.repository_id:
+            raise ConfigurationError(f"destination {backend.url} is a copy of another repository")
+        self._read_copied_manifest()
+        self._write_marker(self._marker)
+        with contextlib.suppress(ObjectMissingError):
+            if source.get(_MARKER_KEY) == backend.get(_MARKER_KEY):
+                raise ConfigurationError(f"destination {backend.url} is the repository itself")
+
+    def copy_objects(self) -> None:
+        """Make the destination's objects intact where the source allows, and report the others."""
+        manifest, catalog = self._manifest, self._source.catalog
+        results = self._run_tasks(self._copy_metadata, catalog.list_objects(manifest).items())
+        lost_keys = {key for (key, _), is_intact in results if not is_intact}
+        runs = [run for run in catalog.list_runs(manifest) if run.object_key not in lost_keys]
+        pack_runs = [run for run in runs if run.pack_key_range]
+        for run in pack_runs:
+            pack_keys = read_pack_usage(self._destination.store, run)["pack_key"]
+            list(self._run_tasks(self._copy_missing_pack, pack_keys))
+        pack_keys_to_repair = self._find_suspect_packs(pack_runs)
+        for key in pack_keys_to_repair - self._find_damage(self._source, runs, pack_keys_to_repair):
+            self._copy_object(key)
+        lost_keys |= self._find_damage(self._destination, runs, pack_keys_to_repair)
+        lost_keys.update(item.object_key for item in manifest.damage if item.pack_hashes is None)
+        lost_keys.update(f"point {point_id}" for point_id in manifest.lost_point_ids)
+        self.report.damaged_objects = sorted(lost_keys)
+
+    def commit_manifest(self) -> None:
+        """New damage prevents an update, because the earlier manifest may have intact points."""
+        damaged_objects = self.report.damaged_objects
+        while not self.report.is_updated:
+            base = self._read_copied_manifest()
+            if base and not set(damaged_objects) <= set(self._marker.damaged_objects):
+                return
+            for key in _list_state_keys(self._source_backend):
+                self._copy_object(key)
+            digests = [_digest_state(item) for item in (base, self._manifest) if item]
+            self._write_marker(
+                replace(self._marker, sequence=self._manifest.sequence, state_digests=digests)
+            )
+            # Above the IDs in the keys of all copied objects.
+            sequence = max(self._manifest.sequence, base.sequence if base else 0) + 1
+            self.report.is_updated = self._destination.chain.append_state(self._manifest, sequence)
+        # The second manifest is the substitute for a lost newest one, and releases old objects.
+        self._destination.chain.append_state(self._manifest, sequence + 1)
+        self._write_marker(replace(self._marker, damaged_objects=damaged_objects))
+
+    def delete_obsolete_objects(self) -> None:
+        state_keys = _list_state_keys(self._backend) - _list_state_keys(self._source_backend)
+        self._backend.delete_objects([*state_keys, *self._backend.list_keys(VERIFY_PREFIX)])
+        collector = Collector(self._destination)
+        collector.delete_unreferenced_data(threading.Event(), lists_all=True)
+        collector.delete_old_manifests()
+
+    def _read_copied_manifest(self) -> Manifest | None:
+        """Return the destination's newest manifest, unless replacing it would lose something."""
+        chain, marker = self._destination.chain, self._marker
+        if (sequence := chain.find_newest_sequence()) is None:
+            return None
+        newest, digests = chain.read_manifest(sequence), marker.state_digests
+        if not digests:  # The marker of release 0.2 names a manifest of the destination.
+            with contextlib.suppress(ObjectMissingError):
+                digests = [_digest_state(chain.read_manifest(marker.sequence))]
+        if marker.sequence > self._manifest.sequence or _digest_state(newest) not in digests:
+            labels = sorted(newest.holds.keys() - self._manifest.holds.keys())
+            raise ConfigurationError(
+                f"destination {self._backend.url} has commits that did not come from "
+                f"{self._source_backend.url}" + (f"; it has the holds {labels}" if labels else "")
+            )
+        return newest
+
+    def _write_marker(self, marker: _Marker) -> None:
+        self._marker = replace(marker, write_id=secrets.token_hex(16))
+        self._backend.put(_MARKER_KEY, encode_json(self._marker))
+
+    def _copy_metadata(self, item: tuple[str, str]) -> bool:
+        """Return False if neither location has an intact copy of this key and checksum."""
+        store = self._destination.store
+        data, errors = read_copies(store, *item)
+        if data is None:
+            data, source_errors = read_copies(self._source.store, *item)
+        if data is None:
+            for error in source_errors.values():
+                if not isinstance(error, (*LOSS_ERRORS, MediaError)):
+                    raise error
+            return False
+        for key in (item[0], get_copy_key(item[0])):
+            if key in errors:
+                self._put_object(store, key, data)
+            else:
+                store.fsync_object(key)  # A killed copy may not have synced it.
+        return True
+
+    def _copy_missing_pack(self, key: str) -> None:
+        try:
+            self._backend.get_range(key, 0, 1)
+        except ObjectMissingError:
+            self._copy_object(key)
+        except (CorruptDataError, MediaError):
+            pass  # The check of its chunks decides whether the source's pack is better.
+        else:
+            self._backend.fsync_object(key)
+
+    def _copy_object(self, key: str) -> None:
+        try:
+            data = self._source_backend.get(key)
+        except (ObjectMissingError, MediaError):
+            return  # It is reported if a point needs it.
+        self._put_object(self._backend, key, data)
+
+    def _put_object(self, store: Store, key: str, data: bytes) -> None:
+        store.put(key, data)
+        with self._lock:
+            self.report.copied_object_count += 1
+            self.report.copied_bytes += len(data)
+            self._report_progress("Copying", self.report.copied_bytes, None)
+
+    def _find_suspect_packs(self, runs: list[Run]) -> set[str]:
+        """Return the destination's packs in which a chunk is damaged, even one of no point."""
+        store, scanner = self._destination.store, self._destination.scanner
+        batches = (
+            batch
+            for epoch in {run.epoch for run in runs}
+            for page in scan_stored_chunks(scanner, [r for r in runs if r.epoch == epoch], (0, 0))
+            for batch in split_by_length(page, _CHECKED_BATCH_BYTES)
         )
-    _write_marker(destination, marker)
-    is_copy = _MARKER_KEY in _list_keys_outside_data(source)
-    if is_copy and source.get(_MARKER_KEY) == destination.get(_MARKER_KEY):
-        raise ConfigurationError(f"destination {destination.url} is the repository itself")
-    state_keys = _list_state_keys(destination) + destination.list_keys(VERIFY_PREFIX)
-    for key in [*_sort_manifests(state_keys), *itertools.filterfalse(_is_manifest, state_keys)]:
-        destination.delete(key)
+        pack_keys, checked_count, total_count = set(), 0, sum(run.row_count for run in runs)
+        for batch, rows in self._run_tasks(lambda rows: find_damaged_chunks(store, rows), batches):
+            pack_keys.update(rows["pack_key"])
+            checked_count += batch.height
+            self._report_progress("Checking data", checked_count, total_count)
+        return pack_keys
+
+    def _find_damage(self, location: Repository, runs: list[Run], pack_keys: set[str]) -> set[str]:
+        """Return the `pack_keys` that lack a chunk which a point needs."""
+        if not pack_keys:
+            return set()
+        return set(read_damaged_rows(location, self._manifest, runs, pack_keys)["pack_key"])
+
+    def _run_tasks(
+        self, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT]
+    ) -> Iterator[tuple[TaskT, ResultT]]:
+        return run_tasks(tasks, function, self._threads)
 
 
-def _write_marker(destination: Store, marker: _Marker) -> None:
-    marker = msgspec.structs.replace(marker, write_id=secrets.token_hex(16))
-    destination.put(_MARKER_KEY, encode_json(marker))
+def _list_state_keys(store: Store) -> set[str]:
+    return {key for prefix in _STATE_PREFIXES for key in store.list_keys(prefix)}
 
 
-def _reconcile_keys(source: Store, destination: Store, prefix: str) -> Iterator[str]:
-    """Yield the keys that only `source` has, and delete those that only `destination` has."""
-    synced_directory = None
-    listings = (_scan_sorted_keys(store, prefix) for store in (source, destination))
-    for key, entries in itertools.groupby(heapq.merge(*listings, key=itemgetter(0)), itemgetter(0)):
-        stores = [store for _, store in entries]
-        is_needed = source in stores and not key.endswith(TEMPORARY_SUFFIX)
-        if destination not in stores:
-            if is_needed:
-                yield key
-        elif not is_needed:
-            destination.delete(key)
-        elif (directory := key.rpartition("/")[0]) != synced_directory:
-            destination.fsync_object(key)  # A killed copy may not have synced its entry.
-            synced_directory = directory
-
-
-def _scan_sorted_keys(store: Store, prefix: str) -> Iterator[tuple[str, Store]]:
-    for previous_key, key in itertools.pairwise(itertools.chain([""], store.scan_keys(prefix))):
-        if key <= previous_key:
-            raise StoreError(f"cannot copy, because {store.url} does not list its keys in order")
-        yield key, store
-
-
-def _list_keys_outside_data(store: Store) -> list[str]:
-    keys, start_key = [], ""
-    for end_key in [*sorted(_DATA_PREFIXES), _LAST_CHARACTER]:
-        keys += list(itertools.takewhile(end_key.__gt__, store.scan_keys("", start_key)))
-        start_key = end_key + _LAST_CHARACTER
-    return keys
-
-
-def _list_state_keys(store: Store) -> list[str]:
-    """List the manifests, the key slots and the state of maintenance."""
-    keys = _list_keys_outside_data(store)
-    return [k for k in keys if not (k.startswith(_LOCAL_PREFIXES) or k.endswith(TEMPORARY_SUFFIX))]
-
-
-def _is_manifest(key: str) -> bool:
-    return key.removeprefix(COPY_PREFIX).startswith(MANIFEST_PREFIX)
-
-
-def _sort_manifests(keys: list[str]) -> list[str]:
-    """Only the last is certain to have all its objects, so it is written first and deleted last."""
-    return sorted(filter(_is_manifest, keys), key=lambda key: key.removeprefix(COPY_PREFIX))
+def _digest_state(manifest: Manifest) -> str:
+    """Cover what an update would discard. A test restore adds a hold, but removes it again."""
+    last_cut_time_ns = manifest.last_point and manifest.last_point.cut_time_ns
+    state = manifest.epoch, manifest.promoted, manifest.last_point_id, last_cut_time_ns
+    holds = sorted(manifest.holds.items()), sorted(manifest.hold_locks.items())
+    return compute_checksum(encode_json([state, holds, manifest.resumption_count]))

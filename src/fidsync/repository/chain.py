@@ -197,8 +197,12 @@ class ManifestChain:
         sequence = self.find_newest_sequence() or 0
         if self.restore_newest():
             return False
-        previous = close_writers(_upgrade_manifest(self.read_manifest(sequence - 1)))
-        return bool(self._append_manifest(replace(previous, sequence=sequence + 1, compactions=[])))
+        return self.append_state(self.read_manifest(sequence - 1), sequence + 1)
+
+    def append_state(self, manifest: Manifest, sequence: int) -> bool:
+        """Commit `manifest` as `sequence`, without its writers. Return False after a conflict."""
+        manifest = close_writers(_upgrade_manifest(manifest))
+        return bool(self._append_manifest(replace(manifest, sequence=sequence, compactions=[])))
 
     def read_checksum(self, sequence: int) -> str | None:
         """Return the checksum that both copies must have, or None for format 1, which has one."""
