@@ -58,7 +58,7 @@ groups:
       - alert: FidsyncDegraded
         expr: >-
           max by (job, name)
-          (fidsync_alert{name=~"node_unreachable|node_error|history_damaged|files_excluded|paused"}) == 1
+          (fidsync_alert{name=~"node_unreachable|node_error|history_damaged|source_inconsistent|files_excluded|paused"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "`fidsync status` reports {{ $labels.name }}."}

@@ -134,6 +134,13 @@ def _check_backup(backup: BackupStatus) -> Iterator[Alert]:
     yield from _check_damage(backup)
     yield from _check_mass_changes(backup)
     yield from _check_missing_data(backup)
+    if inconsistency := backup.inconsistency:
+        yield Alert(
+            AlertName.SOURCE_INCONSISTENT,
+            f"the source has inodes ({inconsistency.inode_count:,}) that are missing or have too "
+            f"many names, at {', '.join(map(escape_text, inconsistency.paths))}; "
+            "repair the file system, or remove the wrong names",
+        )
 
 
 def _check_damage(backup: BackupStatus) -> Iterator[Alert]:

@@ -12,7 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 from fidsync.monitoring.cache import CachedQuery
-from fidsync.monitoring.model import LinkUsage, PointSummary, Subtree
+from fidsync.monitoring.inconsistency import find_inconsistency
+from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Subtree
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
 from fidsync.monitoring.usage import measure_link_usage
 from fidsync.repository.automatic_holds import list_unacknowledged_changes
@@ -50,6 +51,7 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     mass_deletion: MassDeletion | None = None  # Until its hold is released.
     mass_changes: list[MassChange] = []
     damage: DamageSummary | None = None
+    inconsistency: Inconsistency | None = None
     pending: PendingStatus = PendingStatus()
     link_usage: LinkUsage | None = None
     repository_bytes: int | None = None
@@ -145,10 +147,11 @@ class BackupObserver:
     def _read_status(self, request: GetBackupStatus) -> BackupStatus:
         with self._lock:
             read_time = time.monotonic()
-            manifest, (points, pending) = self._repository.chain.apply_to_newest(
+            manifest, (points, pending, inconsistency) = self._repository.chain.apply_to_newest(
                 lambda manifest: (
                     self._summarize_points(manifest, request.point_count),
                     self._pending_observer.read_status(manifest),
+                    find_inconsistency(self._repository, manifest),
                 )
             )
             age_seconds, partial_age_seconds = self._measure_ages(manifest, read_time)
@@ -169,6 +172,7 @@ class BackupObserver:
             mass_deletion=deletion if deletion and deletion.hold_label in manifest.holds else None,
             mass_changes=list_unacknowledged_changes(manifest),
             damage=_summarize_damage(manifest),
+            inconsistency=inconsistency,
             pending=pending,
             repository_bytes=self._repository_bytes.get_result(manifest.sequence, deadline),
             link_usage=self._link_usage.get_result(manifest.sequence, deadline),

@@ -29,6 +29,7 @@ class AlertName(enum.StrEnum):
     NODE_ERROR = enum.auto()
     SERVER_UNREACHABLE = enum.auto()
     FILES_UNREADABLE = enum.auto()
+    SOURCE_INCONSISTENT = enum.auto()
     CERTIFICATE_EXPIRING = enum.auto()
     FILES_EXCLUDED = enum.auto()
     PAUSED = enum.auto()
@@ -62,6 +63,13 @@ class Subtree(msgspec.Struct, frozen=True):
     path: bytes
     change_count: int | None
     is_recursive: bool  # Otherwise only the inode at `path` and its direct children changed.
+
+
+class Inconsistency(msgspec.Struct, frozen=True):
+    """Names without an inode, and inodes that have more names than they may have."""
+
+    inode_count: int
+    paths: list[bytes]  # Of the first few.
 
 
 class SyncProgress(msgspec.Struct, frozen=True):

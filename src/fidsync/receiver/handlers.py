@@ -30,6 +30,7 @@ HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.ListKeys: lambda repository, request: repository.store.list_keys(request.prefix),
     messages.LookupInodes: lookups.lookup_inodes,
     messages.LookupAncestors: lookups.lookup_ancestors,
+    messages.CheckLinkCounts: lookups.check_link_counts,
     messages.ListWindowRanges: lookups.list_window_ranges,
     messages.ListJobRanges: lookups.list_job_ranges,
     messages.MeasurePendingData: measure_pending_data,

@@ -5,6 +5,7 @@ import threading
 
 import polars as pl
 from blake3 import blake3
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
@@ -14,10 +15,11 @@ from fidsync.receiver import messages
 from fidsync.receiver.messages import PendingPage
 from fidsync.receiver.tasks import encode_frame
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, PENDING
-from fidsync.repository.query.links import read_links
+from fidsync.repository.query.links import read_links, select_miscounted_fids
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 _PENDING_PAGE_FILE_COUNT = 20_000
 _MIN_PATCHED_FILE_BYTES = 64 << 10
@@ -53,6 +55,18 @@ def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> mes
 def lookup_ancestors(repository: Repository, request: messages.LookupAncestors) -> bytes:
     view = repository.open_plan_view(request.plan_id)
     return encode_frame(read_ancestor_links(lambda fids: read_links(view, fids), request.fids))
+
+
+def check_link_counts(repository: Repository, request: messages.CheckLinkCounts) -> BitMap64:
+    base = repository.open_plan_view(request.window.plan_id).manifest
+    runs = [replace(run, epoch=base.epoch) for run in request.runs]
+    manifest = replace(base, inline_runs=[*base.inline_runs, *runs])
+    point_id = request.window.point_id
+    view = View(repository.catalog, repository.scanner, manifest, base.epoch, point_id)
+    try:
+        return select_miscounted_fids(view, request.fids)
+    except LOSS_ERRORS:  # A lost parent index must not stop replication.
+        return request.fids
 
 
 def list_window_ranges(repository: Repository, request: messages.ListWindowRanges) -> PendingPage:

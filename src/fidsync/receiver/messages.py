@@ -147,6 +147,14 @@ class LookupAncestors(Request[bytes]):
     fids: BitMap64
 
 
+class CheckLinkCounts(Request[BitMap64]):
+    """Return the `fids` that have too many names once the window's `runs` are added to the base."""
+
+    window: WindowId
+    runs: list[Run]
+    fids: BitMap64
+
+
 class HashRanges(Request[bytes]):
     """Return `fid`, `offset`, `length` and `hash` of the stored start of each of the `ranges`.
 

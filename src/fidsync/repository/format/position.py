@@ -7,6 +7,10 @@ from fidsync.changelog.fid import default_to_empty
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
 from fidsync.shards import ShardVector
 
+Entry = tuple[int, bytes, int]  # Parent FID, name and FID.
+
+MAX_DANGLING_ENTRY_COUNT = 100
+
 
 class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One moment on all shards, and the snapshot that preserves it."""
@@ -86,11 +90,11 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     # By the key of a damaged object: the next FID to rebuild, or None once all are rebuilt.
     rebuild_cursors: dict[str, int | None] = {}
     dangling_fids: BitMap64 = default_to_empty()  # They lack an inode, so their names are omitted.
+    dangling_entries: list[Entry] = []  # Some of those names, for `status`.
     rollback: RollbackProgress | None = None
-    # After the rollback of a shard, these can have more names than their link count. The window
-    # has changed the first, and the second are known to have several names.
-    relinked_fids: BitMap64 = default_to_empty()
+    # They have more names than their link count, or are directories with several.
     miscounted_fids: BitMap64 = default_to_empty()
+    relinked_fids: BitMap64 = default_to_empty()  # Unchecked candidates, stored by release 0.2.
     skipped_file_counts: dict[str, int] = {}  # By the `skip_reason` of their `inodes` rows.
     orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.
 

@@ -1,11 +1,18 @@
 """Finding the names of FIDs through the parent index."""
 
 import contextlib
+import stat
 
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    has_file_type,
+    is_in_bitmap,
+    select_fids,
+    to_bitmap,
+)
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.tables import ENTRIES, PARENTS
 from fidsync.repository.query.view import View
@@ -16,6 +23,17 @@ def read_links(view: View, fids: BitMap64) -> pl.DataFrame:
     """Return the `ENTRY_SCHEMA` rows of all links to `fids`."""
     links = view.lookup_entries(_read_hints(view, fids))
     return links.filter(is_in_bitmap(fids)).select(ENTRY_SCHEMA.names())
+
+
+def select_miscounted_fids(view: View, fids: BitMap64) -> BitMap64:
+    """Return the directories with several names, and the files with more than their link count.
+
+    This trusts the parent index, which can be wrong while it is rebuilt.
+    """
+    counts = view.read_rows(PARENTS, fids)["fid"].value_counts().filter(pl.col("count") > 1)
+    inodes = counts.join(view.read_inodes(to_bitmap(counts["fid"])), on="fid")
+    is_valid = ~has_file_type(stat.S_IFDIR) & (pl.col("count") <= pl.col("link_count"))
+    return to_bitmap(counts["fid"]) - select_fids(inodes, is_valid)
 
 
 def _read_hints(view: View, fids: BitMap64) -> pl.DataFrame:

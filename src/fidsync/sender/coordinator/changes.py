@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
@@ -132,15 +131,8 @@ def find_changes(
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,
-        miscounted_fids=_select_miscounted(steps, base) if base else BitMap64(),
+        miscounted_fids=base.miscounted_fids | base.relinked_fids if base else BitMap64(),
     )
-
-
-def _select_miscounted(steps: WindowSteps, base: ResumePosition) -> BitMap64:
-    if not base.relinked_fids:
-        return base.miscounted_fids
-    fids = steps.lookup_ancestors(base.relinked_fids)["fid"]
-    return base.miscounted_fids | to_bitmap(fids.filter(fids.is_duplicated()))
 
 
 def _select_changed(snapshot: Snapshot, base: ResumePosition, fids: BitMap64) -> BitMap64:

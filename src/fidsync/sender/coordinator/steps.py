@@ -15,8 +15,9 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
 from fidsync.changelog.dirty import union_dirty_sets
-from fidsync.changelog.fid import MAX_FID, slice_fids, take_spread_fids
+from fidsync.changelog.fid import MAX_FID, slice_fids, take_spread_fids, union_bitmaps
 from fidsync.receiver.messages import (
+    CheckLinkCounts,
     InodeSelection,
     LookupAncestors,
     ReduceResult,
@@ -24,7 +25,9 @@ from fidsync.receiver.messages import (
     SelectInodes,
 )
 from fidsync.receiver.tasks import WindowId, decode_frame
-from fidsync.repository.format.position import Plan
+from fidsync.repository.format.position import Entry, Plan
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import INODES, PARENTS
 from fidsync.rpc.protocol import Request
 from fidsync.sender.backlog.segments import split_range
 from fidsync.sender.backlog.summaries import IndexRange
@@ -46,6 +49,7 @@ from fidsync.sender.tasks.messages import (
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (4096, 25_000)
+_LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
 _OPEN_FILES_PER_TASK = (256, 2048)  # The task reads the tail of each.
 _MAX_BUFFERED_SCAN_RESULTS = 256
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
@@ -59,6 +63,7 @@ class Metadata(NamedTuple):
     listed_directories: BitMap64
     walked_directories: BitMap64  # The subset whose children the walk has received.
     dangling_fids: BitMap64 = BitMap64()  # Absent, although a listed directory names them.
+    dangling_entries: tuple[Entry, ...] = ()  # Some of those names.
 
     def add_inodes(self, result: InodeResult) -> "Metadata":
         return self._replace(inodes=self.inodes.merge_results([result]))
@@ -120,6 +125,15 @@ class WindowSteps:
         replies = (self.executor.call(LookupAncestors(self.plan_id, part)) for part in parts)
         return pl.concat([ENTRY_SCHEMA.to_frame(), *map(decode_frame, replies)]).unique()
 
+    def select_miscounted(self, fids: BitMap64, runs: list[Run]) -> BitMap64:
+        """Return the `fids` that have too many names in the point that `runs` create."""
+        runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
+        requests = (
+            CheckLinkCounts(self.window, [run for run in runs if run.overlaps_fids(part)], part)
+            for part in self._partition_fids(fids, _LINK_COUNTS_PER_REQUEST)
+        )
+        return union_bitmaps(map(self.executor.call, requests))
+
     def copy_inodes(
         self, hints: InodeHints, fids: BitMap64, reduce_tasks: Sequence[ReduceTask] = ()
     ) -> tuple[InodeResult, ReduceResult]:
@@ -158,21 +172,22 @@ class WindowSteps:
 
         Also return the present and former children of `directories`.
         """
-        entries, children = self._replace_entries(directories, BitMap64())
+        entries, listing = self._replace_entries(directories, BitMap64())
         changed_fids = (entries.linked_fids | entries.unlinked_fids) - metadata.inodes.fids
         compared_fids = take_spread_fids(changed_fids, max_inode_count)
         metadata = self.compare_inodes(hints, metadata, compared_fids)
         # A shard that lost its last transactions can leave names without an inode on the others.
-        if dangling_fids := children & metadata.inodes.absent_fids:
-            entries, children = self._replace_entries(directories, dangling_fids)
+        if dangling_fids := listing.child_fids & metadata.inodes.absent_fids:
+            entries, listing = self._replace_entries(directories, dangling_fids)
         merged_entries = metadata.entries.merge_results([entries])
         listed = metadata.listed_directories | directories
         metadata = metadata._replace(
             entries=merged_entries,
             listed_directories=listed,
             dangling_fids=metadata.dangling_fids | dangling_fids,
+            dangling_entries=(*metadata.dangling_entries, *listing.dangling_entries),
         )
-        return metadata, children | entries.unlinked_fids
+        return metadata, listing.child_fids | entries.unlinked_fids
 
     def create_reduce_tasks(
         self,
@@ -202,7 +217,7 @@ class WindowSteps:
 
     def _replace_entries(
         self, directories: BitMap64, dangling_fids: BitMap64
-    ) -> tuple[ReduceResult, BitMap64]:
+    ) -> tuple[ReduceResult, ListResult]:
         list_tasks = [
             ListTask(self.window, partition, dangling_fids)
             for partition in self._partition_fids(directories, _DIRECTORIES_PER_TASK)
@@ -211,7 +226,7 @@ class WindowSteps:
         tasks = self.create_reduce_tasks(listing, BitMap64(), directories)
         entries = ReduceResult(stats=listing.stats)
         entries = entries.merge_results(collect_results(self.executor, tasks))
-        return entries, listing.child_fids
+        return entries, listing
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
         values, size = to_series(fids), self._choose_task_size(len(fids), size_limits)

@@ -16,7 +16,13 @@ from fidsync.receiver.messages import (
     ReplicationState,
 )
 from fidsync.receiver.tasks import TaskOutput, TaskResult
-from fidsync.repository.format.position import Plan, ResumePosition, Walk
+from fidsync.repository.format.position import (
+    MAX_DANGLING_ENTRY_COUNT,
+    Entry,
+    Plan,
+    ResumePosition,
+    Walk,
+)
 from fidsync.repository.format.tables import PENDING, PendingReason
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.changes import Changes, find_changes
@@ -83,7 +89,7 @@ def replicate_window(
     for reason, change in inodes.skipped_count_changes:
         skipped_counts[reason] += change
     dangling_fids = (base.dangling_fids if base else BitMap64()) - changes.dirty.created
-    relinked_fids = inodes.changed_fids | metadata.entries.linked_fids
+    suspect_fids = _select_link_suspects(plan, changes, metadata)
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -100,8 +106,8 @@ def replicate_window(
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
         rollback=rollback,
-        relinked_fids=relinked_fids if is_comparing_shard(changes) else BitMap64(),
-        miscounted_fids=changes.miscounted_fids - inodes.absent_fids,
+        miscounted_fids=steps.select_miscounted(suspect_fids, total.runs),
+        dangling_entries=_list_dangling_entries(base, metadata),
         dangling_fids=dangling_fids | metadata.dangling_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
@@ -220,6 +226,21 @@ def _compare_changed_directories(
         if not directories:
             return metadata
         metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
+
+
+def _select_link_suspects(plan: Plan, changes: Changes, metadata: Metadata) -> BitMap64:
+    """A shard that has lost transactions can disagree with the others about an inode's names."""
+    fids = changes.miscounted_fids | (metadata.entries.linked_fids - changes.dirty.fids)
+    if plan.lists_changed_inodes or is_comparing_shard(changes):
+        fids |= metadata.inodes.fids
+    return fids - metadata.inodes.absent_fids
+
+
+def _list_dangling_entries(base: ResumePosition | None, metadata: Metadata) -> list[Entry]:
+    """A record that removes such a name makes its window list the directory again."""
+    old_entries = base.dangling_entries if base else []
+    entries = [entry for entry in old_entries if entry[0] not in metadata.listed_directories]
+    return [*entries, *metadata.dangling_entries][:MAX_DANGLING_ENTRY_COUNT]
 
 
 def _may_refresh_point(plan: Plan, state: ReplicationState) -> bool:

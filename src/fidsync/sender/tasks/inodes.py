@@ -134,7 +134,6 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         directories=directories,
         found_directories=found_directories,
         absent_fids=absent_fids,
-        changed_fids=to_bitmap(changed["fid"]) - new_fids if task.rollback else BitMap64(),
         unknown_fids=absent_fids & new_fids & lookup_fids,
         pending_fids=reply.pending_fids,
         job_fids=reply.job_fids,

@@ -4,10 +4,11 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, union_dirty_sets
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.receiver.messages import EntryKey
+from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.backlog.segments import read_segment
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
@@ -48,17 +49,21 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
 def list_directories(context: TaskContext, task: ListTask) -> ListResult:
     sample_keys = []
     child_fids = BitMap64()
+    dangling_entries: list[Entry] = []
     pages = []
     for page in context.snapshot.list_directories(task.directories):
         if task.dangling_fids:
-            page = page.filter(~is_in_bitmap(task.dangling_fids))
+            is_dangling = is_in_bitmap(task.dangling_fids)
+            free_count = MAX_DANGLING_ENTRY_COUNT - len(dangling_entries)
+            dangling_entries += page.filter(is_dangling)[:free_count, ENTRY_SCHEMA.names()].rows()
+            page = page.remove(is_dangling)
         child_fids |= to_bitmap(page["fid"])
         pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
         if sum(map(len, pages)) >= _MAX_BUFFERED_ROWS:
             sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
             pages.clear()
     sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
-    return ListResult(context.runs, context.stats, sample_keys, child_fids)
+    return ListResult(context.runs, context.stats, sample_keys, child_fids, dangling_entries)
 
 
 def _find_shard(context: TaskContext, task: ScanTask) -> Shard:

@@ -6,6 +6,7 @@ from fidsync.changelog.dirty import DirtySet
 from fidsync.changelog.fid import default_to_empty
 from fidsync.receiver.messages import EntryKey, Predecessor
 from fidsync.receiver.tasks import TaskResult, WindowId
+from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
 from fidsync.rpc.protocol import Request
 from fidsync.sender.backlog.summaries import IndexRange
@@ -35,6 +36,7 @@ class ScanTask(Request[ScanResult]):
 
 class ListResult(WeightsResult, frozen=True):
     child_fids: BitMap64 = default_to_empty()
+    dangling_entries: list[Entry] = []  # Some of those that were omitted.
 
 
 class ListTask(Request[ListResult]):
@@ -51,7 +53,6 @@ class InodeResult(TaskResult, frozen=True):
     directories: BitMap64 = default_to_empty()  # In the snapshot or, if compared, in the base.
     found_directories: BitMap64 = default_to_empty()  # A full walk had not found these yet.
     absent_fids: BitMap64 = default_to_empty()
-    changed_fids: BitMap64 = default_to_empty()  # Only with `rollback`, and without new inodes.
     unknown_fids: BitMap64 = default_to_empty()  # Compared, and absent from the base too.
     unread_fids: BitMap64 = default_to_empty()  # No rows were written for these,
     unreadable_fids: BitMap64 = default_to_empty()  # and for these the cause is an I/O error.

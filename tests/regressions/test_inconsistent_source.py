@@ -1,0 +1,58 @@
+"""A shard restarts from a copy of its disk that lacks its part of a cross-shard operation."""
+
+import contextlib
+
+import pytest
+
+from fidsync.sim.client import SimulatorClient
+from tests.regressions.test_source_rollback import lose_changes, write_files
+from tests.support.backup import MANUAL_CUTS, sync_cluster
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster({"replication": MANUAL_CUTS})
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/other", shard_index=1)
+    return cluster
+
+
+def list_inconsistencies(cluster):
+    sync_cluster(cluster)
+    alerts = cluster.get_status()["alerts"]
+    return [alert["message"] for alert in alerts if alert["name"] == "source_inconsistent"]
+
+
+@contextlib.contextmanager
+def lose_unpublished_changes(cluster):
+    """The copy of mds0's disk follows the last cut, so no rollback is reported."""
+    sync_cluster(cluster)
+    with lose_changes(cluster, ["mds0"]), SimulatorClient(cluster.config) as client:
+        yield client
+    cluster.start_nodes()
+
+
+def test_status_names_a_directory_with_two_parents(cluster):
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/old", shard_index=0)
+    with lose_unpublished_changes(cluster) as client:
+        client.rename("/old", "/other/new")
+    for _ in range(2):
+        [message] = list_inconsistencies(cluster)
+        assert "at /old, /other/new;" in message
+
+
+def test_status_names_an_uncounted_link_until_it_is_removed(cluster, tmp_path):
+    write_files(cluster, ["/counted"], length=1)
+    with lose_unpublished_changes(cluster) as client:
+        client.link("/counted", "/other/uncounted")
+    [message] = list_inconsistencies(cluster)
+    assert "at /counted, /other/uncounted;" in message
+    with SimulatorClient(cluster.config) as client:
+        client.unlink("/counted")
+        [message] = list_inconsistencies(cluster)
+        assert "at /other/uncounted;" in message
+        cluster.run("restore", tmp_path / "restored")
+        assert not (tmp_path / "restored/other/uncounted").exists()
+        client.unlink("/other/uncounted")
+    assert not list_inconsistencies(cluster)
