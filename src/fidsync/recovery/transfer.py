@@ -260,7 +260,7 @@ class _Transfer:
             for page in scan_stored_chunks(scanner, [r for r in runs if r.epoch == epoch], (0, 0))
             for batch in split_by_length(page, _CHECKED_BATCH_BYTES)
         )
-        pack_keys, checked_count, total_count = set(), 0, sum(run.row_count for run in runs)
+        pack_keys, checked_count, total_count = set[str](), 0, sum(run.row_count for run in runs)
         for batch, rows in self._run_tasks(lambda rows: find_damaged_chunks(store, rows), batches):
             pack_keys.update(rows["pack_key"])
             checked_count += batch.height
