@@ -4,7 +4,8 @@ import pytest
 
 from fidsync.sender.coordinator import lease as lease_module
 from fidsync.sender.coordinator.lease import Lease
-from fidsync.sender.state import CasRegister, LeaseClaim
+from fidsync.sender.state import LeaseClaim
+from fidsync.source.register import CasRegister
 
 
 class MemoryStateStore(dict):

@@ -6,7 +6,8 @@ import time
 from collections.abc import Callable
 
 from fidsync.rpc.probing import LATENCY_FACTOR
-from fidsync.sender.state import CasRegister, LeaseClaim
+from fidsync.sender.state import LeaseClaim
+from fidsync.source.register import CasRegister
 
 
 class Lease:

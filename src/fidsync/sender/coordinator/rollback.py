@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from fidsync.repository.format.position import Cut, ResumePosition
 from fidsync.repository.format.rollback import Rollback
-from fidsync.sender.state import CasRegister
 from fidsync.source.interface import Shard
+from fidsync.source.register import CasRegister
 
 
 class CutMark(NamedTuple):
