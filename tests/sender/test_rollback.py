@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from fidsync.sender.client import request_sync
 from fidsync.sender.coordinator.rollback import record_cut
 from fidsync.sim.client import SimulatorClient
+from tests.regressions.test_source_rollback import SERVER_NAMES, lose_published_changes, write_files
 from tests.sender.test_lease import MemoryStateStore
 from tests.support.waiting import wait_until
 
@@ -63,6 +64,15 @@ def test_rolled_back_metadata_server_reuses_no_data_version(create_cluster, tmp_
     publish_large_file(b"b")
     publish_large_file(b"c")
     cluster.run("verify", "--against-source")
+
+
+def test_rollback_of_every_server_names_the_storage_server(create_cluster):
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    request_sync(cluster.config, timeout_seconds=60)
+    with lose_published_changes(cluster, SERVER_NAMES):
+        write_files(cluster, ["/lost"], length=1)
+    cluster.start_nodes()
+    wait_until(lambda: "MDT0000, oss0 was rolled back" in str(cluster.get_status()))
 
 
 def test_mirror_of_abandoned_point_is_refused(cluster, tmp_path):

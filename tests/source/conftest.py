@@ -144,7 +144,6 @@ class Site:
         for name in self.source.list_snapshots():
             if name.startswith(self.consumer):
                 self.source.destroy_snapshot(name)
-        self.source.release_unlogged_changes(None)
         for shard in self.source.shards:
             shard.deregister_consumer(self.consumer)
         self.source.close()

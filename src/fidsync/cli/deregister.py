@@ -20,12 +20,14 @@ def run_command(
 ) -> None:
     """Pause replication and release its records, flags and snapshots on the source.
 
-    The repository is unchanged. `fidsync resume` starts again with a full comparison.
+    The repository is unchanged. `fidsync resume` compares the inodes that have changed meanwhile.
     """
     config = load_config(config_path)
     consumer = config.replication.consumer
     if not is_confirmed:
-        typer.confirm("Resuming will need a comparison of every file. Deregister?", abort=True)
+        typer.confirm(
+            "Resuming will need a comparison of every changed inode. Deregister?", abort=True
+        )
     with open_source_state(config) as (source, state):
         state.update_controls(lambda _: {"is_paused": True, "abandoned_point_id": None})
         apply_controls(config)
@@ -33,6 +35,5 @@ def run_command(
             shard.deregister_consumer(consumer)
             SummaryStore(shard, consumer).delete_summaries(sys.maxsize)
         SourceController(source, config.replication).destroy_snapshots()
-        source.release_unlogged_changes(None)
         state.publication.delete_value()
     print_line(f"Consumer {consumer} is deregistered, and replication is paused.")

@@ -242,8 +242,8 @@ class Source(Protocol):
         The changes on a server that the snapshot omits are listed with the next one that has it.
         """
 
-    def release_unlogged_changes(self, cursor: bytes | None) -> None:
-        """Free the tracking state that precedes the published `cursor`, or all of it if None."""
+    def release_unlogged_changes(self, cursor: bytes) -> None:
+        """Free the tracking state that precedes the published `cursor`."""
 
     def resolve_fids(self, fids: BitMap64) -> dict[int, bytes]:
         """Return one live absolute path for each FID that has one."""

@@ -121,7 +121,9 @@ class LustreSource:
     def __init__(self, config: LustreConfig, tls: TlsConfig, consumer: str) -> None:
         self._router = Router(config, tls)
         self._consumer = consumer
-        self._changes = ChangeTracker(self._router, consumer)
+        self._changes = ChangeTracker(
+            self._router, consumer, LustreStateStore(self._router, ROOT_TARGET)
+        )
         self._mounter = SnapshotMounter(self._router)
         self._barriers = BarrierController(
             self._router, self._mounter, self._read_indexes, config.failover_timeout_seconds
@@ -208,7 +210,7 @@ class LustreSource:
         fids = self._changes.list_written_files(cursor, next_cursor, *rolled_back_targets)
         return UnloggedChanges(fids, next_cursor, rolled_back_targets)
 
-    def release_unlogged_changes(self, cursor: bytes | None) -> None:
+    def release_unlogged_changes(self, cursor: bytes) -> None:
         self._changes.release_cursors(cursor)
 
     def resolve_fids(self, fids: BitMap64) -> dict[int, bytes]:

@@ -7,8 +7,10 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.source.interface import StateStore
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.routing import Router
+from fidsync.source.register import CasRegister
 
 logger = logging.getLogger(__name__)
 
@@ -18,6 +20,7 @@ class _Cursor(msgspec.Struct, frozen=True):
     storage_targets: list[str]  # The OSTs that have a bookmark of the snapshot.
     omitted_targets: dict[str, str] = {}  # The last snapshot of each OST that was down.
     metadata_targets: list[str] = []  # Empty in a cursor of release 0.1.
+    generation: int = 0  # Exceeds that of every cursor that was published before.
 
     def get_base_name(self, target: str) -> str | None:
         """Return the snapshot up to which the changes of an OST are listed, if there is any."""
@@ -29,9 +32,11 @@ class _Cursor(msgspec.Struct, frozen=True):
 class ChangeTracker:
     """A cursor stands for one ZFS bookmark on each target."""
 
-    def __init__(self, router: Router, consumer: str) -> None:
+    def __init__(self, router: Router, consumer: str, state_store: StateStore) -> None:
         self._router = router
         self._consumer = consumer
+        # The newest published cursor. It tells released bookmarks from those lost in a rollback.
+        self._retained = CasRegister(state_store, f"{consumer}/bookmarks/", _Cursor)
 
     def create_cursor(
         self,
@@ -48,23 +53,32 @@ class ChangeTracker:
         base_names = {
             target: name for target in omitted_targets if (name := previous.get_base_name(target))
         }
+        generation = self._select_newest(previous).generation + 1
+        metadata_targets = self._router.metadata_targets
         return encode_msgpack(
-            _Cursor(snapshot_name, storage_targets, base_names, self._router.metadata_targets)
+            _Cursor(snapshot_name, storage_targets, base_names, metadata_targets, generation)
         )
 
-    def release_cursors(self, retained_cursor: bytes | None) -> None:
-        """Release the cursors that precede `retained_cursor`, or all if it is None."""
-        name = _decode_cursor(retained_cursor).snapshot_name if retained_cursor else None
+    def release_cursors(self, retained_cursor: bytes) -> None:
+        """Release the cursors that precede `retained_cursor`."""
+        cursor = _decode_cursor(retained_cursor)
+        while True:
+            version, recorded = self._retained.read_version()
+            is_recorded = recorded and recorded.generation >= cursor.generation
+            if is_recorded or self._retained.swap_value(version, cursor):
+                break
         # A target that is down releases its bookmarks with a later cursor.
-        call_targets = self._router.call_reachable_targets if name else self._router.call_targets
-        call_targets(
+        self._router.call_reachable_targets(
             self._router.list_targets(),
-            lambda target: messages.DestroyBookmarks(target, self._consumer, name),
+            lambda target: messages.DestroyBookmarks(target, self._consumer, cursor.snapshot_name),
         )
 
     def list_rolled_back_targets(self, start_cursor: bytes, targets: Collection[str]) -> list[str]:
-        """Return those that lack their bookmark, unless a deregistration removed it from all."""
-        start = _decode_cursor(start_cursor)
+        """Return those that lack the bookmark of the newest published cursor.
+
+        That is not `start_cursor` if the repository has been replaced with an older copy.
+        """
+        start = self._select_newest(_decode_cursor(start_cursor))
         metadata_targets = set(start.metadata_targets or [messages.ROOT_TARGET]).intersection(
             targets
         )
@@ -74,8 +88,7 @@ class ChangeTracker:
             base_names, lambda target: messages.ListBookmarks(target, self._consumer)
         )
         pairs = zip(base_names, replies, strict=True)
-        lacking = {target for target, names in pairs if base_names[target] not in names}
-        return [] if metadata_targets <= lacking else sorted(lacking)
+        return sorted(target for target, names in pairs if base_names[target] not in names)
 
     def list_written_files(
         self, start_cursor: bytes, end_cursor: bytes, *omitted_targets: str
@@ -91,6 +104,10 @@ class ChangeTracker:
     ) -> BitMap64 | None:
         base_names = self._get_metadata_bases(_decode_cursor(start_cursor), omitted_targets)
         return self._list_changes(messages.ListChangedInodes, base_names, snapshot_name)
+
+    def _select_newest(self, cursor: _Cursor) -> _Cursor:
+        _, recorded = self._retained.read_version()
+        return recorded if recorded and recorded.generation > cursor.generation else cursor
 
     def _get_metadata_bases(
         self, start: _Cursor, omitted_targets: Collection[str]

@@ -270,11 +270,11 @@ class ListBookmarks(Request[list[str]]):
 
 
 class DestroyBookmarks(Request[None]):
-    """Destroys the bookmarks older than that of `snapshot_name`, or all if it is None."""
+    """Destroys the bookmarks older than that of `snapshot_name`, if that exists."""
 
     target: Target
     consumer: ConsumerName
-    snapshot_name: SnapshotName | None
+    snapshot_name: SnapshotName
 
 
 # Clients

@@ -184,7 +184,7 @@ class SimulatorSource:
         }
         return UnloggedChanges(fids, next_cursor, sorted(names[server] for server in rolled_back))
 
-    def release_unlogged_changes(self, cursor: bytes | None) -> None:
+    def release_unlogged_changes(self, cursor: bytes) -> None:
         pass
 
     def resolve_fids(self, fids: BitMap64) -> dict[int, bytes]:

@@ -124,10 +124,9 @@ class SnapshotService:
     def destroy_bookmarks(self, request: messages.DestroyBookmarks) -> None:
         prefix = self._get_bookmark_prefix(request.target, request.consumer)
         names = _list_names(prefix)
-        if (retained_name := request.snapshot_name) is not None:
-            names = names[: names.index(retained_name)] if retained_name in names else []
-        for name in names:
-            run_tool("zfs", "destroy", prefix + name)
+        if request.snapshot_name in names:
+            for name in names[: names.index(request.snapshot_name)]:
+                run_tool("zfs", "destroy", prefix + name)
 
     @contextmanager
     def _open_stream(self, target: str, arguments: list[str]) -> Iterator[IO[bytes]]:
