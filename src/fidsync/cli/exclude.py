@@ -12,6 +12,7 @@ from fidsync.cli.output import print_line
 from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
+from fidsync.sender.state import compute_instance_id
 from fidsync.source.interface import Source
 
 
@@ -27,12 +28,14 @@ def run_command(
     Names and attributes are still replicated, and earlier points keep the data. To omit a whole
     directory, add it to `exclude` in the section `paths` of the configuration.
     """
-    with open_source_state(load_config(config_path)) as (source, state):
-        if fids := BitMap64(resolve_target(source, file) for file in files or []):
-            if not remove:
-                _refuse_directories(source, fids)
-            combine = BitMap64.difference if remove else BitMap64.union
-            state.update_controls(lambda old: {"excluded_fids": combine(old.excluded_fids, fids)})
+    config = load_config(config_path)
+    with open_source_state(config) as (source, state):
+        if files and remove:
+            state.remove_exclusions(BitMap64(resolve_target(source, file) for file in files))
+        elif files:
+            logs = (shard.get_log_state(config.replication.consumer) for shard in source.shards)
+            instance_id = compute_instance_id(source, (log.boot_id for log in logs))
+            state.add_exclusions(_resolve_files(source, files), instance_id)
         excluded_fids = state.read_controls().excluded_fids
         paths = source.resolve_fids(excluded_fids)
     print_line(f"Excluded files: {len(excluded_fids)}")
@@ -40,10 +43,16 @@ def run_command(
         print_line(f"{format_fid(fid)} ".encode() + paths.get(fid, b"(deleted)"))
 
 
-def _refuse_directories(source: Source, fids: BitMap64) -> None:
-    for fid, path in source.resolve_fids(fids).items():
+def _resolve_files(source: Source, files: list[str]) -> BitMap64:
+    fids = {file: resolve_target(source, file) for file in files}
+    paths = source.resolve_fids(BitMap64(fids.values()))
+    for file, fid in fids.items():
+        path = os.fsencode(file) if file.startswith("/") else paths.get(fid)
+        if path is None:  # A later file could receive this FID.
+            raise ConfigurationError(f"FID {format_fid(fid)} has no path in the source")
         if is_directory(source, path, fid):
             raise ConfigurationError(
                 f"{os.fsdecode(path)!r} is a directory, and this command excludes only files; "
                 "add it to `exclude` under [paths] in the configuration, and restart the senders"
             )
+    return BitMap64(fids.values())

@@ -3,8 +3,9 @@
 Every key starts with the consumer name, so several backups of one source are independent.
 """
 
+import hashlib
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from pyroaring import BitMap64
@@ -61,9 +62,16 @@ class Controls(msgspec.Struct, frozen=True, kw_only=True):
     is_paused: bool = False
     max_bytes_per_second: float | None = None
     excluded_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    exclusion_instance_ids: dict[int, str] = {}  # By FID, from when it was excluded.
     resync_requests: dict[str, int] = {}  # Request ID to the FID of a subtree root.
     # Replication may continue although the repository lacks this publication.
     abandoned_point_id: int | None = None
+
+
+def compute_instance_id(source: Source, boot_ids: Iterable[str]) -> str:
+    """Return an ID that changes if `source` is formatted or one of its shards restarts."""
+    text = " ".join([source.get_identity(), *boot_ids])
+    return hashlib.blake2b(text.encode(), digest_size=16).hexdigest()
 
 
 class LeaseClaim(msgspec.Struct, frozen=True):
@@ -94,6 +102,23 @@ class SourceState:
             return msgspec.structs.replace(controls, **get_changes(controls))
 
         self._controls.update_value(update)
+
+    def add_exclusions(self, fids: BitMap64, instance_id: str) -> None:
+        """`instance_id` must have been computed before `fids` were resolved."""
+        new_ids = dict.fromkeys(fids, instance_id)
+        self.update_controls(
+            lambda old: {
+                "excluded_fids": old.excluded_fids | fids,
+                "exclusion_instance_ids": old.exclusion_instance_ids | new_ids,
+            }
+        )
+
+    def remove_exclusions(self, fids: BitMap64) -> None:
+        def get_changes(old: Controls) -> dict[str, object]:
+            ids = {fid: id_ for fid, id_ in old.exclusion_instance_ids.items() if fid not in fids}
+            return {"excluded_fids": old.excluded_fids - fids, "exclusion_instance_ids": ids}
+
+        self.update_controls(get_changes)
 
     def request_resync(self, fid: int) -> None:
         request = {uuid.uuid4().hex: fid}
