@@ -22,6 +22,7 @@ from fidsync.repository.store.base import ObjectMissingError, StoreError, comput
 from fidsync.rpc.cancellation import CancelledError
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.cut import SourceController
+from fidsync.sender.coordinator.exclusions import expire_exclusions
 from fidsync.sender.coordinator.executor import Executor
 from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sender.coordinator.planning import advance_publication, check_repository, create_plan
@@ -152,10 +153,11 @@ class Coordinator:
         snapshot_name = self.controller.generate_snapshot_name()
         self.sync_requests.assign_cut(snapshot_name)
         previous_cut = state.position.cut if state.position else None
+        result = self.controller.take_cut(snapshot_name, previous_cut, state.accepts_rollback)
         plan = create_plan(
             state,
-            self.controller.take_cut(snapshot_name, previous_cut, state.accepts_rollback),
-            self._state.read_controls(),
+            result,
+            expire_exclusions(self._source, self._state, state.position, result),
             self._config,
             self._source.get_identity(),
             self._plan_errors.get(previous_cut.snapshot_name if previous_cut else None),
