@@ -1,18 +1,25 @@
 """RPC clients for all servers of one simulated file system."""
 
 import bisect
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
+from typing import TypeVar
 
 from pyroaring import BitMap64
 
 from fidsync.config import Config, SimulatorConfig
-from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.rpc.client import Client, PendingCall
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sim.layout import get_shard_start_fid
 from fidsync.sim.membership import is_storage, map_server_ids
 
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
 FIDS_PER_REQUEST = 500_000  # Keeps each message well below the frame limit.
+_MAX_THREAD_COUNT = 128
 
 
 def get_simulator_config(config: Config) -> SimulatorConfig:
@@ -51,20 +58,33 @@ def try_calls(
     calls: Iterable[tuple[Client, Request[ReplyT]]], deadline_seconds: float | None = None
 ) -> list[ReplyT | FidsyncError]:
     """Execute `calls` concurrently, and return the reply or the error of each."""
-    pending_calls: list[PendingCall[ReplyT] | FidsyncError] = []
-    for server, request in calls:
+
+    def receive_reply(call: PendingCall[ReplyT] | FidsyncError) -> ReplyT | FidsyncError:
+        return call if isinstance(call, FidsyncError) else call.receive_reply(deadline_seconds)
+
+    return _try_each(receive_reply, _try_each(lambda call: call[0].send_request(call[1]), calls))
+
+
+def _try_each(
+    function: Callable[[ItemT], ResultT], items: Iterable[ItemT]
+) -> list[ResultT | FidsyncError]:
+    """Use threads once a server is unreachable, so that the timeouts of further ones overlap."""
+
+    def try_item(item: ItemT) -> ResultT | FidsyncError:
         try:
-            pending_calls.append(server.send_request(request))
+            return function(item)
         except FidsyncError as error:
-            pending_calls.append(error)
-    outcomes: list[ReplyT | FidsyncError] = []
-    for call in pending_calls:
-        try:
-            outcomes.append(
-                call if isinstance(call, FidsyncError) else call.receive_reply(deadline_seconds)
-            )
-        except FidsyncError as error:
-            outcomes.append(error)
+            return error
+
+    outcomes, remaining_items = [], iter(items)
+    for item in remaining_items:
+        outcomes.append(outcome := try_item(item))
+        if isinstance(outcome, UnreachableError) and outcome is not item:
+            with ThreadPoolExecutor(_MAX_THREAD_COUNT) as executor:
+                futures = [
+                    executor.submit(copy_context().run, try_item, i) for i in remaining_items
+                ]
+            outcomes += (future.result() for future in futures)
     return outcomes
 
 

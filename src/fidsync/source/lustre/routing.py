@@ -1,6 +1,7 @@
 """Sends each request to the agent whose node has the target, or the file system, mounted."""
 
 import contextvars
+import math
 import random
 import threading
 import time
@@ -22,6 +23,7 @@ T = TypeVar("T")
 
 _MAX_THREAD_COUNT = 2048  # All targets take their snapshots at once, to keep the barrier short.
 _PROBE_INTERVAL_SECONDS = 30.0
+_MIN_SEARCH_INTERVAL_SECONDS = 0.25
 _REPEATED_SEARCH_SECONDS = 1.0  # A dead server must not delay every call by the agent timeout.
 
 
@@ -37,9 +39,9 @@ class Router:
         self.executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         self._config = config
         self._roles: dict[Client, NodeRoles] = {}
-        self._probes: dict[Client, Future[None]] = {}
+        self._probes: dict[Client, Future[NodeRoles]] = {}
         self._probe_lock = threading.Lock()
-        self._next_probe_time = 0.0
+        self._probe_time = -math.inf
         self._missing_roles: set[str] = set()
 
     def close(self) -> None:
@@ -140,7 +142,7 @@ class Router:
             return [agent for agent, roles in self._roles.copy().items() if has_role(roles)]
 
         if agents := list_agents():
-            if time.monotonic() > self._next_probe_time:
+            if time.monotonic() > self._probe_time + _PROBE_INTERVAL_SECONDS:
                 self._start_probes()  # A client that has recovered should take load again.
             return agents
         errors = []
@@ -148,28 +150,33 @@ class Router:
         with suppress(TimeoutError):
             for probe in as_completed(self._start_probes(), timeout):
                 try:
-                    probe.result()
+                    if has_role(probe.result()) and (agents := list_agents()):
+                        self._missing_roles.discard(role_name)
+                        return agents
                 except UnreachableError as error:
                     errors.append(f"; {error}")
-                if agents := list_agents():
-                    self._missing_roles.discard(role_name)
-                    return agents
         self._missing_roles.add(role_name)
         raise UnreachableError(
             f"no reachable agent has mounted {role_name} of {self._config.file_system}"
             + "".join(errors[:3])
         )
 
-    def _start_probes(self) -> list[Future[None]]:
+    def _start_probes(self) -> list[Future[NodeRoles]]:
+        """Concurrent callers share one search, or each missing target would probe every agent."""
+        request_time = time.monotonic()
         with self._probe_lock:
-            self._next_probe_time = time.monotonic() + _PROBE_INTERVAL_SECONDS
-            for agent in self.agents:
-                if agent not in self._probes or self._probes[agent].done():
-                    self._probes[agent] = self.executor.submit(self._probe_agent, agent)
+            if self._probe_time < request_time:
+                start_time = self._probe_time + _MIN_SEARCH_INTERVAL_SECONDS
+                time.sleep(max(start_time - time.monotonic(), 0))
+                self._probe_time = time.monotonic()
+                for agent in self.agents:
+                    if agent not in self._probes or self._probes[agent].done():
+                        self._probes[agent] = self.executor.submit(self._probe_agent, agent)
             return list(self._probes.values())
 
-    def _probe_agent(self, agent: Client) -> None:
-        self._roles[agent] = agent.call(messages.GetRoles(self._config.file_system))
+    def _probe_agent(self, agent: Client) -> NodeRoles:
+        roles = self._roles[agent] = agent.call(messages.GetRoles(self._config.file_system))
+        return roles
 
 
 def _list_reachable_replies(calls: list[Future[T]]) -> list[T]:

@@ -4,6 +4,7 @@ import functools
 import math
 import threading
 import time
+from collections import deque
 from collections.abc import Collection, Iterable
 from typing import Any, cast
 
@@ -24,7 +25,8 @@ from fidsync.source.simulator.cursor import Cursor, decode_cursor
 RESTART_TIMEOUT_SECONDS = 3.0
 
 _CACHED_SNAPSHOT_COUNT = 8
-_PROBE_INTERVAL_SECONDS = 0.1
+_PROBE_INTERVAL_SECONDS = 0.1  # Of each thread.
+_MAX_PROBE_THREAD_COUNT = 8
 _MAX_DIRECT_STORAGE_SERVERS = 8
 # After a failure a server is called directly, because only its relay may be cut off from it.
 _DIRECT_CALL_SECONDS = 600.0
@@ -45,6 +47,8 @@ class Servers(Connections):
         )
         self._failure_times: dict[Client, float] = {}
         self._down_servers: set[Client] = set()
+        self._probe_queue: deque[Client] = deque()  # The down servers that no thread is probing.
+        self._probe_thread_count = 0
         self._condition = threading.Condition()
         self._closed = threading.Event()
 
@@ -121,14 +125,19 @@ class Servers(Connections):
         outcomes = self._try_calls(calls, self._deadline_seconds * (1.5 if groups else 1))
         results = outcomes[: len(direct_servers)]
         reply_type = get_reply_type(request.__class__)
-        for outcome in outcomes[len(direct_servers) :]:
+        unreached_servers: list[Client] = []
+        for group, outcome in zip(groups, outcomes[len(direct_servers) :], strict=True):
             if isinstance(outcome, FidsyncError):
                 results.append(outcome)
+                unreached_servers += group[1:] if isinstance(outcome, UnreachableError) else ()
                 continue
             results += [msgspec.convert(reply, reply_type) for reply in outcome.replies]
             for server_id, message in outcome.failures.items():
                 self._mark_down(self.clients[server_id], start_time)
                 results.append(UnreachableError(message))
+        # Otherwise each further call would find only one dead server of a group, its next relay.
+        probe = messages.ProbeDisk()
+        self._try_calls([(server, probe) for server in unreached_servers], self._deadline_seconds)
         return require_replies(results)
 
     def list_changed_fids(
@@ -187,13 +196,23 @@ class Servers(Connections):
             if server not in self._down_servers:
                 self._down_servers.add(server)
                 self._failure_times[server] = failure_time
-                threading.Thread(target=self._probe_server, args=[server], daemon=True).start()
+                self._probe_queue.append(server)
+                server.close()  # Its idle connections have probably failed too.
+                if self._probe_thread_count < _MAX_PROBE_THREAD_COUNT:
+                    self._probe_thread_count += 1
+                    threading.Thread(target=self._probe_servers, daemon=True).start()
 
-    def _probe_server(self, server: Client) -> None:
-        server.close()  # Its idle connections have probably failed too.
+    def _probe_servers(self) -> None:
         while not self._closed.wait(_PROBE_INTERVAL_SECONDS):
-            if try_calls([(server, messages.ProbeDisk())]) == [None]:
-                with self._condition:
+            with self._condition:
+                if not self._probe_queue:
+                    self._probe_thread_count -= 1
+                    return
+                server = self._probe_queue.popleft()
+            is_up = try_calls([(server, messages.ProbeDisk())], self._deadline_seconds) == [None]
+            with self._condition:
+                if is_up:
                     self._down_servers.remove(server)
                     self._condition.notify_all()
-                return
+                else:
+                    self._probe_queue.append(server)
