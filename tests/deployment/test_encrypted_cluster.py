@@ -32,7 +32,8 @@ def test_encrypted_backup_restores_only_with_its_current_key(create_cluster, tmp
 
     cluster.run("key", "add", new_key, env=environment)
     cluster.update_settings({"encryption": {"key_file": str(new_key)}})
-    assert "files: 1" in cluster.run("key", "revoke-others", env=environment).stdout
+    output = cluster.run("key", "revoke-others", env=environment).stdout
+    assert "files: 1" in output and "replicate to a new repository" in output
 
     def restore_backup(key_path, expected_exit_code):
         arguments = ["restore", "--repository", repository, "--workers", 2, tmp_path / "restored"]

@@ -1,3 +1,4 @@
+import contextlib
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -6,7 +7,7 @@ import pytest
 from fidsync.errors import ConfigurationError, CorruptDataError
 from fidsync.repository.store.base import open_store
 from fidsync.repository.store.encrypted import EncryptedStore
-from fidsync.repository.store.keyring import create_key_file
+from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
 
 SEGMENT_BYTES = 16 << 10
 STORED_SEGMENT_BYTES = SEGMENT_BYTES + 32
@@ -107,3 +108,35 @@ def test_malformed_key_file_is_refused(backend, tmp_path, content):
     (tmp_path / "key").write_bytes(content)
     with pytest.raises(ConfigurationError, match="64 hexadecimal digits"):
         open_encrypted(backend, tmp_path / "key")
+
+
+@pytest.fixture
+def new_keyring(store, backend, tmp_path):
+    create_key_file(tmp_path / "new")
+    store.keyring.add_key_file(tmp_path / "new")
+    return Keyring(backend, tmp_path / "new")
+
+
+def test_open_during_a_revocation_recreates_no_slot(backend, new_keyring, tmp_path, monkeypatch):
+    def delete_objects(keys):
+        for key in keys:
+            backend.delete(key)
+            with contextlib.suppress(ConfigurationError):
+                Keyring(backend, tmp_path / "key").get_master_key()
+
+    monkeypatch.setattr(backend, "delete_objects", delete_objects)
+    assert new_keyring.remove_other_key_files() == 1
+    slot_key = KeyFile(tmp_path / "key").slot_key
+    assert not {slot_key, f"copies/{slot_key}"}.intersection(backend.list_keys(""))
+
+
+def test_delayed_repair_does_not_undo_a_revocation(backend, new_keyring, tmp_path):
+    slot = backend.get(slot_key := KeyFile(tmp_path / "key").slot_key)
+    new_keyring.remove_other_key_files()
+    backend.put(slot_key, slot)
+    with pytest.raises(ConfigurationError, match="was revoked"):
+        Keyring(backend, tmp_path / "key").get_master_key()
+    assert [new_keyring.remove_other_key_files() for _ in range(2)] == [1, 0]
+
+    new_keyring.add_key_file(tmp_path / "key")
+    assert Keyring(backend, tmp_path / "key").get_master_key() == new_keyring.get_master_key()

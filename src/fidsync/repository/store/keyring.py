@@ -11,10 +11,11 @@ from cryptography.hazmat.primitives.keywrap import InvalidUnwrap, aes_key_unwrap
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.files import TEMPORARY_SUFFIX, write_file_atomically
 from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
-from fidsync.repository.store.redundancy import get_copy_key, put_redundant
+from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key, put_redundant
 
 _KEY_BYTES = 32
 _SLOT_PREFIX = "encryption/slots/"
+_MARKER_SUFFIX = ".revoked"
 _FIRST_SLOT_KEY = "encryption/first-slot"
 _CONTENT_PREFIXES = ("manifests/", "data/")
 
@@ -70,6 +71,7 @@ class Keyring:
         """Let the key file at `path` open the repository too."""
         key_file = KeyFile(path)
         slot = aes_key_wrap(key_file.secret, self.get_master_key())
+        self._store.delete(key_file.slot_key + _MARKER_SUFFIX)
         put_redundant(self._store, key_file.slot_key, slot)
 
     def remove_other_key_files(self) -> int:
@@ -78,11 +80,14 @@ class Keyring:
         own_key = KeyFile(self._key_path).slot_key
         keys = self._store.list_keys(_SLOT_PREFIX)
         keys += self._store.list_keys(get_copy_key(_SLOT_PREFIX))
-        other_keys = [key for key in keys if not key.endswith(own_key)]
+        other_keys = [key for key in keys if not key.endswith((own_key, _MARKER_SUFFIX))]
+        slot_keys = {key.removeprefix(COPY_PREFIX) for key in other_keys}
+        for key in slot_keys:  # Otherwise a reader would repair a slot between its two deletions.
+            self._store.put(key + _MARKER_SUFFIX, b"")
         self._store.delete_objects(other_keys)
         # This makes the deletions durable, and undoes one by a concurrent holder of another key.
         self.add_key_file(self._key_path)
-        return len({key.rpartition("/")[2] for key in other_keys})
+        return len(slot_keys)
 
     def _read_slot(self, key_file: KeyFile) -> bytes:
         """Return the master key from either copy of the slot, and repair the other."""
@@ -94,6 +99,12 @@ class Keyring:
                 errors.append(error)
         if master_key is None:
             raise self._explain_failure(key_file, errors)
+        with contextlib.suppress(ObjectMissingError):
+            self._store.get(marker_key := key_file.slot_key + _MARKER_SUFFIX)
+            raise ConfigurationError(
+                f"key file {self._key_path} was revoked: repository {self._store.url} has "
+                f"{marker_key}"
+            )
         if errors:
             with contextlib.suppress(StoreError):  # The repository may be read-only.
                 slot = aes_key_wrap(key_file.secret, master_key)
