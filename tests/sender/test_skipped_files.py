@@ -4,11 +4,12 @@ import stat
 from unittest import mock
 
 import polars as pl
+import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
-from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.sender.tasks.messages import InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.source.interface import SkipReason
@@ -71,9 +72,88 @@ def test_rollback_keeps_the_copy_of_an_unchanged_released_file():
     inodes = base.with_columns(
         data_version=2, ctime_ns="fid", skip_reason=pl.lit(SkipReason.RELEASED.value)
     ).cast({"data_version": pl.UInt64})
+    base = INODES.conform_rows(base)
     rollback = Rollback(point_id=2, metadata_servers=["MDT0000"], storage_servers=[])
     arguments = dict.fromkeys(InodeTask.__struct_fields__, BitMap64())
     task = InodeTask(**arguments | {"rollback": RollbackProgress(rollback=rollback)})
     context = mock.Mock()
     context.snapshot.select_stored_fids = lambda fids, servers: fids if servers else BitMap64()
     assert list(mark_suspects(context, task, inodes, base, BitMap64()).task.unverified_fids) == [2]
+
+
+class ArchivedFile:
+    """A replicated file whose restore by HSM gives it new objects, and so new versions."""
+
+    def __init__(self, simulation, monkeypatch):
+        self.restore_count, self.is_released, self._simulation = 0, False, simulation
+        read_inodes = MemorySnapshot.read_inodes
+
+        def add_columns(snapshot, fids):
+            is_archived = pl.col("fid") == self.fid
+            version = pl.col("data_version") + is_archived * (self.restore_count * 10**6)
+            return (
+                read_inodes(snapshot, fids)
+                .with_columns(
+                    data_version=version + is_archived * (self.is_released * 10**9),
+                    archive_version=version,
+                    layout_id=None,
+                    skip_reason=pl.when(is_archived & self.is_released).then(
+                        pl.lit(SkipReason.RELEASED.value)
+                    ),
+                )
+                .cast({"data_version": pl.UInt64, **OPTIONAL_INODE_SCHEMA})
+            )
+
+        monkeypatch.setattr(MemorySnapshot, "read_inodes", add_columns)
+        monkeypatch.setattr(MemorySnapshot, "list_changed_ranges", lambda *_: None)
+        write_blocks(simulation, "archived", data_seed=1, block_count=4)
+        self.fid = simulation.client.model.inodes[get_path("archived")].fid
+        # The model's `chmod` changes the mtime unless that was set.
+        simulation.client.execute_operation("utime", get_path("archived"), value=1)
+        simulation.finish_replication()
+
+    def change_state(self, is_released):
+        """The change of the mode stands for the records of HSM."""
+        self.restore_count += not is_released
+        self.is_released = is_released
+        mode = 2 * self.restore_count + is_released
+        self._simulation.client.execute_operation("chmod", get_path("archived"), value=mode)
+        self._simulation.request_resync()
+
+    def read_backup(self):
+        """Return the hashes of the file's chunks, and the counts of skipped files."""
+        self._simulation.finish_replication()
+        repository = self._simulation.open_repository()
+        manifest = repository.read_manifest()
+        assert manifest.last_point.is_complete
+        view, fids = repository.open_view(manifest, manifest.last_point_id), BitMap64([self.fid])
+        hashes = view.read_rows(CHUNKS, fids)["hash"].to_list()
+        assert view.read_inodes(fids)["data_version"].count() == bool(hashes)
+        return hashes, manifest.position.skipped_file_counts
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+@pytest.mark.parametrize("is_written", [False, True])
+def test_restore_and_release_keep_the_copy_unless_written(monkeypatch, is_pending, is_written):
+    with create_simulation(1, **OPTIONS) as simulation:
+        file = ArchivedFile(simulation, monkeypatch)
+        hashes, _ = file.read_backup()
+        file.change_state(is_released=True)
+        assert file.read_backup() == (hashes, {})
+
+        file.change_state(is_released=False)
+        if is_written:
+            write_blocks(simulation, "archived", data_seed=2, block_count=4)
+        if is_pending:
+            write_blocks(simulation, "smallest", data_seed=1, block_count=1)
+            assert file.fid in simulation.run_cycle().pending.files.fids
+        expected = (hashes, {SkipReason.UNVERIFIED: 1})
+        for _ in range(2):  # The second comparison must neither drop nor confirm the copy.
+            file.change_state(is_released=True)
+            assert file.read_backup() == (
+                ([], {SkipReason.RELEASED: 1}) if is_written else expected
+            )
+
+        file.change_state(is_released=False)
+        new_hashes, counts = file.read_backup()
+        assert (new_hashes == hashes, counts) == (not is_written, {})

@@ -26,6 +26,8 @@ class SkipReason(enum.StrEnum):
     """Why no snapshot can provide the data of a file."""
 
     RELEASED = "released by HSM"
+    # Only in the backup, which keeps its data: HSM has restored and released the file, unwritten.
+    UNVERIFIED = "released by HSM and have only an unverified copy"
     ENCRYPTED = "encrypted"
 
 

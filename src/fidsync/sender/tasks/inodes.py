@@ -34,7 +34,11 @@ from fidsync.sender.tasks.digests import list_tails
 from fidsync.sender.tasks.large_files import inspect_files
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
-from fidsync.sender.tasks.skipped import count_skipped_changes, mark_skipped_files
+from fidsync.sender.tasks.skipped import (
+    count_skipped_changes,
+    mark_skipped_files,
+    select_unverified_copies,
+)
 from fidsync.sender.tasks.spans import list_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
@@ -129,6 +133,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         spans.append(list_spans(context.snapshot, task, deferred_files, reply.pending_fids))
     # A file that is verified from its start has new spans for all its bytes.
     rewritten_fids = BitMap64() if task.unverified_range[0] else task.unverified_fids
+    unread_data_fids = emptied_fids | select_unverified_copies(inodes)
     return InodeResult(
         spans=list(map(encode_frame, filter(len, spans))),
         directories=directories,
@@ -137,7 +142,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         unknown_fids=absent_fids & new_fids & lookup_fids,
         pending_fids=reply.pending_fids,
         job_fids=reply.job_fids,
-        obsolete_fids=(emptied_fids & reply.pending_fids) | rewritten_fids,
+        obsolete_fids=(unread_data_fids & reply.pending_fids) | rewritten_fids,
         priority_fids=priority_fids,
         searched_fids=large.searched_fids,
         predecessors=list(large.predecessors.result().items()),
