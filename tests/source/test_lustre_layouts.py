@@ -16,6 +16,10 @@ WHOLE_FILE = [(0, MAX_OFFSET)]
 
 
 def encode_layout(*components, pattern=1):
+    return Layout(encode_layout_value(*components, pattern=pattern))
+
+
+def encode_layout_value(*components, pattern=1):
     """Each component is a mirror ID, flags, a start, an end, a stripe size and object IDs."""
     table, blobs = b"", b""
     for mirror_id, flags, start, end, unit, object_ids in components:
@@ -24,7 +28,7 @@ def encode_layout(*components, pattern=1):
         offset = 32 + 48 * len(components) + len(blobs)
         table += struct.pack("<IIQQII16x", mirror_id << 16, flags, start, end, offset, len(blob))
         blobs += blob
-    return Layout(struct.pack("<I10xH16x", 0x0BD60BD0, len(components)) + table + blobs)
+    return struct.pack("<I10xH16x", 0x0BD60BD0, len(components)) + table + blobs
 
 
 def read_capture(name):

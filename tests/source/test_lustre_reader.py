@@ -12,10 +12,12 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import format_fid, parse_fid
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.files import MountedFiles, merge_nearest_extents, stat_descriptor
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.properties import Properties
 from tests.changelog.capture import CAPTURE_DIRECTORY
+from tests.source.test_lustre_layouts import END_OF_FILE, INITIALIZED, encode_layout_value
 
 FIDS = BitMap64(parse_fid(f"0x200000404:{object_id}:0") for object_id in (1, 2))
 
@@ -26,7 +28,7 @@ def reader(tmp_path, monkeypatch):
     for fid in FIDS:
         (tmp_path / f".lustre/fid/[{format_fid(fid)}]").mkdir(parents=True)
     (tmp_path / ".lustre/lost+found").mkdir()
-    reader, status = SnapshotReader(MountedFiles(tmp_path, mock.Mock())), tmp_path.stat()
+    reader, status = SnapshotReader(MountedFiles(tmp_path, mock.Mock(), [])), tmp_path.stat()
     fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
     reader.status = SimpleNamespace(**fields)
     monkeypatch.setattr(reader._files, "_stat_inode", lambda _fid: reader.status)
@@ -51,6 +53,31 @@ def test_large_attributes_are_refused_only_in_a_batch(reader, monkeypatch):
     with pytest.raises(BatchTooLargeError):
         reader.read_inodes(messages.ReadInodes("name", FIDS))
     assert len(reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))) == 1
+
+
+def create_file(reader, tmp_path, monkeypatch, layout):
+    fid = FIDS.max() + 1
+    (tmp_path / f".lustre/fid/[{format_fid(fid)}]").touch()
+    reader.status.st_mode = stat.S_IFREG
+    monkeypatch.setattr(reader._files, "_read_xattr", lambda *_: layout)
+    return messages.ReadInodes("name", BitMap64([fid]))
+
+
+def test_version_is_that_of_a_mirror_without_an_omitted_ost(reader, tmp_path, monkeypatch):
+    mirrors = ((index, INITIALIZED, 0, END_OF_FILE, 8, [index]) for index in (1, 2))
+    request = create_file(reader, tmp_path, monkeypatch, encode_layout_value(*mirrors))
+    reader._files._omitted_targets = ["OST0001"]
+    select_mirror = mock.Mock()
+
+    def get_data_version(_descriptor):
+        """Lustre retries no other mirror after one was selected."""
+        if select_mirror.call_args.args[1] == 1:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return 7
+
+    monkeypatch.setattr(llapi, "select_mirror", select_mirror)
+    monkeypatch.setattr(llapi, "get_data_version", get_data_version)
+    assert reader.read_inodes(request)[0].archive_version == 7
 
 
 @pytest.mark.parametrize("function_name", ["MountedFiles._open_file", "read_properties"])

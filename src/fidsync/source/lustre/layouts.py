@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 import struct
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 _COMPOSITE_MAGIC = 0x0BD60BD0
@@ -76,19 +76,26 @@ class Layout:
         return any(component.pattern & _PATTERN_RELEASED for component in self.components)
 
     def list_targets(self) -> set[str | None]:
-        return {item.target for component in self.components for item in component.objects}
+        return list_targets(self.components)
+
+    def list_available_mirrors(self, omitted_targets: Collection[str]) -> list[Mirror]:
+        """Return the valid mirrors that have no object on `omitted_targets`."""
+        return [m for m in self.valid_mirrors if list_targets(m).isdisjoint(omitted_targets)]
 
     def compute_id(self) -> int:
         """Identify the objects that have the file's data."""
         return _hash_objects(self.valid_mirrors, len(self.components))
 
-    def find_continued_mirror(self, old_id: int) -> Mirror | None:
-        """Return a mirror that is valid, and was so under the layout `old_id`.
+    def find_continued_mirror(
+        self, old_id: int, omitted_targets: Collection[str] = ()
+    ) -> Mirror | None:
+        """Return an available mirror that was also valid under the layout `old_id`.
 
         It may have gained components since. A swap, a migration or a restore replaces the objects.
         """
-        candidates = [(mirror, [mirror]) for mirror in self.valid_mirrors]
-        for mirror in self.valid_mirrors[: len(self._mirrors) > 1]:
+        mirrors = self.list_available_mirrors(omitted_targets)
+        candidates = [(mirror, [mirror]) for mirror in mirrors]
+        for mirror in mirrors[: len(self._mirrors) > 1]:
             candidates += [(mirror, self.valid_mirrors), (mirror, self._mirrors)]
         for mirror, old_mirrors in candidates:
             counts = range(max(map(len, old_mirrors)), 0, -1)
@@ -96,6 +103,10 @@ class Layout:
             if is_mapped and any(_hash_objects(old_mirrors, count) == old_id for count in counts):
                 return mirror
         return None
+
+
+def list_targets(components: list[Component]) -> set[str | None]:
+    return {item.target for component in components for item in component.objects}
 
 
 def hash_identity(identity: bytes) -> int:

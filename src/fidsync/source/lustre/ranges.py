@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 from pyroaring import BitMap64
 
+from fidsync.errors import UnreachableError
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.layouts import MAX_OFFSET, Interval, Layout, Mirror
+from fidsync.source.lustre.layouts import MAX_OFFSET, Interval, Layout, Mirror, list_targets
 from fidsync.source.lustre.messages import ByteRange, ObjectChanges
 from fidsync.source.lustre.routing import Router
 
@@ -24,12 +25,18 @@ def list_file_changes(
     """Ask the targets of `files` what changed since the previous cut."""
     fids: dict[str, BitMap64] = defaultdict(BitMap64)
     for file in files:
-        for target in {item.target for component in file.mirror for item in component.objects}:
+        for target in list_targets(file.mirror):
             for name in [target] if target else router.metadata_targets:
                 fids[name].add(file.fid)
-    replies = router.call_targets(
-        fids, lambda target: messages.ListObjectChanges(target, snapshot_name, fids[target])
-    )
+
+    def list_object_changes(target: str) -> ObjectChanges:
+        try:
+            request = messages.ListObjectChanges(target, snapshot_name, fids[target])
+            return router.call_target(target, request)
+        except UnreachableError:  # The plan would be repeated for as long as the agent is down.
+            return dict.fromkeys(fids[target])
+
+    replies = router.map_targets(list_object_changes, fids)
     changes: dict[str | None, ObjectChanges] = defaultdict(dict)
     for target, reply in zip(fids, replies, strict=True):
         changes[target if target.startswith("OST") else None].update(reply)

@@ -76,8 +76,13 @@ class Router:
     def call_targets(
         self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]
     ) -> list[ReplyT]:
-        """Call `targets` in parallel. An error is raised only after every call has ended."""
-        return [call.result() for call in self._execute_calls(targets, create_request)]
+        return self.map_targets(lambda name: self.call_target(name, create_request(name)), targets)
+
+    def map_targets(self, function: Callable[[str], T], targets: Iterable[str]) -> list[T]:
+        """Call `function` in parallel. An error is raised only after every call has ended."""
+        calls = [self.submit_call(function, target) for target in targets]
+        wait(calls)
+        return [call.result() for call in calls]
 
     def call_reachable_targets(
         self, targets: Iterable[str], create_request: Callable[[str], Request[ReplyT]]

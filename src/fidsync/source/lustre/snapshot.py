@@ -114,9 +114,11 @@ class LustreSnapshot:
 
     def list_changed_ranges(self, versions: pl.DataFrame) -> pl.DataFrame | None:
         layouts = self._read_layouts(to_bitmap(versions.drop_nulls("layout_id")["fid"]))
-        files, rows = [], []
+        files, rows, omitted = [], [], [*self._omitted_targets, *self._router.retired_targets]
         for fid, size, layout_id in versions["fid", "size", "layout_id"].iter_rows():
-            if fid in layouts and (mirror := layouts[fid].find_continued_mirror(layout_id)):
+            if fid in layouts and (
+                mirror := layouts[fid].find_continued_mirror(layout_id, omitted)
+            ):
                 files.append(TrackedFile(fid, size, mirror))
             else:
                 rows.append((fid, 0, MAX_FILE_BYTES))

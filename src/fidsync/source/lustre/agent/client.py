@@ -91,7 +91,9 @@ class ClientService:
                 self._unmount_client(name)  # A previous process may have deactivated the mount.
                 mount_device(device, self._mount_directory / name, "lustre", options)
                 cancel_locks = functools.partial(_cancel_locks, file_system)
-                files = MountedFiles(self._mount_directory / name, cancel_locks)
+                files = MountedFiles(
+                    self._mount_directory / name, cancel_locks, request.omitted_targets
+                )
                 self._readers[name] = SnapshotReader(files)
 
     def unmount_snapshot(self, request: messages.UnmountClient) -> None:

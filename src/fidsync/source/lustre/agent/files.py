@@ -48,7 +48,10 @@ _buffers = _Buffers()
 class MountedFiles:
     """Thread-safe and picklable. It has no open descriptor between calls."""
 
-    def __init__(self, mount_path: Path, cancel_locks: Callable[[], None]) -> None:
+    def __init__(
+        self, mount_path: Path, cancel_locks: Callable[[], None], omitted_targets: list[str]
+    ) -> None:
+        self._omitted_targets = omitted_targets
         self._mount_path = mount_path
         self._cancel_locks = cancel_locks
         # LFSCK's directories have normal FIDs, although no listing of the root leads to them.
@@ -139,7 +142,7 @@ class MountedFiles:
             with self._open_file(inode.fid) as descriptor:  # It restores no released file.
                 _add_properties(xattrs, descriptor, inode)
                 has_properties = True
-                version = 0 if layout.is_released else _read_version(descriptor, layout)
+                version = 0 if layout.is_released else self._read_version(descriptor, layout)
         except OSError as error:
             if error.errno != errno.ENOKEY:
                 if not has_properties:
@@ -156,6 +159,12 @@ class MountedFiles:
             layout_id=layout.compute_id() if inode.size > _MIN_TRACKED_BYTES else None,
             skip_reason=reason if inode.size else None,
         )
+
+    def _read_version(self, descriptor: int, layout: Layout) -> int:
+        if len(layout.valid_mirrors) > 1:  # Each has its own version, and Lustre picks any.
+            mirrors = layout.list_available_mirrors(self._omitted_targets) or layout.valid_mirrors
+            llapi.select_mirror(descriptor, mirrors[0][0].mirror_id)
+        return llapi.get_data_version(descriptor)
 
     def read_layout(self, fid: int) -> bytes:
         with _report_unreadable(fid):
@@ -238,12 +247,6 @@ class MountedFiles:
 def _add_properties(xattrs: dict[bytes, bytes], descriptor: int, inode: Inode) -> None:
     properties = read_properties(descriptor, stat.S_ISDIR(inode.mode))
     xattrs[PROPERTIES_XATTR] = encode_properties(properties)
-
-
-def _read_version(descriptor: int, layout: Layout) -> int:
-    if len(layout.valid_mirrors) > 1:  # Each has its own version, and Lustre picks any.
-        llapi.select_mirror(descriptor, layout.valid_mirrors[0][0].mirror_id)
-    return llapi.get_data_version(descriptor)
 
 
 def _clamp_time(time_ns: int) -> int:
