@@ -76,11 +76,11 @@ class Layout:
         return any(component.pattern & _PATTERN_RELEASED for component in self.components)
 
     def list_targets(self) -> set[str | None]:
-        return list_targets(self.components)
+        return _list_targets(self.components)
 
     def list_available_mirrors(self, omitted_targets: Collection[str]) -> list[Mirror]:
         """Return the valid mirrors that have no object on `omitted_targets`."""
-        return [m for m in self.valid_mirrors if list_targets(m).isdisjoint(omitted_targets)]
+        return [m for m in self.valid_mirrors if _list_targets(m).isdisjoint(omitted_targets)]
 
     def compute_id(self) -> int:
         """Identify the objects that have the file's data."""
@@ -105,7 +105,7 @@ class Layout:
         return None
 
 
-def list_targets(components: list[Component]) -> set[str | None]:
+def _list_targets(components: list[Component]) -> set[str | None]:
     return {item.target for component in components for item in component.objects}
 
 

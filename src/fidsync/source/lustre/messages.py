@@ -252,6 +252,8 @@ class ListObjectChanges(Request[ObjectChanges]):
     target: Target
     snapshot_name: SnapshotName
     fids: BitMap64
+    # The FID, sequence and ID of their OST objects, whose own parent FID can be outdated.
+    objects: list[tuple[int, int, int]] = []
 
 
 class CreateBookmark(Request[None]):

@@ -8,7 +8,7 @@ from pyroaring import BitMap64
 
 from fidsync.errors import UnreachableError
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.layouts import MAX_OFFSET, Interval, Layout, Mirror, list_targets
+from fidsync.source.lustre.layouts import MAX_OFFSET, Interval, Layout, Mirror
 from fidsync.source.lustre.messages import ByteRange, ObjectChanges
 from fidsync.source.lustre.routing import Router
 
@@ -24,14 +24,18 @@ def list_file_changes(
 ) -> Iterator[ByteRange]:
     """Ask the targets of `files` what changed since the previous cut."""
     fids: dict[str, BitMap64] = defaultdict(BitMap64)
+    objects: dict[str | None, list[tuple[int, int, int]]] = defaultdict(list)
     for file in files:
-        for target in list_targets(file.mirror):
-            for name in [target] if target else router.metadata_targets:
+        for item in (item for component in file.mirror for item in component.objects):
+            objects[item.target].append((file.fid, item.sequence, item.object_id))
+            for name in [item.target] if item.target else router.metadata_targets:
                 fids[name].add(file.fid)
 
     def list_object_changes(target: str) -> ObjectChanges:
         try:
-            request = messages.ListObjectChanges(target, snapshot_name, fids[target])
+            request = messages.ListObjectChanges(
+                target, snapshot_name, fids[target], objects[target]
+            )
             return router.call_target(target, request)
         except UnreachableError:  # The plan would be repeated for as long as the agent is down.
             return dict.fromkeys(fids[target])

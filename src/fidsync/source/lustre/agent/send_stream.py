@@ -8,7 +8,7 @@ The record layout is `dmu_replay_record_t` in OpenZFS's `zfs_ioctl.h`.
 import enum
 import functools
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import IO
 
@@ -101,6 +101,7 @@ class DataChanges:
         self.fids = BitMap64()
         self.is_complete = True  # Otherwise the file of a changed object is unknown.
         self._objects: dict[int, dict[int, list[Interval]]] = {}
+        self._parent_fids: dict[tuple[int, int], int] = {}  # By the key of an OST object.
         self._interval_count = 0
 
     def add_object(self, fid: int, object_id: int | None, intervals: list[Interval]) -> None:
@@ -111,8 +112,32 @@ class DataChanges:
             self._objects.setdefault(fid, {}).setdefault(object_id, []).extend(intervals)
         self.fids.add(fid)
 
-    def select_files(self, fids: BitMap64) -> ObjectChanges:
-        return {fid: self._objects.get(fid) for fid in fids & self.fids}
+    def add_parent(self, sequence: int, object_id: int, fid: int) -> None:
+        self._parent_fids[_get_object_key(sequence, object_id)] = fid
+
+    def select_files(
+        self, fids: BitMap64, objects: Iterable[tuple[int, int, int]] = ()
+    ) -> ObjectChanges:
+        """`objects` has the FID, sequence and object ID of each object in the files' layouts.
+
+        A barrier can refuse the update of an object's parent FID after a layout swap.
+        """
+        changes = {fid: self._objects.get(fid) for fid in fids & self.fids}
+        for fid, sequence, object_id in objects:
+            parent_fid = self._parent_fids.get(_get_object_key(sequence, object_id), fid)
+            if parent_fid != fid and (own := changes.get(fid, {})) is not None:
+                intervals = self._objects.get(parent_fid, {}).get(object_id)
+                changes[fid] = (
+                    None
+                    if intervals is None
+                    else own | {object_id: own.get(object_id, []) + intervals}
+                )
+        return changes
+
+
+def _get_object_key(sequence: int, object_id: int) -> tuple[int, int]:
+    """A layout can name an object of an IDIF sequence with the sequence 0."""
+    return 0 if sequence in _IDIF_SEQUENCES else sequence, object_id
 
 
 def read_storage_changes(stream: IO[bytes]) -> DataChanges:
@@ -121,8 +146,10 @@ def read_storage_changes(stream: IO[bytes]) -> DataChanges:
     for item in _read_objects(stream, _PLAIN_FILE_TYPE):
         lacks_spill_block = item.has_spill_block and len(item.buffers) == 1
         if value := item.xattrs.get(b"trusted.fid"):
-            _, object_id = item.get_object_fid() or (None, None)
-            changes.add_object(pack_fid(*_FID.unpack_from(value)), object_id, item.intervals)
+            fid, object_fid = pack_fid(*_FID.unpack_from(value)), item.get_object_fid()
+            changes.add_object(fid, object_fid[1] if object_fid else None, item.intervals)
+            if object_fid:
+                changes.add_parent(*object_fid, fid)
         elif (item.is_written or lacks_spill_block) and not item.is_internal():
             changes.is_complete = False
     return changes

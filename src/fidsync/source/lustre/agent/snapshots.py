@@ -91,7 +91,9 @@ class SnapshotService:
 
     def list_object_changes(self, request: messages.ListObjectChanges) -> messages.ObjectChanges:
         changes = self._data_changes.get((request.target, request.snapshot_name))
-        return changes.select_files(request.fids) if changes else dict.fromkeys(request.fids)
+        if not changes:
+            return dict.fromkeys(request.fids)
+        return changes.select_files(request.fids, request.objects)
 
     def _parse_stream(
         self,
