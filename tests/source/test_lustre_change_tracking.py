@@ -2,16 +2,21 @@
 
 import gzip
 import os
+import struct
 from types import SimpleNamespace
 
+import polars as pl
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import parse_fid
 from fidsync.cli import deregister
 from fidsync.config import ReplicationConfig
 from fidsync.errors import FidsyncError
 from fidsync.sender.coordinator.cut import SourceController
-from fidsync.source.lustre import messages
+from fidsync.source.lustre import changes, messages
+from fidsync.source.lustre.layouts import Layout
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.sender.test_lease import MemoryStateStore
 from tests.source.test_lustre_agent import (  # noqa: F401
@@ -32,7 +37,12 @@ case $1 in
 snapshot | bookmark) echo "$name" >> $pool.names ;;
 destroy) sed -i "\\|^$name$|d" $pool.names ;;
 list) case $* in *bookmark*) grep '#' $pool.names ;; *) grep @ $pool.names ;; esac || true ;;
-send) cat $pool.stream ;;
+send)
+    echo "$*" >> $pool.sends
+    [ -e $pool.damaged ] || exec cat $pool.stream
+    head -c 1000 $pool.stream
+    echo "warning: cannot send '$name': Input/output error" >&2
+    exit 1 ;;
 esac
 """
 
@@ -57,6 +67,7 @@ def lustre(start_agents, captured_node, tmp_path, monkeypatch):  # noqa: F811
     stores = {target: MemoryStateStore() for target in MDTS}
     log_state = messages.ChangelogState(0, messages.ChangelogUser(1, 0, None), 1, "boot")
     replies = {
+        messages.ReadLayouts: (layouts := {}),
         messages.PeekChangelogState: log_state,
         messages.ListOpenFiles: BitMap64(),
         messages.Freeze: 1,
@@ -80,7 +91,12 @@ def lustre(start_agents, captured_node, tmp_path, monkeypatch):  # noqa: F811
     with open_source(config) as source:
         controller = SourceController(source, ReplicationConfig(consumer=CONSUMER))
         yield SimpleNamespace(
-            config=config, source=source, controller=controller, pools=pools, stores=stores
+            config=config,
+            source=source,
+            controller=controller,
+            pools=pools,
+            stores=stores,
+            layouts=layouts,
         )
 
 
@@ -142,3 +158,75 @@ def test_rollback_after_deregistration_is_reported(lustre, monkeypatch):
     restore_targets()
     with pytest.raises(FidsyncError, match=r"^OST0000 was rolled back"):
         take_cut(lustre, cut)
+
+
+def test_damaged_block_on_an_ost_omits_it_until_its_stream_is_readable(lustre, monkeypatch):
+    pool, first_cut = lustre.pools["OST0001"], publish_cut(lustre, None).cut
+    pool.with_suffix(".damaged").touch()
+    monkeypatch.setattr(changes, "_STREAM_BACKOFF_FACTOR", 1e6)
+    cut = first_cut
+    for _ in range(2):
+        result = publish_cut(lustre, cut)
+        cut = result.cut
+        assert cut.unavailable_servers == ["OST0001"]
+        assert result.unlogged_fids
+    assert len(pool.with_suffix(".sends").read_text().splitlines()) == 1
+    # A caller that cannot omit a server, such as a failback, must get no partial list.
+    assert lustre.source.list_unlogged_changes(cut.unlogged_cursor, cut.snapshot_name).fids is None
+
+    pool.with_suffix(".damaged").unlink()
+    with open_source(lustre.config) as source:
+        lustre.controller = SourceController(source, lustre.config.replication)
+        result = publish_cut(lustre, cut)
+    assert result.cut.unavailable_servers == [] and result.unlogged_fids
+    last_command = pool.with_suffix(".sends").read_text().splitlines()[-1]
+    assert f"-i ost1/ost1#fidsync.{CONSUMER}.{first_cut.snapshot_name} " in last_command
+
+
+def test_damaged_block_on_an_mdt_makes_the_changes_unknown(lustre):
+    cursor = (cut := publish_cut(lustre, None).cut).unlogged_cursor
+    lustre.pools["MDT0002"].with_suffix(".damaged").touch()
+    result = take_cut(lustre, cut)
+    assert (result.unlogged_fids, result.cut.unavailable_servers) == (None, [])
+    assert lustre.source.open_snapshot(result.cut.snapshot_name).list_changed_inodes(cursor) is None
+
+
+def list_changed_ranges(source, lustre, snapshot_name, layout):
+    """Return the offsets and lengths for a file of 64 KiB that owns the captured object 0x27."""
+    lustre.layouts[fid := parse_fid("0x2c0000405:0x5:0x0")] = layout
+    versions = pl.DataFrame({"fid": fid, "size": 65536, "layout_id": Layout(layout).compute_id()})
+    ranges = source.open_snapshot(snapshot_name).list_changed_ranges(versions)
+    return sorted(ranges["offset", "length"].rows())
+
+
+def encode_plain_layout(*objects):
+    """Each object is an OST index and an ID in the captured sequence."""
+    header = struct.pack("<II16xIHH", 0x0BD10BD0, 1, 32768, len(objects), 0)
+    return header + b"".join(struct.pack("<QQ4xI", 0x340000400, id_, i) for i, id_ in objects)
+
+
+def test_object_with_the_parent_fid_of_another_file_is_found(lustre):
+    name = take_cut(lustre, publish_cut(lustre, None).cut).cut.snapshot_name
+    ranges = list_changed_ranges(
+        lustre.source, lustre, name, encode_plain_layout((0, 0x27), (1, 0x28))
+    )
+    assert ranges == [(0, 32768), (32768, 4096), (36864, 28672)]
+
+
+@pytest.mark.parametrize("retired_targets", [["OST0002"], []])
+def test_file_on_a_lost_ost_is_compared_without_it(lustre, retired_targets):
+    name = take_cut(lustre, publish_cut(lustre, None).cut).cut.snapshot_name
+    config = replace(
+        lustre.config, source=replace(lustre.config.source, retired_targets=retired_targets)
+    )
+    lost, intact = encode_plain_layout((2, 0x26)), encode_plain_layout((0, 0x27))
+    entries = (
+        struct.pack("<IIQQII16x", (index + 1) << 16, 0x10, 0, 2**64 - 1, 128 + 56 * index, 56)
+        for index in range(2)
+    )
+    mirrored = struct.pack("<I10xH16x", 0x0BD60BD0, 2) + b"".join(entries) + lost + intact
+    with open_source(config) as source:
+        [(offset, length)] = whole_file = list_changed_ranges(source, lustre, name, lost)
+        assert offset == 0 and length >= 65536
+        expected = [(0, 32768), (32768, 32768)] if retired_targets else whole_file
+        assert list_changed_ranges(source, lustre, name, mirrored) == expected

@@ -58,6 +58,10 @@ class UnloggedChanges(msgspec.Struct, frozen=True):
     cursor: bytes
     # They were restored to a state before the cursor's snapshot, and `fids` omits their changes.
     rolled_back_servers: list[str] = []
+    # These storage servers cannot list their changes, so `fids` is None and `cursor` omits them.
+    # A cut that counts them as unavailable can use `partial_fids`, the changes on the others.
+    failed_servers: list[str] = []
+    partial_fids: BitMap64 | None = None
 
 
 class StateStore(Protocol):

@@ -147,7 +147,8 @@ class SourceController:
         for shard in self._source.shards:
             if shard.name in rolled_back:  # Its flags can describe the records that it lost.
                 SummaryStore(shard, self._consumer).delete_summaries(sys.maxsize)
-        unlogged_fids = unlogged.fids
+        unlogged_fids = unlogged.partial_fids if unlogged.failed_servers else unlogged.fids
+        unavailable_servers = sorted(unavailable_servers + unlogged.failed_servers)
         if previous and unlogged_fids is not None:
             # A server that has stopped cannot say which open files it has received writes for.
             if unavailable_servers:

@@ -201,14 +201,9 @@ class LustreSource:
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         barrier = self._barriers.snapshot_barriers[snapshot_name]
-        next_cursor = self._changes.create_cursor(
-            snapshot_name, cursor, barrier.targets, barrier.unavailable_servers
+        return self._changes.list_data_changes(
+            cursor, snapshot_name, barrier.targets, barrier.unavailable_servers
         )
-        if not cursor:
-            return UnloggedChanges(BitMap64(), next_cursor)
-        rolled_back_targets = self._changes.list_rolled_back_targets(cursor, barrier.targets)
-        fids = self._changes.list_written_files(cursor, next_cursor, *rolled_back_targets)
-        return UnloggedChanges(fids, next_cursor, rolled_back_targets)
 
     def release_unlogged_changes(self, cursor: bytes) -> None:
         self._changes.release_cursors(cursor)

@@ -1,18 +1,26 @@
 """Finds the inodes that changed on the targets since an earlier snapshot, without any record."""
 
 import logging
+import math
+import time
 from collections.abc import Collection
 
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import decode_msgpack, encode_msgpack
-from fidsync.source.interface import StateStore
+from fidsync.source.interface import StateStore, UnloggedChanges
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.messages import StreamError
 from fidsync.source.lustre.routing import Router
 from fidsync.source.register import CasRegister
 
 logger = logging.getLogger(__name__)
+
+_MDT_STREAM_ATTEMPT_COUNT = 3  # After these, the changes are unknown, which costs a full walk.
+# The stream of a failed OST grows with each cut, so its attempts get a tenth of the time.
+_STREAM_BACKOFF_FACTOR = 10
 
 
 class _Cursor(msgspec.Struct, frozen=True):
@@ -37,11 +45,31 @@ class ChangeTracker:
         self._consumer = consumer
         # The newest published cursor. It tells released bookmarks from those lost in a rollback.
         self._retained = CasRegister(state_store, f"{consumer}/bookmarks/", _Cursor)
+        self._retry_times: dict[str, float] = {}  # By OST, on the monotonic clock.
 
-    def create_cursor(
+    def list_data_changes(
+        self, cursor: bytes | None, snapshot_name: str, targets: list[str], omitted: list[str]
+    ) -> UnloggedChanges:
+        """`targets` have the snapshot, and the `omitted` OSTs were down."""
+        if not cursor:
+            next_cursor = self._create_cursor(snapshot_name, _Cursor("", []), targets, omitted)
+            return UnloggedChanges(BitMap64(), next_cursor)
+        start = _decode_cursor(cursor)
+        rolled_back = self._list_rolled_back_targets(start, targets)
+        storage_targets = (t for t in targets if t.startswith("OST") and t not in rolled_back)
+        base_names = {target: start.get_base_name(target) for target in storage_targets}
+        base_names |= self._get_metadata_bases(start, rolled_back)  # For Data-on-MDT.
+        fids, failed = self._list_changes(messages.ListWrittenFiles, base_names, snapshot_name)
+        targets = [target for target in targets if target not in failed]
+        next_cursor = self._create_cursor(snapshot_name, start, targets, omitted + failed)
+        if failed:
+            return UnloggedChanges(None, next_cursor, rolled_back, failed, fids)
+        return UnloggedChanges(fids, next_cursor, rolled_back)
+
+    def _create_cursor(
         self,
         snapshot_name: str,
-        previous_cursor: bytes | None,
+        previous: _Cursor,
         targets: Collection[str],
         omitted_targets: Collection[str],
     ) -> bytes:
@@ -49,7 +77,6 @@ class ChangeTracker:
             targets, lambda target: messages.CreateBookmark(target, self._consumer, snapshot_name)
         )
         storage_targets = [target for target in targets if target.startswith("OST")]
-        previous = _decode_cursor(previous_cursor) if previous_cursor else _Cursor("", [])
         base_names = {
             target: name for target in omitted_targets if (name := previous.get_base_name(target))
         }
@@ -73,12 +100,12 @@ class ChangeTracker:
             lambda target: messages.DestroyBookmarks(target, self._consumer, cursor.snapshot_name),
         )
 
-    def list_rolled_back_targets(self, start_cursor: bytes, targets: Collection[str]) -> list[str]:
+    def _list_rolled_back_targets(self, start: _Cursor, targets: Collection[str]) -> list[str]:
         """Return those that lack the bookmark of the newest published cursor.
 
-        That is not `start_cursor` if the repository has been replaced with an older copy.
+        That is not `start` if the repository has been replaced with an older copy.
         """
-        start = self._select_newest(_decode_cursor(start_cursor))
+        start = self._select_newest(start)
         metadata_targets = set(start.metadata_targets or [messages.ROOT_TARGET]).intersection(
             targets
         )
@@ -90,20 +117,11 @@ class ChangeTracker:
         pairs = zip(base_names, replies, strict=True)
         return sorted(target for target, names in pairs if base_names[target] not in names)
 
-    def list_written_files(
-        self, start_cursor: bytes, end_cursor: bytes, *omitted_targets: str
-    ) -> BitMap64 | None:
-        start, end = _decode_cursor(start_cursor), _decode_cursor(end_cursor)
-        targets = (target for target in end.storage_targets if target not in omitted_targets)
-        base_names = {target: start.get_base_name(target) for target in targets}
-        base_names |= self._get_metadata_bases(start, omitted_targets)  # For Data-on-MDT.
-        return self._list_changes(messages.ListWrittenFiles, base_names, end.snapshot_name)
-
     def list_metadata_changes(
         self, start_cursor: bytes, snapshot_name: str, *omitted_targets: str
     ) -> BitMap64 | None:
         base_names = self._get_metadata_bases(_decode_cursor(start_cursor), omitted_targets)
-        return self._list_changes(messages.ListChangedInodes, base_names, snapshot_name)
+        return self._list_changes(messages.ListChangedInodes, base_names, snapshot_name)[0]
 
     def _select_newest(self, cursor: _Cursor) -> _Cursor:
         _, recorded = self._retained.read_version()
@@ -121,18 +139,42 @@ class ChangeTracker:
         request_type: type[messages.ListChangedInodes | messages.ListWrittenFiles],
         base_names: dict[str, str | None],
         name: str,
-    ) -> BitMap64 | None:
-        replies = self._router.call_targets(
-            base_names,
-            lambda target: request_type(target, self._consumer, base_names[target], name),
-        )
-        fids = BitMap64()
-        for target, target_fids in zip(base_names, replies, strict=True):
-            if target_fids is None:
+    ) -> tuple[BitMap64 | None, list[str]]:
+        """Return the changes, if they are known, and the OSTs that a failed stream has omitted."""
+
+        def read_stream(target: str) -> BitMap64 | None:
+            return self._read_stream(request_type(target, self._consumer, base_names[target], name))
+
+        parts, failed_targets, is_complete = [], [], True
+        replies = self._router.map_targets(read_stream, base_names)
+        for target, fids in zip(base_names, replies, strict=True):
+            if fids is not None:
+                parts.append(fids)
+            elif target in self._retry_times:
+                failed_targets.append(target)
+            else:
                 logger.error("changes on a target are unknown", extra={"target": target})
-                return None
-            fids |= target_fids
-        return fids
+                is_complete = False
+        return union_bitmaps(parts) if is_complete else None, failed_targets
+
+    def _read_stream(
+        self, request: messages.ListChangedInodes | messages.ListWrittenFiles
+    ) -> BitMap64 | None:
+        """Return None if the changes are unknown. A failed OST also gets a retry time."""
+        target, start_time = request.target, time.monotonic()
+        if start_time < self._retry_times.get(target, -math.inf):
+            return None
+        self._retry_times.pop(target, None)
+        for _ in range(_MDT_STREAM_ATTEMPT_COUNT):
+            try:
+                return self._router.call_target(target, request)
+            except StreamError as error:
+                logger.error("stream failed", extra={"target": target, "error": str(error)})
+            if target.startswith("OST"):
+                duration = time.monotonic() - start_time
+                self._retry_times[target] = start_time + _STREAM_BACKOFF_FACTOR * duration
+                break
+        return None
 
 
 def _decode_cursor(cursor: bytes) -> _Cursor:

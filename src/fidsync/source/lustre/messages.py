@@ -8,7 +8,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from pyroaring import BitMap64
 
-from fidsync.errors import UnreachableError
+from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 
 MGS = "MGS"
@@ -53,6 +53,10 @@ class NotMountedError(UnreachableError):
 
 class SnapshotNotMountedError(UnreachableError):
     """The client has not mounted the snapshot."""
+
+
+class StreamError(FidsyncError):
+    """`zfs send` failed, as it does at each attempt if a changed block is unreadable."""
 
 
 class NodeRoles(msgspec.Struct, frozen=True):

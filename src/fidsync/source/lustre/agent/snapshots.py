@@ -31,7 +31,7 @@ from fidsync.source.lustre.agent.send_stream import (
     read_data_on_mdt_changes,
     read_storage_changes,
 )
-from fidsync.source.lustre.messages import MGS, ROOT_TARGET
+from fidsync.source.lustre.messages import MGS, ROOT_TARGET, StreamError
 
 T = TypeVar("T")
 
@@ -147,11 +147,11 @@ class SnapshotService:
             except CorruptDataError as error:
                 process.stdout.close()
                 self._node.get_dataset(target)
-                raise CommandError(
+                raise StreamError(
                     f"`{' '.join(arguments)}`: {process.stderr.read().decode().strip()} ({error})"
                 ) from error
             if process.wait():
-                raise CommandError(f"`{' '.join(arguments)}`: {process.stderr.read().decode()}")
+                raise StreamError(f"`{' '.join(arguments)}`: {process.stderr.read().decode()}")
 
     def _list_properties(self, request: messages.MountSnapshot) -> list[str]:
         """Return the target's Lustre properties, with the snapshot's file system name."""
