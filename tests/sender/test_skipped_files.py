@@ -7,7 +7,7 @@ import polars as pl
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA
+from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA, is_in_bitmap
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
 from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.sender.tasks.messages import InodeTask
@@ -157,3 +157,24 @@ def test_restore_and_release_keep_the_copy_unless_written(monkeypatch, is_pendin
         file.change_state(is_released=False)
         new_hashes, counts = file.read_backup()
         assert (new_hashes == hashes, counts) == (not is_written, {})
+
+
+def test_file_that_cannot_be_opened_is_pending_unless_excluded(monkeypatch):
+    failing_fids, read_inodes = BitMap64(), MemorySnapshot.read_inodes
+
+    def remove_versions(snapshot, fids):
+        version = pl.when(~is_in_bitmap(failing_fids)).then("data_version")
+        return read_inodes(snapshot, fids).with_columns(data_version=version)
+
+    monkeypatch.setattr(MemorySnapshot, "read_inodes", remove_versions)
+    with create_simulation(1, **OPTIONS) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        simulation.finish_replication()
+        for name in ("excluded.tmp", "included"):
+            write_blocks(simulation, name, data_seed=1, block_count=1)
+            failing_fids.add(fid := simulation.client.model.inodes[get_path(name)].fid)
+            position = simulation.run_cycle().position
+            assert list(position.unread_fids) == ([fid] if name == "included" else [])
+        failing_fids.remove(fid)
+        simulation.finish_replication()
+        assert not simulation.find_violations()

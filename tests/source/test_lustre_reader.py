@@ -81,17 +81,13 @@ def test_version_is_that_of_a_mirror_without_an_omitted_ost(reader, tmp_path, mo
 
 
 @pytest.mark.parametrize("function_name", ["MountedFiles._open_file", "read_properties"])
-def test_file_is_unreadable_if_its_properties_are(reader, tmp_path, monkeypatch, function_name):
-    fid = FIDS.max() + 1
-    (tmp_path / f".lustre/fid/[{format_fid(fid)}]").touch()
+def test_file_has_no_version_without_its_properties(reader, tmp_path, monkeypatch, function_name):
     layout = (CAPTURE_DIRECTORY / "node/lov-plain.bin").read_bytes()
-    reader.status.st_mode = stat.S_IFREG
-    monkeypatch.setattr(reader._files, "_read_xattr", lambda *_: layout)
+    request = create_file(reader, tmp_path, monkeypatch, layout)
     function = mock.Mock(side_effect=OSError(errno.EIO, os.strerror(errno.EIO)))
     monkeypatch.setattr(f"fidsync.source.lustre.agent.files.{function_name}", function)
-    with pytest.raises(UnreadableFileError, match=format_fid(fid)):
-        reader.read_inodes(messages.ReadInodes("name", BitMap64([fid])))
-    assert function.called
+    [inode] = reader.read_inodes(request)
+    assert function.called and inode.data_version is None
 
 
 def test_links_name_the_directory_of_a_stripe(reader, monkeypatch):

@@ -120,7 +120,8 @@ class Snapshot(Protocol):
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         """Return `INODE_SCHEMA` rows by ascending FID, omitting absent and unlinked inodes.
 
-        A source may add all columns of `OPTIONAL_INODE_SCHEMA`.
+        A source may add all columns of `OPTIONAL_INODE_SCHEMA`. A regular file that cannot be
+        opened can have a null `data_version` and lack xattrs; it is unreadable unless excluded.
         Raises `BatchTooLargeError` if the xattrs and symlink targets of more than one FID exceed
         about `MAX_VARIABLE_FIELD_BYTES`.
         """

@@ -68,6 +68,11 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
         first_half = task.fids[: len(task.fids) // 2]
         halves = (restrict_task(task, fids) for fids in (first_half, task.fids - first_half))
         return InodeResult().merge_results([_copy_batch(context, half) for half in halves])
+    if inodes["data_version"].null_count():
+        unreadable_fids |= _select_included(
+            context, task, inodes.filter(pl.col("data_version").is_null())
+        )
+        inodes = inodes.remove(is_in_bitmap(unreadable_fids))
     if abandoned_fids := unreadable_fids & task.excluded_fids:
         placeholders = _create_placeholders(context, abandoned_fids)
         inodes = pl.concat([inodes, placeholders]).sort("fid")
@@ -75,6 +80,11 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
     unread_fids |= unreadable_fids
     result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), inodes)
     return replace(result, fids=task.fids, unread_fids=unread_fids, unreadable_fids=unreadable_fids)
+
+
+def _select_included(context: TaskContext, task: InodeTask, files: pl.DataFrame) -> BitMap64:
+    files, _ = _apply_path_rules(context, task, files.with_columns(data_version=0), BitMap64())
+    return select_fids(files, pl.col("data_version").is_not_null())
 
 
 def _create_placeholders(context: TaskContext, fids: BitMap64) -> pl.DataFrame:

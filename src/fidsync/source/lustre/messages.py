@@ -39,7 +39,7 @@ class Inode(NamedTuple):
     atime_ns: int
     mtime_ns: int
     ctime_ns: int
-    data_version: int
+    data_version: int | None
     symlink_target: bytes | None
     xattrs: bytes | None
     archive_version: int | None = None

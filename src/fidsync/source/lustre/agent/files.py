@@ -145,10 +145,8 @@ class MountedFiles:
                 version = 0 if layout.is_released else self._read_version(descriptor, layout)
         except OSError as error:
             if error.errno != errno.ENOKEY:
-                if not has_properties:
-                    raise
                 # A random version forces a read of the data, unless the file is excluded.
-                return inode._replace(data_version=secrets.randbits(63))
+                return inode._replace(data_version=secrets.randbits(63) if has_properties else None)
             version, reason = 0, SkipReason.ENCRYPTED
         if layout.is_released:
             version = llapi.parse_archived_version(self._read_xattr(inode.fid, "trusted.hsm"))
