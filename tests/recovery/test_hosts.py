@@ -64,9 +64,9 @@ def test_first_file_is_written_before_the_listing_ends(model, tmp_path, small_ta
     for directory_index in range(30):
         model.add_directory(f"{directory_index:02}")
         model.add_file(f"{directory_index:02}/file", b"data")
-    model.entries[model.resolve_path("29"), b"dangling"] = 99
+    model.entries[model.resolve_path("29"), b".."] = 99
     model.publish()
-    with pytest.raises(CorruptDataError, match="has no inode"):
+    with pytest.raises(CorruptDataError, match="invalid name"):
         restore_point(model.repository, tmp_path / "output", worker_count=1)
     assert (tmp_path / "output/00/file").read_bytes() == b"data"
 

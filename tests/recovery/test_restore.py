@@ -244,12 +244,15 @@ def test_entry_below_a_symlink_is_not_written(model, tmp_path):
     assert_trees_equal(tmp_path / "outside", expected)
 
 
-@pytest.mark.parametrize(("fid", "message"), [(ROOT_FID, "second link"), (99, "has no inode")])
-def test_cycle_and_dangling_entry_are_rejected(model, tmp_path, fid, message):
+@pytest.mark.parametrize(("fid", "message"), [(ROOT_FID, "second link"), (99, "without an inode")])
+def test_cycle_and_dangling_entry_are_reported(model, run_command, tmp_path, fid, message):
     model.entries[model.add_directory("directory"), b"entry"] = fid
+    model.add_file("directory/file", b"data")
     model.publish()
-    with pytest.raises(CorruptDataError, match=message):
-        restore_point(model.repository, tmp_path / "output")
+    result = run_command("restore", tmp_path / "output", expected_exit_code=3)
+    assert message in result.stderr and "directory/entry" in result.stderr
+    assert os.listdir(tmp_path / "output/directory") == ["file"]
+    assert (tmp_path / "output/directory/file").read_bytes() == b"data"
 
 
 @pytest.mark.parametrize(

@@ -57,6 +57,12 @@ def test_file_list_names_its_absent_paths(model, run_command, output, separator)
     assert_restored_paths(model, output, "ice ice/e.nc")
 
 
+def test_file_list_accepts_crlf_and_bom(model, run_command, output):
+    model.publish()
+    run_command("restore", "--files-from=-", output, input=b"\xef\xbb\xbf/ice/e.nc\r\n")
+    assert_restored_paths(model, output, "ice ice/e.nc")
+
+
 def test_existing_entries_are_never_modified(model, run_command, output, tmp_path):
     model.add_directory("ocean/new", 0o500)
     model.add_file("ocean/new/file", b"new")

@@ -1,5 +1,6 @@
 """`fidsync restore`."""
 
+import codecs
 import functools
 import os
 import sys
@@ -130,7 +131,10 @@ def run_command(
 
 def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
     data = sys.stdin.buffer.read() if list_path == Path("-") else list_path.read_bytes()
-    lines = data.split(b"\0" if data.endswith(b"\0") else b"\n")
+    if data.endswith(b"\0"):
+        lines = data.split(b"\0")
+    else:
+        lines = data.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n").split(b"\n")
     if not any(lines):
         raise ConfigurationError(f"--files-from {list_path} lists no path")
     return tuple(map(normalize_path, filter(None, lines)))

@@ -30,9 +30,8 @@ from fidsync.recovery.tree import (
     get_directory_fids,
     is_invalid_entry,
     iterate_inodes,
-    read_valid_inodes,
     reject_entries,
-    reject_second_links,
+    reject_invalid_inodes,
 )
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
@@ -74,6 +73,8 @@ class OmittedError(FidsyncError):
 class Omission(enum.StrEnum):
     PENDING = "pending"
     DAMAGED = "damaged in the backup"
+    NO_INODE = "without an inode in the backup"
+    SECOND_LINK = "a second link to a directory"
 
 
 class Entry(NamedTuple):
@@ -163,18 +164,18 @@ class PointTree:
         while directory_fids:
             next_fids = BitMap64()
             for entries in batch_pages(self.view.list_entries(directory_fids)):
-                rows = self.read_entries(entries)
-                reject_second_links(rows, visited_fids)
+                rows = omit_second_links(self.read_entries(entries), visited_fids)
                 yield rows
                 next_fids |= select_directories(get_directory_fids(rows))
             directory_fids = next_fids
 
     def _read_inodes(self, fids: BitMap64, unconfirmed_fids: BitMap64) -> pl.DataFrame:
         view, pending_fids = self.view, self._pending.fids & fids
-        if not self.damage and not pending_fids:
-            return read_valid_inodes(view, fids).with_columns(omission=pl.lit(None, pl.String))
         damaged_fids = unconfirmed_fids | find_damaged_inodes(view, fids)
-        inodes = read_valid_inodes(view, fids - damaged_fids - self._pending.unread_fids)
+        inodes = view.read_inodes(fids - damaged_fids - self._pending.unread_fids)
+        reject_invalid_inodes(inodes)
+        if not self.damage and not pending_fids and inodes.height == len(fids):
+            return inodes.with_columns(omission=pl.lit(None, pl.String))
         lost_fids = damaged_fids - unconfirmed_fids - pending_fids
         if directory_fids := self._select_directories(lost_fids):
             placeholders = to_series(directory_fids).to_frame().with_columns(**_PLACEHOLDER_FIELDS)
@@ -188,6 +189,8 @@ class PointTree:
             .then(pl.lit(Omission.DAMAGED.value))
             .when(is_in_bitmap(pending_fids))
             .then(pl.lit(Omission.PENDING.value))
+            .when(pl.col("mode").is_null())
+            .then(pl.lit(Omission.NO_INODE.value))
         )
 
     def _select_directories(self, fids: BitMap64) -> BitMap64:
@@ -220,6 +223,18 @@ class PointTree:
         links = hints.join(self.view.read_inodes(fids), "fid")
         links = links.filter(pl.len().over("fid") == link_count)
         return to_bitmap(entries.join(links, PARENTS.key_columns, "anti")["fid"])
+
+
+def omit_second_links(rows: pl.DataFrame, visited_fids: BitMap64) -> pl.DataFrame:
+    """Mark each repeated directory of `rows` as omitted, and add the others to `visited_fids`."""
+    fids = get_directory_fids(rows)
+    is_repeated = ~pl.col("fid").is_first_distinct() | is_in_bitmap(fids & visited_fids)
+    if_second_link = pl.when(has_file_type(stat.S_IFDIR) & is_repeated)
+    visited_fids |= fids
+    return rows.with_columns(
+        omission=if_second_link.then(pl.lit(Omission.SECOND_LINK.value)).otherwise("omission"),
+        mode=if_second_link.then(None).otherwise("mode"),  # Walks skip a null `mode`.
+    )
 
 
 def is_damaged(manifest: Manifest, point: Point) -> bool:

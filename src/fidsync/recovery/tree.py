@@ -11,7 +11,7 @@ from typing import NamedTuple
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import has_file_type, to_bitmap
 from fidsync.changelog.fid import OBJECT_ID_BITS, SEQUENCE_BITS, format_fid
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError
@@ -82,10 +82,14 @@ def is_invalid_inode() -> pl.Expr:
     )
 
 
-def read_valid_inodes(view: View, fids: BitMap64) -> pl.DataFrame:
-    inodes = view.read_inodes(fids)
+def reject_invalid_inodes(inodes: pl.DataFrame) -> None:
     for fid in inodes.filter(is_invalid_inode())["fid"]:
         raise CorruptDataError(f"inode {format_fid(fid)} has invalid attributes")
+
+
+def read_valid_inodes(view: View, fids: BitMap64) -> pl.DataFrame:
+    inodes = view.read_inodes(fids)
+    reject_invalid_inodes(inodes)
     if inodes.height < len(fids):
         fid = (fids - to_bitmap(inodes["fid"])).min()
         raise CorruptDataError(f"FID {format_fid(fid)} has no inode")
@@ -126,15 +130,6 @@ def get_directory_fids(inodes: pl.DataFrame) -> BitMap64:
 
 def get_excluded_fids(inodes: pl.DataFrame) -> BitMap64:
     return to_bitmap(inodes.filter(pl.col("data_version").is_null())["fid"])
-
-
-def reject_second_links(rows: pl.DataFrame, visited_fids: BitMap64) -> None:
-    """Add the directories among `rows` to `visited_fids`, which must have none of them."""
-    fids = get_directory_fids(rows)
-    is_repeated = pl.col("fid").is_duplicated() | is_in_bitmap(fids & visited_fids)
-    repeated = rows.filter(has_file_type(stat.S_IFDIR)).filter(is_repeated)
-    reject_entries(repeated, "is a second link to a directory")
-    visited_fids |= fids
 
 
 def reject_entries(entries: pl.DataFrame, reason: str) -> None:

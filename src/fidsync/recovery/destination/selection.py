@@ -28,9 +28,9 @@ from fidsync.recovery.destination.plan import add_entries, record_damaged_listin
 from fidsync.recovery.destination.tasks import TASK_BYTES
 from fidsync.recovery.handle import ViewHandle, open_cached_tree
 from fidsync.recovery.partitions import ListingPartition, split_listing
-from fidsync.recovery.point import IS_AVAILABLE, Entry, PointTree
+from fidsync.recovery.point import IS_AVAILABLE, Entry, PointTree, omit_second_links
 from fidsync.recovery.rules import PathRules
-from fidsync.recovery.tree import get_directory_fids, reject_second_links
+from fidsync.recovery.tree import get_directory_fids
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_inodes
@@ -140,9 +140,9 @@ class CopyPlanner:
         start_name = listing.start_names.pop(fids.min(), b"")
         tasks = split_listing(handle, self._tree.view, fids, task_row_count, start_name)
         task_count = listing.row_limit // task_row_count
-        for task, rows in pool.run_tasks(list_entries, itertools.islice(tasks, task_count)):
+        for task, entries in pool.run_tasks(list_entries, itertools.islice(tasks, task_count)):
             record_damaged_listings(self._index, self._tree, task.directory_fids)
-            reject_second_links(rows, self._visited_fids)
+            rows = omit_second_links(entries, self._visited_fids)
             child_fids |= self._add_rows(rows, BitMap64())
             yield rows
         match task.partition.end:
