@@ -307,13 +307,12 @@ def test_symlink_in_place_of_a_directory_is_not_followed(model, tmp_path):
     assert not any((tmp_path / "outside").iterdir())
 
 
-@pytest.mark.parametrize("name", [b"../outside", b"second-link"])
-def test_tampered_changes_are_rejected_before_any_write(model, tmp_path, name):
+def test_tampered_changes_are_rejected_before_any_write(model, tmp_path):
     fid = model.add_directory("directory")
     model.publish()
     update_mirror(model, tmp_path / "mirror")
     expected = model.describe_tree()
-    model.entries[fid, name] = fid
+    model.entries[fid, b"../outside"] = fid
     model.publish()
     with pytest.raises(CorruptDataError):
         update_mirror(model, tmp_path / "mirror")

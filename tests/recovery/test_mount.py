@@ -49,6 +49,22 @@ def test_read_only_mount(model, repository_arguments, tmp_path):
     assert model.repository.store.list_keys("pins/") == []
 
 
+def test_inconsistent_entries_are_io_errors(model, repository_arguments, tmp_path):
+    model.add_directory("run")
+    model.add_file("run/file", b"data", link_count=0)
+    model.link("run", "run/cycle")
+    model.link("run", "second-link")
+    model.entries[model.get_key("run/dangling")] = 9999
+    model.publish_verbatim()
+    with mount_point(mountpoint := tmp_path / "mount", *repository_arguments):
+        for directory in (mountpoint / "run", mountpoint / "second-link"):
+            assert sorted(os.listdir(directory)) == ["cycle", "dangling", "file"]
+            assert (directory / "file").read_bytes() == b"data"
+            for name in ("cycle", "dangling"):
+                with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+                    (directory / name).stat()
+
+
 def test_content_that_the_point_lacks_is_an_io_error(model, repository_arguments, tmp_path):
     model.add_file("damaged", model.random.randbytes(100))
     model.add_file("neighbor", model.random.randbytes(100))

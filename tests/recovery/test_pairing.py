@@ -8,7 +8,6 @@ import stat
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.errors import CorruptDataError
 from fidsync.repository.format.tables import BLOCK_BYTES
 from tests.recovery.test_mirror import update_mirror
 from tests.support.trees import assert_trees_equal
@@ -79,16 +78,6 @@ def test_diff_equals_a_comparison_of_the_trees(model, run_json, seed):
         for path in (old.keys() | new.keys()) - {b"."}
         if describe_entry(old.get(path, {})) != describe_entry(new.get(path, {}))
     }
-
-
-def test_directory_cycle_is_an_error(model, run_json):
-    old_id = model.publish()
-    model = copy_to_new_epoch(model)
-    model.add_directory("run")
-    model.link("run", "run/cycle")
-    model.publish()
-    with pytest.raises(CorruptDataError, match="no unique path"):
-        run_json("diff", old_id)
 
 
 def test_files_deleted_before_and_during_a_failback_are_restored(model, run_command, tmp_path):

@@ -14,7 +14,7 @@ from fidsync.cli.recovery_options import (
     RepositoryOption,
     open_repository,
 )
-from fidsync.recovery.diff import Change, list_changes
+from fidsync.recovery.diff import Change, PointComparison
 from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.selector import PointSelector
 from fidsync.repository.format.manifest import Manifest
@@ -39,24 +39,28 @@ def run_command(
     selectors, source_path = [_parse_point(old_point), _parse_point(new_point)], os.fsencode(path)
     warn = functools.cache(print_warning)
 
-    def compare_points(manifest: Manifest) -> tuple[list[Change], set[int]]:
+    def compare_points(manifest: Manifest) -> tuple[list[Change], set[str]]:
         old, new = (
             selector.open_view(repository, manifest, [source_path], warn) for selector in selectors
         )
-        damaged_ids = {view.point_id for view in (old, new) if list_damage(view, ENTRIES, INODES)}
-        return list_changes(repository.store, old, new, source_path), damaged_ids
+        comparison = PointComparison(repository.store, old, new, source_path)
+        return comparison.list_changes(), comparison.inconsistencies | {
+            f"point {view.point_id} is damaged, so changes may be missing or wrong"
+            for view in (old, new)
+            if list_damage(view, ENTRIES, INODES)
+        }
 
     with repository.pin_manifest() as manifest:
-        changes, damaged_ids = call_despite_losses(repository.catalog, manifest, compare_points)
+        changes, problems = call_despite_losses(repository.catalog, manifest, compare_points)
     if as_json:
         print_json(changes)
     else:
         for change in changes:
             paths = os.fsdecode(b" -> ".join(filter(None, [change.old_path, change.path])))
             print_line(f"{change.change:10} {paths}{'/' if change.is_directory else ''}")
-    for point_id in sorted(damaged_ids):
-        warn(f"point {point_id} is damaged, so changes may be missing or wrong")
-    if damaged_ids:
+    for message in sorted(problems):
+        warn(message)
+    if problems:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 

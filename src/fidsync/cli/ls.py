@@ -3,6 +3,7 @@
 import json
 import os
 import stat
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Annotated
 
@@ -44,15 +45,16 @@ def run_command(
         view = selector.open_view(repository, manifest, [source_path], print_warning)
         tree = SalvagingTree(repository, view, applies_rules=False)
         root = tree.run_query(lambda current: current.resolve_path(source_path))
-        damaged_names: list[bytes] = []
-        (_print_json_array if as_json else _print_lines)(_list_inodes(tree, root, damaged_names))
-    warn_of_paths(Omission.DAMAGED, damaged_names)
-    if damaged_names:
+        omitted_names: dict[str, list[bytes]] = defaultdict(list)  # By reason.
+        (_print_json_array if as_json else _print_lines)(_list_inodes(tree, root, omitted_names))
+    for reason, names in omitted_names.items():
+        warn_of_paths(reason, names)
+    if omitted_names:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _list_inodes(
-    tree: SalvagingTree, root: Entry, damaged_names: list[bytes]
+    tree: SalvagingTree, root: Entry, omitted_names: dict[str, list[bytes]]
 ) -> Iterator[tuple[bytes, Inode]]:
     def is_directory(entry: Entry) -> bool:
         return entry.inode is not None and stat.S_ISDIR(entry.inode.mode)
@@ -64,11 +66,11 @@ def _list_inodes(
 
     for entry in iterate_directory(tree.run_query, root.fid) if is_directory(root) else [root]:
         if entry.omission or is_damaged_directory(entry):
-            damaged_names.append(entry.name)
+            omitted_names[entry.omission or Omission.DAMAGED].append(entry.name)
         if entry.inode:
             yield entry.name, entry.inode
     if is_damaged_directory(root):
-        damaged_names.append(b".")
+        omitted_names[Omission.DAMAGED].append(b".")
 
 
 def _print_json_array(entries: Iterator[tuple[bytes, Inode]]) -> None:

@@ -1,6 +1,8 @@
 """The changes between two recovery points."""
 
+import itertools
 import operator
+import os
 import stat
 from collections.abc import Iterator
 from typing import Literal
@@ -11,10 +13,11 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap, to_series
 from fidsync.recovery.pairing import compare_inodes, have_same_fids, pair_trees
-from fidsync.recovery.paths import find_paths
-from fidsync.recovery.point import PointTree
+from fidsync.recovery.paths import Paths, find_paths
+from fidsync.recovery.point import Omission, PointTree
 from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
@@ -38,54 +41,76 @@ class Change(msgspec.Struct, frozen=True):
     old_path: bytes | None = None  # Of a rename.
 
 
-def list_changes(store: Store, old: View, new: View, path: bytes = b"/") -> list[Change]:
-    """Return the changes below the directory `path`. A renamed directory is one change."""
-    old_root_fid, root_fid = _find_directory(old, path), _find_directory(new, path)
-    if not old_root_fid and not root_fid:
-        raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
-    if have_same_fids(new.manifest, old.point_id, old.point.epoch, new.point):
-        changes = _compare_by_fid(store, old, new, path)
-    else:
-        changes = _compare_by_path(
-            old, new, path, pair_trees(store, old, new, old_root_fid, root_fid)
-        )
-    return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+class PointComparison:
+    """The changes below the directory `path`. A renamed directory is one change."""
 
+    def __init__(self, store: Store, old: View, new: View, path: bytes) -> None:
+        self._store = store
+        self._old = old
+        self._new = new
+        self._path = path
+        self.inconsistencies: set[str] = set()  # Messages about the entries that were compared.
 
-def _compare_by_fid(store: Store, old: View, new: View, path: bytes) -> Iterator[Change]:
-    fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
-    old_paths, new_paths = (find_paths(view, fids, path) for view in (old, new))
-    old_inodes, new_inodes = (
-        {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
-        for view, paths in ((old, old_paths), (new, new_paths))
-    )
-    common_fids = BitMap64(old_inodes.keys() & new_inodes.keys())
-    if new.manifest.list_rollbacks(old.point_id, new.point_id):  # Data versions mean nothing.
-        pairs = to_series(common_fids).to_frame().with_columns(old_fid="fid")
-        kinds = dict(compare_inodes(store, old, new, pairs).select("fid", _KIND).rows())
-    else:
-        kinds = {fid: _compare_versions(old_inodes[fid], new_inodes[fid]) for fid in common_fids}
-    for fid, inode in (old_inodes | new_inodes).items():
-        is_directory = stat.S_ISDIR(inode.mode)
-        yield from _compare_links(old_paths.get(fid, {}), new_paths.get(fid, {}), is_directory)
-        if kind := kinds.get(fid):
-            yield from (Change(kind, path, is_directory) for path in new_paths[fid].values())
+    def list_changes(self) -> list[Change]:
+        old, new, path = self._old, self._new, self._path
+        old_root_fid, root_fid = _find_directory(old, path), _find_directory(new, path)
+        if not old_root_fid and not root_fid:
+            raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
+        if have_same_fids(new.manifest, old.point_id, old.point.epoch, new.point):
+            changes = self._compare_by_fid()
+        else:
+            pages = pair_trees(self._store, old, new, old_root_fid, root_fid)
+            changes = itertools.chain.from_iterable(map(self._compare_by_path, pages))
+        return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
 
+    def _compare_by_fid(self) -> Iterator[Change]:
+        old, new = self._old, self._new
+        fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
+        old_paths, old_inodes = self._read_files(old, fids)
+        new_paths, new_inodes = self._read_files(new, fids)
+        common_fids = BitMap64(old_inodes.keys() & new_inodes.keys())
+        if new.manifest.list_rollbacks(old.point_id, new.point_id):  # Data versions mean nothing.
+            pairs = to_series(common_fids).to_frame().with_columns(old_fid="fid")
+            kinds = dict(compare_inodes(self._store, old, new, pairs).select("fid", _KIND).rows())
+        else:
+            kinds = {
+                fid: _compare_versions(old_inodes[fid], new_inodes[fid]) for fid in common_fids
+            }
+        for fid, inode in (old_inodes | new_inodes).items():
+            is_directory = stat.S_ISDIR(inode.mode)
+            yield from _compare_links(old_paths.get(fid, {}), new_paths.get(fid, {}), is_directory)
+            if kind := kinds.get(fid):
+                yield from (Change(kind, path, is_directory) for path in new_paths[fid].values())
 
-def _compare_by_path(
-    old: View, new: View, path: bytes, pages: Iterator[pl.DataFrame]
-) -> Iterator[Change]:
-    """A rename appears as a deletion and an addition."""
-    for page in pages:
-        changes = page.with_columns(kind=_KIND).drop_nulls("kind")
-        for view, prefix, rows in (
-            (old, "old_", changes.filter(kind="deleted")),
-            (new, "", changes.remove(kind="deleted")),
+    def _compare_by_path(self, page: pl.DataFrame) -> Iterator[Change]:
+        """A rename appears as a deletion and an addition."""
+        page = page.with_columns(kind=_KIND)
+        for view, prefix, is_change in (
+            (self._old, "old_", pl.col("kind") == "deleted"),
+            (self._new, "", pl.col("kind") != "deleted"),
         ):
-            paths = find_paths(view, to_bitmap(rows[f"{prefix}fid"]), path)
+            fids = page.filter(is_change | pl.col(f"{prefix}is_second_link"))[f"{prefix}fid"]
+            paths, _ = self._read_files(view, to_bitmap(fids))
             columns = "kind", "is_directory", f"{prefix}fid", f"{prefix}parent_fid", "name"
-            for kind, is_directory, fid, *link in rows[columns].iter_rows():
-                yield Change(kind, paths[fid][Link(*link)], is_directory)
+            for kind, is_directory, fid, *link in page.filter(is_change)[columns].iter_rows():
+                if fid in paths:
+                    yield Change(kind, paths[fid][Link(*link)], is_directory)
+
+    def _read_files(self, view: View, fids: BitMap64) -> tuple[Paths, dict[int, Inode]]:
+        """Return the paths and the inodes of the `fids` that have both."""
+        paths = find_paths(view, fids, self._path)
+        inodes = {inode.fid: inode for inode in iterate_inodes(view.read_inodes(BitMap64(paths)))}
+        root_fid = lookup_names(view, split_path(self._path))[-1]
+        for fid, links in paths.items():
+            if fid not in inodes:
+                reason = Omission.NO_INODE.value
+            elif stat.S_ISDIR(inodes[fid].mode) and (len(links) > 1 or fid == root_fid):
+                reason = "one directory with several links"
+            else:
+                continue
+            text = os.fsdecode(b", ".join(sorted(links.values())))
+            self.inconsistencies.add(f"point {view.point_id}, {reason}: {text}")
+        return {fid: paths[fid] for fid in inodes}, inodes
 
 
 def _find_directory(view: View, path: bytes) -> int | None:

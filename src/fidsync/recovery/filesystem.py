@@ -100,7 +100,7 @@ class FileSystem(abc.ABC):
         return {
             "st_ino": self._get_inode_number(path, inode.fid),
             "st_mode": limit_mode_without_acls(inode.mode, unenforced),
-            "st_nlink": inode.link_count,
+            "st_nlink": max(inode.link_count, 1),  # 0 would mean that it is deleted.
             "st_uid": inode.uid,
             "st_gid": inode.gid,
             "st_rdev": inode.device,
@@ -159,9 +159,19 @@ class FileSystem(abc.ABC):
         return fid
 
     def _resolve_path(self, path: str) -> Entry:
-        if entry := self._query_point(path, self._cache.resolve_path):
+        if entry := self._query_point(path, self._resolve_in_point):
             return entry
         raise OSError(errno.ENOENT, path)
+
+    def _resolve_in_point(self, tree: PointTree, path: str) -> Entry | None:
+        """Omit a link from a directory to its ancestor, which would make the tree infinite."""
+        entry, ancestor_path = self._cache.resolve_path(tree, path), path.rstrip("/")
+        while ancestor_path and entry and entry.inode and stat.S_ISDIR(entry.inode.mode):
+            ancestor_path = ancestor_path.rpartition("/")[0]
+            ancestor = self._cache.resolve_path(tree, ancestor_path)
+            if ancestor and ancestor.fid == entry.fid:
+                return entry._replace(inode=None, omission=Omission.SECOND_LINK)
+        return entry
 
     def _resolve_readable_file(self, path: str) -> Inode:
         entry = self._resolve_path(path)

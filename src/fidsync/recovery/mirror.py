@@ -43,7 +43,7 @@ from fidsync.recovery.destination.update import (
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.pairing import have_same_fids
-from fidsync.recovery.point import PointTree
+from fidsync.recovery.point import Omission, PointTree
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.tree import Link
@@ -185,8 +185,10 @@ class Mirror:
 
     def _find_drift(self, base: SubtreeVersion, listed_fids: BitMap64) -> Drift:
         index, drift = self._index, Drift()
-        for link, _ in index.list_problems(ProblemKind.LOST):
+        for link, reason in index.list_problems(ProblemKind.LOST):
             drift.add_missing_link(index, link)
+            if reason == Omission.SECOND_LINK:
+                drift.second_links.append(link)
         index.connection.execute("DELETE FROM problems")
         listed_fids = BitMap64(
             fid

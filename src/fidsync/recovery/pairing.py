@@ -4,10 +4,10 @@ import stat
 from collections.abc import Iterator
 
 import polars as pl
+from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, to_bitmap
+from fidsync.changelog.columns import has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.ranges import align_ranges, split_ranges
-from fidsync.errors import CorruptDataError
 from fidsync.recovery.reader import assemble_block, read_extents
 from fidsync.recovery.tree import batch_pages
 from fidsync.repository.format.manifest import Manifest, Point
@@ -41,25 +41,35 @@ def pair_trees(
     """Yield pages of `PAIR_SCHEMA` rows for all entries below two directories, parents first.
 
     The traversal is depth first, so it holds one page per tree level. The attributes that it
-    compares are those that a copy preserves, except the times of a directory.
+    compares are those that a copy preserves, except the times of a directory. It does not follow
+    a second link to a directory, which `old_is_second_link` or `is_second_link` marks.
     """
     roots = pl.DataFrame({"old_fid": [old_root_fid], "fid": [root_fid]}).cast(pl.UInt64)
     stack = [_pair_children(store, old, new, roots)]
-    visited_fids = {name: to_bitmap(roots[name].drop_nulls()) for name in roots.columns}
+    old_fids, fids = (to_bitmap(column.drop_nulls()) for column in roots)
     while stack:
         if (page := next(stack[-1], None)) is None:
             stack.pop()
             continue
+        page = page.with_columns(
+            old_is_second_link=_find_second_links(page, "old_fid", old_fids),
+            is_second_link=_find_second_links(page, "fid", fids),
+        )
         yield page
-        if len(directories := page.filter("is_directory")):
+        directories = page.filter("is_directory").select(
+            pl.when(~pl.col("old_is_second_link")).then("old_fid"),
+            pl.when(~pl.col("is_second_link")).then("fid"),
+        )
+        if len(directories):
             stack.append(_pair_children(store, old, new, directories))
-        for name, fids in visited_fids.items():
-            expected_count = len(fids) + directories[name].count()
-            fids |= to_bitmap(directories[name].drop_nulls())
-            if len(fids) < expected_count:  # A tampered tree can have a cycle.
-                raise CorruptDataError(
-                    f"a directory of point {old.point_id} or {new.point_id} has no unique path"
-                )
+
+
+def _find_second_links(page: pl.DataFrame, column: str, visited_fids: BitMap64) -> pl.Expr:
+    """Also adds the directories of `page` to `visited_fids`."""
+    fids, fid = to_bitmap(page.filter("is_directory")[column].drop_nulls()), pl.col(column)
+    is_repeated = ~fid.is_first_distinct() | is_in_bitmap(fids & visited_fids, column)
+    visited_fids |= fids
+    return pl.col("is_directory") & fid.is_not_null() & is_repeated
 
 
 def compare_inodes(store: Store, old: View, new: View, pairs: pl.DataFrame) -> pl.DataFrame:

@@ -1,7 +1,7 @@
 """The tree of one point as recovery presents it.
 
-Entries that the point's path rules exclude are absent. Entries that are pending or damaged have
-an `omission`, so that no caller can take old or incomplete content for that of the cut.
+Entries that the point's path rules exclude are absent. Entries that are pending, damaged or
+inconsistent have an `omission`, so that no caller takes wrong content for that of the cut.
 """
 
 import enum
@@ -106,12 +106,19 @@ class PointTree:
 
     def read_entries(self, entries: pl.DataFrame) -> pl.DataFrame:
         """Return `parent_fid`, `name` and the `read_inodes` row of each included entry."""
+        return self.partition_entries(entries)[0]
+
+    def partition_entries(self, entries: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
+        """Return the `read_entries` rows, and the rows that the path rules exclude."""
         entries = entries.select(ENTRY_SCHEMA.names())
         reject_entries(entries.filter(is_invalid_entry()), "has an invalid name or FID")
         inodes = self._read_inodes(to_bitmap(entries["fid"]), self._find_unconfirmed_fids(entries))
         rows = entries.join(inodes, on="fid", how="left", maintain_order="left")
+        if not self.rules.may_match:
+            return rows, rows.clear()
         with self._rules_lock:
-            return rows.filter(~self.rules.match_entries(rows)) if self.rules.may_match else rows
+            is_excluded = self.rules.match_entries(rows, enters_matches=False)
+        return rows.filter(~is_excluded), rows.filter(is_excluded)
 
     def find_damaged_listings(self, directory_fids: BitMap64) -> BitMap64:
         """Return the directories that may have lost entries, or have placeholder attributes."""

@@ -2,7 +2,7 @@
 
 import functools
 import stat
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import Self
 
@@ -31,8 +31,11 @@ class PathRules:
     def from_view(cls, view: View, patterns: Sequence[str]) -> Self:
         return cls(ROOT_FID, compile_patterns(patterns), functools.partial(read_links, view))
 
-    def match_entries(self, rows: pl.DataFrame) -> pl.Series:
-        """Return whether each entry matches. `rows` also has the `mode` of its inode."""
+    def match_entries(self, rows: pl.DataFrame, *, enters_matches: bool = True) -> pl.Series:
+        """Return whether each entry matches. `rows` also has the `mode` of its inode.
+
+        Without `enters_matches`, a matched link does not decide for a directory that has another.
+        """
         if not self.may_match:
             return pl.repeat(False, rows.height, eager=True)
         matchers, results = self.find_matchers(to_bitmap(rows["parent_fid"])), []
@@ -40,7 +43,8 @@ class PathRules:
         for parent_fid, name, fid, is_directory in entries.iter_rows():
             if is_directory:
                 matcher = matchers[parent_fid].enter_directory(name)
-                self._directory_fids[matcher].add(fid)
+                if enters_matches or not matcher.is_matched:
+                    self._directory_fids[matcher].add(fid)
                 results.append(matcher.is_matched)
             else:
                 results.append(matchers[parent_fid].matches_name(name))
@@ -58,11 +62,16 @@ class PathRules:
             children = defaultdict(list)
             for parent_fid, *child in read_ancestor_links(self._read_links, unknown_fids).rows():
                 children[parent_fid].append(child)
-            stack = [self._root]
-            while stack:
-                fid, matcher = stack.pop()
+            queue, visited_fids = deque([self._root]), set()
+            while queue:
+                fid, matcher = queue.popleft()
+                if fid in visited_fids:  # Of several links, an unmatched one comes first.
+                    continue
+                visited_fids.add(fid)
                 matchers[fid] = matcher
                 self._directory_fids[matcher].add(fid)
                 for name, child_fid in children.pop(fid, ()):
-                    stack.append((child_fid, matcher.enter_directory(name)))
+                    child_matcher = matcher.enter_directory(name)
+                    push = queue.append if child_matcher.is_matched else queue.appendleft
+                    push((child_fid, child_matcher))
         return matchers

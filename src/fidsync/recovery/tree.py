@@ -1,7 +1,7 @@
 """The inodes and entries of one recovery point.
 
 Everything read here is validated, because a repository may have been tampered with: a name is
-one path component, and each entry has an inode.
+one path component, and an inode has all its attributes.
 """
 
 import stat

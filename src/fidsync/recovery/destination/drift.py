@@ -38,6 +38,7 @@ class Drift:
     """What a plan must write although the source has not changed it."""
 
     missing_links: list[Link] = dataclasses.field(default_factory=list)
+    second_links: list[Link] = dataclasses.field(default_factory=list)  # Among `missing_links`.
     modified_fids: BitMap64 = dataclasses.field(default_factory=BitMap64)
 
     def add_missing_link(self, index: DestinationIndex, link: Link) -> None:

@@ -309,13 +309,15 @@ class FileWriter:
 def _has_signature(
     directories: Directories, fid: int, kept_links: list[Link], signature: int | None
 ) -> bool:
-    """A file that keeps none of its names is in the staging directory."""
+    """A file that keeps none of its names is in the staging directory.
+
+    After a point with too low a link count, its names can be separate copies.
+    """
     try:
-        if kept_links:
-            parent_fid, name = kept_links[0]
-            status = os.lstat(name, dir_fd=directories.open_directory(parent_fid))
-        else:
-            status = os.lstat(get_staged_name(fid), dir_fd=directories.staging)
+        statuses = [
+            os.lstat(name, dir_fd=directories.open_directory(parent_fid))
+            for parent_fid, name in kept_links
+        ] or [os.lstat(get_staged_name(fid), dir_fd=directories.staging)]
     except OSError:
         return False
-    return compute_signature(status) == signature
+    return all(compute_signature(status) == signature for status in statuses)

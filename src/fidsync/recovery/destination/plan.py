@@ -5,6 +5,7 @@ The planner reads the repository and the index, never the destination tree. The 
 
 import functools
 import stat
+from collections import defaultdict, deque
 from collections.abc import Iterable
 
 import polars as pl
@@ -17,8 +18,6 @@ from fidsync.changelog.columns import (
     to_bitmap,
     to_series,
 )
-from fidsync.changelog.fid import format_fid
-from fidsync.errors import CorruptDataError
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.destination.drift import Drift
 from fidsync.recovery.destination.index import (
@@ -34,11 +33,13 @@ from fidsync.recovery.point import IS_AVAILABLE, Omission, PointTree
 from fidsync.recovery.rules import PathRules
 from fidsync.recovery.tree import (
     BATCH_ROW_COUNT,
+    Link,
     batch_pages,
     get_directory_fids,
-    read_valid_inodes,
+    reject_invalid_inodes,
 )
 from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.query.links import read_links
 from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 
@@ -83,11 +84,13 @@ def plan_difference(
     planner.add_new_subtrees()
     if base.exclude_patterns or tree.point.exclude_patterns:
         planner.compare_rules(path)
-    _remove_unreachable(index)
-    _check_directories(index, base)
-    changed_fids = drift.modified_fids.copy()
+        planner.compare_subtrees(_find_repaired_directories(view, drift.second_links))
+    changed_fids, deleted_fids = drift.modified_fids.copy(), BitMap64()
     for changes in view.scan_changes(INODES, base.point_id):
         changed_fids |= to_bitmap(changes.filter(~pl.col("deleted"))["fid"])
+        deleted_fids |= to_bitmap(changes.filter("deleted")["fid"])
+    _omit_entries(index, index.load_fids(deleted_fids), [], Omission.NO_INODE)
+    _connect_directories(index, base.root_fid)
     _match_moved_inodes(index)
     _choose_direct_renames(index, base)
     _add_changed_inodes(index, view, changed_fids)
@@ -109,8 +112,7 @@ class _EntryPlanner:
             # `add_new_subtrees` finds the entries of directories that the destination lacks.
             unknown_fids = self._select_unknown(to_bitmap(changes["parent_fid"]))
             changes = changes.filter(~is_in_bitmap(unknown_fids, "parent_fid"))
-            is_live = ~pl.col("deleted") & (pl.col("fid") != self._base.root_fid)
-            rows = self._tree.read_entries(changes.filter(is_live))
+            rows = self._tree.read_entries(changes.filter(~pl.col("deleted")))
             keys, old_entries = ENTRY_SCHEMA.names(), self._lookup_entries(changes)
             _remove_entries(self._index, old_entries.join(rows, keys, "anti"))
             add_entries(self._index, added := rows.join(old_entries, keys, "anti"))
@@ -120,7 +122,11 @@ class _EntryPlanner:
 
     def add_new_subtrees(self) -> None:
         for rows in self._tree.walk_directories(self._new_directory_fids, self._select_unknown):
-            add_entries(self._index, rows.filter(pl.col("fid") != self._base.root_fid))
+            # `_connect_directories` chooses the link, because the first can leave the subtree.
+            is_second_link = pl.col("omission") == Omission.SECOND_LINK.value
+            links = rows.filter(is_second_link).with_columns(mode=stat.S_IFDIR, omission=None)
+            add_entries(self._index, rows.remove(is_second_link))
+            add_entries(self._index, links)
         self._new_directory_fids = BitMap64()
 
     def compare_rules(self, root_path: bytes) -> None:
@@ -142,6 +148,14 @@ class _EntryPlanner:
             fids = self.apply_changes(self._tree.view.list_entries(affected_fids))
             self.add_new_subtrees()
 
+    def compare_subtrees(self, fids: BitMap64) -> None:
+        """List the directories `fids` of the base, and all below them."""
+        compared_fids = BitMap64()
+        while fids := fids - compared_fids - self._select_unknown(fids):
+            compared_fids |= fids
+            fids = self.apply_changes(self._tree.view.list_entries(fids))
+            self.add_new_subtrees()
+
     def _lookup_entries(self, changes: pl.DataFrame) -> pl.DataFrame:
         """Return the unchanged entries that have the name of one of `changes`."""
         _load_entries(self._index, changes)
@@ -156,6 +170,13 @@ class _EntryPlanner:
     def _select_unknown(self, fids: BitMap64) -> BitMap64:
         fids = fids - BitMap64([self._base.root_fid])
         return BitMap64(fid for fid in fids if not self._index.list_base_links(fid))
+
+
+def _find_repaired_directories(view: View, second_links: list[Link]) -> BitMap64:
+    """Return those that have one link again. The path rules of another may have been applied."""
+    versions = ENTRIES.concat_rows([view.list_versions(ENTRIES, link) for link in second_links])
+    links = read_links(view, to_bitmap(versions.remove("deleted")["fid"]))
+    return to_bitmap(links.filter(pl.col("fid").is_unique())["fid"])
 
 
 def plan_comparison(
@@ -244,37 +265,66 @@ def _move_to_removed(
     index.connection.execute(f"DELETE FROM unchanged WHERE {condition}", parameters)
 
 
-def _remove_unreachable(index: DestinationIndex) -> None:
-    """Remove the content of directories that moved out of the subtree."""
+def _omit_entries(
+    index: DestinationIndex, condition: str, parameters: list[int | bytes], reason: Omission
+) -> None:
+    """Remove entries from the target tree, and record them as lost."""
+    query = f"SELECT parent_fid, name FROM target WHERE {condition}"
+    links = index.connection.execute(query, parameters).fetchall()
+    index.add_problems(Problem(ProblemKind.LOST, *link, reason) for link in map(Link._make, links))
+    _move_to_removed(index, condition, parameters)
+    index.connection.execute(f"DELETE FROM pending WHERE {condition}", parameters)
+
+
+def _connect_directories(index: DestinationIndex, root_fid: int) -> None:
+    """Leave each directory of the target tree exactly one path from the root.
+
+    A directory has none if it moved out of the subtree, and in an inconsistent point it can have
+    several. Only the directories whose links change, and their ancestors, are read.
+    """
     stack = list(
         index.select_fids(
-            "SELECT fid FROM removed WHERE is_directory AND fid NOT IN (SELECT fid FROM pending)"
+            "SELECT fid FROM removed WHERE is_directory "
+            "UNION SELECT fid FROM pending WHERE is_directory"
         )
     )
-    if not stack:
-        return
+    unconnected_fids, children = set(stack), defaultdict(list)
+    while stack:
+        fid = stack.pop()
+        for table in ("unchanged", "pending"):
+            for link in index.list_links(table, fid):
+                children[link.parent_fid].append((fid, link, table == "unchanged"))
+                if link.parent_fid not in unconnected_fids and link.parent_fid != root_fid:
+                    unconnected_fids.add(link.parent_fid)
+                    stack.append(link.parent_fid)
+
+    connected_fids, queue = set(), deque([(root_fid, Link(root_fid, b""))])
+    while queue:
+        fid, link = queue.popleft()
+        if fid in connected_fids:
+            condition = "fid = ? AND parent_fid = ? AND name = ?"
+            _omit_entries(index, condition, [fid, *link], Omission.SECOND_LINK)
+            continue
+        connected_fids.add(fid)
+        for child_fid, link, is_unchanged in children.pop(fid, ()):
+            # Existing links have priority, so that a second link moves nothing.
+            (queue.appendleft if is_unchanged else queue.append)((child_fid, link))
+    if unconnected_fids := unconnected_fids - connected_fids:
+        _remove_subtrees(index, list(unconnected_fids), connected_fids)
+
+
+def _remove_subtrees(index: DestinationIndex, stack: list[int], kept_fids: set[int]) -> None:
+    """Remove the content of the directories in `stack`, but not that of `kept_fids` below them."""
     index.connection.execute("CREATE INDEX pending_by_parent ON pending (parent_fid)")
     while stack:
         fid = stack.pop()
         query = "SELECT fid FROM target WHERE parent_fid = ? AND is_directory"
-        stack += index.select_fids(query, [fid])
+        stack += set(index.select_fids(query, [fid])) - kept_fids
         _move_to_removed(index, "parent_fid = ?", [fid])
         index.connection.execute("DELETE FROM pending WHERE parent_fid = ?", [fid])
+        statement = "DELETE FROM problems WHERE kind = ? AND parent_fid = ?"
+        index.connection.execute(statement, [ProblemKind.LOST, fid])
     index.connection.execute("DROP INDEX pending_by_parent")
-
-
-def _check_directories(index: DestinationIndex, base: SubtreeVersion) -> None:
-    """Reject rows that link a directory twice or form a cycle; workers would never finish."""
-    connected_fids = {base.root_fid}
-    for fid in index.select_fids("SELECT fid FROM pending WHERE is_directory"):
-        chain = set()
-        while fid not in connected_fids:
-            links = index.list_links("target", fid)
-            if len(links) != 1 or fid in chain:
-                raise CorruptDataError(f"directory {format_fid(fid)} has no unique path")
-            chain.add(fid)
-            fid = links[0].parent_fid
-        connected_fids |= chain
 
 
 def _match_moved_inodes(index: DestinationIndex) -> None:
@@ -320,10 +370,12 @@ def _add_changed_inodes(index: DestinationIndex, view: View, changed_fids: BitMa
 def _move_to_pending(index: DestinationIndex, view: View, fids: BitMap64) -> None:
     indexed_fids = index.select_fids(f"SELECT fid FROM unchanged WHERE {index.load_fids(fids)}")
     for batch in to_series(indexed_fids).to_frame().iter_slices(BATCH_ROW_COUNT):
-        inodes = read_valid_inodes(view, to_bitmap(batch["fid"]))
+        reject_invalid_inodes(inodes := view.read_inodes(to_bitmap(batch["fid"])))
+        # Release 0.2 kept an entry whose inode was deleted. The steps omit and report it.
+        sizes = batch.join(inodes, "fid", "left").select(pl.col("size").fill_null(0), "fid")
         index.connection.executemany(
             f"INSERT OR FAIL INTO pending SELECT *, ?, {Origin.SAME_NAME} "
             "FROM unchanged WHERE fid = ?",
-            inodes.select("size", "fid").iter_rows(),
+            sizes.iter_rows(),
         )
     index.connection.execute("DELETE FROM unchanged WHERE fid IN fids")

@@ -164,6 +164,7 @@ class CopyPlanner:
                 remainders.setdefault((parent_fid, name), []).append(names)
             keys = pl.DataFrame([(*key, 0) for key in remainders], ENTRY_SCHEMA, orient="row")
             rows = self._tree.read_entries(self._tree.view.lookup_entries(keys))
+            rows = omit_second_links(rows, self._visited_fids)
             found = {row[:2]: row[2:] for row in rows["parent_fid", "name", "fid", "mode"].rows()}
             level, ancestor_fids = [], BitMap64()
             for (parent_fid, name), suffixes in remainders.items():
@@ -200,7 +201,7 @@ class CopyPlanner:
             rows = rows.filter(~self._find_conflicts(self._existing, rows))
         self._store_rows(rows)
         directory_fids = get_directory_fids(rows)
-        is_optional = is_in_bitmap(self._listing.optional_fids & directory_fids)
+        is_optional = _IS_DIRECTORY & is_in_bitmap(self._listing.optional_fids & directory_fids)
         self._listing.used_fids |= to_bitmap(rows.filter(~is_optional)["parent_fid"])
         return directory_fids
 
