@@ -38,7 +38,8 @@ def test_rejected_acl_grants_no_more_access(model, run_command, tmp_path, monkey
     model.add_file("malformed", xattrs={ACCESS_ACL: b"?"})
     model.publish()
     monkeypatch.setattr(os, "setxattr", create_failure(errno.ENOTSUP))
-    report = json.loads(run_command("restore", "--json", tmp_path / "output").stdout)
+    result = run_command("restore", "--json", tmp_path / "output", expected_exit_code=3)
+    report = json.loads(result.stdout)
     expected = {name: case[2] for name, case in cases.items()} | {
         "default": 0o750,
         "malformed": 0o600,
@@ -54,8 +55,20 @@ def test_rejected_owner_grants_no_more_access(model, run_command, tmp_path, monk
     model.add_directory("denied-group", 0o2705, gid=4321)
     model.publish()
     monkeypatch.setattr(os, "chown", create_failure(errno.EPERM))
-    run_command("restore", tmp_path / "output")
+    result = run_command("restore", tmp_path / "output", expected_exit_code=3)
+    assert "cannot set an ACL without its group: acl" in result.stderr
     assert read_modes(tmp_path / "output") == {"acl": 0o600, "tool": 0o700, "denied-group": 0o700}
+
+
+@pytest.mark.parametrize(("uid", "exit_code"), [(0, 3), (1000, 0)])
+def test_only_root_is_expected_to_set_owners(
+    model, run_command, tmp_path, monkeypatch, uid, exit_code
+):
+    model.add_file("file")
+    model.publish()
+    monkeypatch.setattr(os, "chown", create_failure(errno.EPERM))
+    monkeypatch.setattr("fidsync.recovery.destination.report.geteuid", lambda: uid)
+    run_command("restore", tmp_path / "output", expected_exit_code=exit_code)
 
 
 def test_old_permissions_never_apply_to_new_content(model, run_command, tmp_path, monkeypatch):

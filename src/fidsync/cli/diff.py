@@ -57,7 +57,8 @@ def run_command(
     else:
         for change in changes:
             paths = os.fsdecode(b" -> ".join(filter(None, [change.old_path, change.path])))
-            print_line(f"{change.change:10} {paths}{'/' if change.is_directory else ''}")
+            suffix = "/" * change.is_directory + " (excluded)" * change.is_excluded
+            print_line(f"{change.change:10} {paths}{suffix}")
     for message in sorted(problems):
         warn(message)
     if problems:

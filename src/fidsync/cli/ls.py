@@ -21,11 +21,14 @@ from fidsync.cli.recovery_options import (
     open_repository,
     warn_of_paths,
 )
+from fidsync.patterns import Matcher
 from fidsync.recovery.point import Entry, Omission
+from fidsync.recovery.rules import derive_matcher
 from fidsync.recovery.salvage import SalvagingTree, iterate_directory
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.times import to_datetime
 from fidsync.recovery.tree import Inode
+from fidsync.repository.query.resolution import normalize_path
 
 
 def run_command(
@@ -46,31 +49,46 @@ def run_command(
         tree = SalvagingTree(repository, view, applies_rules=False)
         root = tree.run_query(lambda current: current.resolve_path(source_path))
         omitted_names: dict[str, list[bytes]] = defaultdict(list)  # By reason.
-        (_print_json_array if as_json else _print_lines)(_list_inodes(tree, root, omitted_names))
+        entries = _list_inodes(tree, root, omitted_names)
+        directory_path = normalize_path(
+            source_path if _is_directory(root) else source_path + b"/.."
+        )
+        matcher = derive_matcher(view.point.exclude_patterns, directory_path)
+        (_print_json_array if as_json else _print_lines)(_mark_excluded(entries, matcher))
     for reason, names in omitted_names.items():
         warn_of_paths(reason, names)
     if omitted_names:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
+def _is_directory(entry: Entry) -> bool:
+    return entry.inode is not None and stat.S_ISDIR(entry.inode.mode)
+
+
 def _list_inodes(
     tree: SalvagingTree, root: Entry, omitted_names: dict[str, list[bytes]]
 ) -> Iterator[tuple[bytes, Inode]]:
-    def is_directory(entry: Entry) -> bool:
-        return entry.inode is not None and stat.S_ISDIR(entry.inode.mode)
-
     def is_damaged_directory(entry: Entry) -> bool:
-        return is_directory(entry) and bool(
+        return _is_directory(entry) and bool(
             tree.run_query(lambda current: current.find_damaged_listings(BitMap64([entry.fid])))
         )
 
-    for entry in iterate_directory(tree.run_query, root.fid) if is_directory(root) else [root]:
+    for entry in iterate_directory(tree.run_query, root.fid) if _is_directory(root) else [root]:
         if entry.omission or is_damaged_directory(entry):
             omitted_names[entry.omission or Omission.DAMAGED].append(entry.name)
         if entry.inode:
             yield entry.name, entry.inode
     if is_damaged_directory(root):
         omitted_names[Omission.DAMAGED].append(b".")
+
+
+def _mark_excluded(
+    entries: Iterator[tuple[bytes, Inode]], matcher: Matcher
+) -> Iterator[tuple[bytes, Inode]]:
+    """A restore omits an excluded name even if the backup has data for it."""
+    for name, inode in entries:
+        is_matched = matcher.matches_name(name, stat.S_ISDIR(inode.mode))
+        yield name, inode._replace(data_version=None) if is_matched else inode
 
 
 def _print_json_array(entries: Iterator[tuple[bytes, Inode]]) -> None:
@@ -88,5 +106,5 @@ def _print_lines(entries: Iterator[tuple[bytes, Inode]]) -> None:
         print_line(
             f"{stat.filemode(inode.mode)} {inode.link_count:3} {inode.uid:6} {inode.gid:6} "
             f"{inode.size:13} {to_datetime(inode.mtime_ns).astimezone():%Y-%m-%d %H:%M:%S} "
-            f"{os.fsdecode(label)}"
+            f"{os.fsdecode(label)}{' (excluded)' if inode.is_excluded else ''}"
         )

@@ -3,7 +3,9 @@
 import codecs
 import functools
 import os
+import re
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -26,8 +28,7 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
-from fidsync.recovery.deleted import restore_deleted_files
-from fidsync.recovery.destination.report import Report
+from fidsync.recovery.deleted import read_last_root, restore_deleted_files
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
@@ -84,7 +85,7 @@ def run_command(
     DESTINATION becomes a copy of the directory --path; a file is restored into it under its own
     name. With several paths, each is restored at DESTINATION/PATH. To resume an interrupted
     restore, repeat the command. Hosts that run the same command share the work. The exit code is
-    3 if any content is missing.
+    3 if any content or attribute is missing, or if an --include matches nothing.
     """
     paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
     compile_patterns(patterns := patterns or [])
@@ -98,19 +99,22 @@ def run_command(
     selector = PointSelector(point_id, time_text, allows_pending)
     repository = open_repository(config_path, url)
 
-    def add_entries(restore: Restore) -> Report:
-        if deletion_time is not None:
-            return restore_deleted_files(restore, deletion_time, destination)
-        return restore.add_missing_entries(destination)
-
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         warn = functools.cache(print_warning)
         restore = Restore(
             repository, manifest, WorkerPool(1), selector, selection, report_progress, warn, paths
         )
         shared = SharedRestore(restore, destination, worker_count)
-        if skips_existing or deletion_time is not None:
-            report = shared.add_entries(f"--skip-existing {deletion_time}", add_entries)
+        if deletion_time is not None:
+            report = shared.add_entries(
+                f"--deleted-since {deletion_time}",
+                lambda attempt: restore_deleted_files(attempt, deletion_time, destination),
+                lambda attempt: read_last_root(attempt, deletion_time),
+            )
+        elif skips_existing:
+            report = shared.add_entries(
+                "--skip-existing", lambda attempt: attempt.add_missing_entries(destination)
+            )
         else:
             report = shared.fill_directory()
     if report is None:
@@ -118,23 +122,41 @@ def run_command(
         return
     warn_of_paths("open for writing at the cut", report.open_files)
     warn_of_omissions(report)
+    warn_of_paths("--include matches nothing", report.unmatched_patterns)
+    if report.excluded_entry_count:
+        print_warning(
+            f"paths.exclude omits entries (count: {report.excluded_entry_count:,}, "
+            "without those in excluded directories); `fidsync ls` marks them"
+        )
     if as_json:
         print_json(report)
     else:
         subject = "deleted files" if deletion_time else f"point {report.point_id}"
         omitted = f", omitted: {report.omitted_count:,}" if report.omitted_count else ""
-        counts = f"entries: {report.written_entry_count:,}{omitted}"
+        excluded_count = report.excluded_entry_count + len(report.excluded_files)
+        excluded = f", excluded: {excluded_count:,}" if excluded_count else ""
+        counts = f"entries: {report.written_entry_count:,}{omitted}{excluded}"
         print_line(f"Restored {subject} to {destination} ({counts}).")
-    if report.omitted_count:
+    if report.has_problems:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
     data = sys.stdin.buffer.read() if list_path == Path("-") else list_path.read_bytes()
-    if data.endswith(b"\0"):
+    if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) and b"\0" in data:
+        with suppress(UnicodeError):  # A name can start with these bytes.
+            data = data.decode("utf-16").encode()
+    data = data.removeprefix(codecs.BOM_UTF8)
+    # UTF-16 without a BOM and UTF-32 would otherwise give one path per letter, such as "/".
+    if data.endswith(b"\0") and not re.search(b"(^|\0)/\0.\0", data, re.DOTALL):
         lines = data.split(b"\0")
+    elif b"\0" in data:
+        raise ConfigurationError(
+            f"--files-from {list_path} has NUL bytes that end no path; save it as UTF-8, "
+            "and end each path with a newline or each with NUL"
+        )
     else:
-        lines = data.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n").split(b"\n")
+        lines = [line.removesuffix(b"\r") for line in data.split(b"\n")]
     if not any(lines):
         raise ConfigurationError(f"--files-from {list_path} lists no path")
     return tuple(map(normalize_path, filter(None, lines)))

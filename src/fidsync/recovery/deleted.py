@@ -2,102 +2,133 @@
 
 import dataclasses
 import itertools
+import posixpath
 import stat
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.history import resolve_at_points
 from fidsync.recovery.pairing import pair_trees
 from fidsync.recovery.paths import find_paths
-from fidsync.recovery.point import Omission, PointTree, is_damaged
+from fidsync.recovery.point import IS_EXCLUDED, Omission, PointTree, is_damaged
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.rules import PathRules
 from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.tree import PathNotFoundError, get_directory_fids
+from fidsync.recovery.tree import Inode, PathNotFoundError, get_directory_fids
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.query.links import read_links
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
 
+_EntryKey = tuple[int, bytes, int]  # Parent FID, name and FID.
+# An earlier point may have a version of such a file.
+_IS_UNAVAILABLE = pl.col("omission").is_in([Omission.PENDING.value, Omission.NO_INODE.value])
+
+
+class _Deletions(NamedTuple):
+    point_id: int  # The last that has them.
+    paths: list[bytes]
+    excluded_paths: list[bytes]
+
 
 def restore_deleted_files(restore: Restore, time_text: str, destination_path: Path) -> Report:
-    """Add the selected files that existed at or after `time_text`, but not in the last point.
+    """Add the selected entries that existed at or after `time_text`, but not in the last point.
 
     A renamed file is not deleted, and neither is one whose name another file has taken.
     """
+    points = _list_points(restore, time_text)
+    if damaged_ids := [point.point_id for point in points if is_damaged(restore.manifest, point)]:
+        restore.warn(f"point {damaged_ids[0]} is damaged, so some deleted files may not be found")
+    restore.report_progress("Listing deleted files", 0, None)
+    read_last_root(restore, time_text)
+    patterns = restore.selection.list_required_patterns()
+    total = Report(point_id=points[-1].point_id, unmatched_patterns=patterns)
+    for point_id, paths, excluded_paths in _list_deletions(restore, points):
+        total.excluded_entry_count += len(excluded_paths)
+        if paths:
+            part = dataclasses.replace(
+                restore,
+                selector=PointSelector(point_id, allows_pending=True),
+                selection=restore.selection._replace(paths=tuple(paths), is_recursive=False),
+                required_paths=(),
+                discards_other_restore=True,
+            )
+            total.add_report(part.add_missing_entries(destination_path))
+    return total
+
+
+def read_last_root(restore: Restore, time_text: str) -> Inode | None:
+    """Return the last version of the selection's root. Each selected path must have had one."""
+    points = _list_points(restore, time_text)
+    epochs = _open_epochs(restore, points)
+
+    def read_last_inode(path: bytes) -> Inode:
+        for view, group in epochs:
+            if inodes := list(filter(None, resolve_at_points(view, path, group))):
+                return inodes[-1]._replace(atime_ns=inodes[-1].mtime_ns)  # It is not read.
+        raise PathNotFoundError(
+            f"{escape_text(path)} does not exist in any point since {points[0].point_id}"
+        )
+
+    inodes = {path: read_last_inode(path) for path in _get_root_paths(restore)}
+    return inodes.get(root := restore.selection.root) or read_last_inode(root)
+
+
+def _list_points(restore: Restore, time_text: str) -> list[Point]:
     repository, manifest = restore.repository, restore.manifest
-    last_point = restore.selector.find_candidate(repository, manifest)
+    last_point_id = restore.selector.find_candidate(repository, manifest).point_id
     first_point_id = 0
     with suppress(PointMissingError):  # `time_text` precedes all points.
         start = PointSelector(time_text=time_text)
         first_point_id = start.find_candidate(repository, manifest).point_id
-    points = [
+    return [
         point
         for point in repository.catalog.list_points(manifest)
-        if min(first_point_id, last_point.point_id) <= point.point_id <= last_point.point_id
+        if min(first_point_id, last_point_id) <= point.point_id <= last_point_id
     ]
-    if damaged_ids := [point.point_id for point in points if is_damaged(manifest, point)]:
-        restore.warn(f"point {damaged_ids[0]} is damaged, so some deleted files may not be found")
-    restore.report_progress("Listing deleted files", 0, None)
-    total = Report(point_id=last_point.point_id)
-    for point_id, paths in _list_deleted_paths(restore, points):
-        report = dataclasses.replace(
-            restore,
-            selector=PointSelector(point_id, allows_pending=True),
-            selection=restore.selection._replace(paths=tuple(paths)),
-            required_paths=(),
-        ).add_missing_entries(destination_path, discards_other_restore=True)
-        total.written_entry_count += report.written_entry_count
-        total.failure_counts = dict(Counter(total.failure_counts) + Counter(report.failure_counts))
-        for name in Report.__struct_fields__:
-            if isinstance(items := getattr(report, name), list):
-                getattr(total, name).extend(items)
-    return total
 
 
-def _list_deleted_paths(restore: Restore, points: list[Point]) -> Iterator[tuple[int, list[bytes]]]:
-    """Yield point IDs, newest first, each with the deleted files that it is the last to have."""
-    epochs = [list(group) for _, group in itertools.groupby(points, lambda point: point.epoch)]
-    views = [restore.repository.open_view(restore.manifest, group[-1].point_id) for group in epochs]
-    root_paths = restore.selection.paths or [restore.selection.root]
-    root_fids = [BitMap64() for _ in epochs]
-    for path in root_paths:
-        path_fids = [
-            _find_directories(view, path, group) for view, group in zip(views, epochs, strict=True)
-        ]
-        if not any(path_fids):
-            raise PathNotFoundError(
-                f"{escape_text(path)} is not a directory in any point since {points[0].point_id}"
-            )
-        root_fids = list(map(BitMap64.union, root_fids, path_fids))
+def _open_epochs(restore: Restore, points: list[Point]) -> list[tuple[View, list[Point]]]:
+    """Return the last view and the `points` of each epoch, newest first."""
+    groups = [list(group) for _, group in itertools.groupby(points, lambda point: point.epoch)]
+    return [(_open_view(restore, group[-1]), group) for group in reversed(groups)]
 
-    yield from _list_epoch_deletions(restore, epochs[-1], root_fids[-1], BitMap64())
-    for index in reversed(range(len(epochs) - 1)):
-        group, view = epochs[index], views[index]
-        later_ids = (p.point_id for p in points if p.point_id > view.point_id and p.is_complete)
-        successor = restore.repository.open_view(
-            restore.manifest, next(later_ids, points[-1].point_id)
-        )
+
+def _open_view(restore: Restore, point: Point) -> View:
+    return restore.repository.open_view(restore.manifest, point.point_id)
+
+
+def _get_root_paths(restore: Restore) -> Sequence[bytes]:
+    return restore.selection.paths or [restore.selection.root]
+
+
+def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletions]:
+    """Yield newer points first."""
+    (last_view, last_group), *epochs = _open_epochs(restore, points)
+    yield from _list_epoch_deletions(restore, last_view, last_group, BitMap64())
+    for view, group in epochs:
+        later_points = (p for p in points if p.point_id > view.point_id and p.is_complete)
+        successor = _open_view(restore, next(later_points, points[-1]))
         omitted_fids = union_bitmaps(
             _find_omitted_files(restore.repository.store, view, successor, path)
-            for path in root_paths
+            for path in _get_root_paths(restore)
         )
-        for point_id, paths in _list_epoch_deletions(
-            restore, group, root_fids[index], omitted_fids
-        ):
-            if paths := [path for path in paths if not _resolve_path(views[-1], path)]:
-                yield point_id, paths
+        for point_id, *lists in _list_epoch_deletions(restore, view, group, omitted_fids):
+            absent = ([p for p in paths if not _resolve_path(last_view, p)] for paths in lists)
+            yield _Deletions(point_id, *absent)
 
 
 def _find_directories(view: View, path: bytes, points: list[Point]) -> BitMap64:
@@ -111,74 +142,116 @@ def _resolve_path(view: View, path: bytes) -> int | None:
 
 
 def _find_omitted_files(store: Store, old: View, new: View, path: bytes) -> BitMap64:
-    """Return the FIDs in `old`, below `path`, whose path `new` lacks."""
-    pages = pair_trees(store, old, new, _resolve_path(old, path), _resolve_path(new, path))
-    return union_bitmaps(to_bitmap(page.filter(page["fid"].is_null())["old_fid"]) for page in pages)
+    """Return the FIDs in `old`, at or below `path`, whose path `new` lacks."""
+    old_fid, fid = _resolve_path(old, path), _resolve_path(new, path)
+    pages = pair_trees(store, old, new, old_fid, fid)
+    fids = union_bitmaps(to_bitmap(page.filter(page["fid"].is_null())["old_fid"]) for page in pages)
+    return fids | BitMap64([old_fid] if old_fid and not fid else [])
 
 
 def _list_epoch_deletions(
-    restore: Restore, points: list[Point], root_fids: BitMap64, omitted_fids: BitMap64
-) -> Iterator[tuple[int, list[bytes]]]:
+    restore: Restore, last_view: View, points: list[Point], omitted_fids: BitMap64
+) -> Iterator[_Deletions]:
     """`omitted_fids` are in the last of `points`, but did not reach the next epoch."""
-    repository, selection = restore.repository, restore.selection
-    last_view = repository.open_view(restore.manifest, points[-1].point_id)
-    root_paths = selection.paths or [selection.root]
     point_ids = BitMap64(point.point_id for point in points)
-    fids_by_point: dict[int, BitMap64] = defaultdict(BitMap64, {last_view.point_id: omitted_fids})
-    for fid, end_point_id in _scan_deletions(last_view, root_fids):
-        if count := point_ids.rank(end_point_id - 1):
-            fids_by_point[point_ids[count - 1]].add(fid)
+    keys_by_point: dict[int, set[_EntryKey]] = defaultdict(set)
+    deleted_fids = omitted_fids.copy()  # Those that have no link left and are not found yet.
+    for rows in _scan_removals(last_view, points, _get_root_paths(restore)):
+        deleted_fids |= to_bitmap(rows.filter("is_deleted")["fid"])
+        for parent_fid, name, fid, end_point_id, _ in rows.iter_rows():
+            if count := point_ids.rank(end_point_id - 1):
+                keys_by_point[point_ids[count - 1]].add((parent_fid, name, fid))
 
-    pending_fids, found_fids = BitMap64(), BitMap64()
-    pending_paths: dict[tuple[int, bytes], int] = {}  # FID and path to the last point ID.
-    for point in reversed(points):
-        if not (candidates := (fids_by_point[point.point_id] | pending_fids) - found_fids):
+    unavailable: dict[_EntryKey, tuple[int, bytes]] = {}  # The last point ID, and the path.
+    searched_fids = omitted_fids  # Any of their names is selected.
+    for point, successor in zip(reversed(points), [None, *reversed(points)], strict=False):
+        if keys := keys_by_point[point.point_id]:
+            assert successor
+            views = _open_view(restore, point), _open_view(restore, successor)
+            renamed_fids = _select_renamed(*views, BitMap64(key[2] for key in keys) - deleted_fids)
+            keys = {key for key in keys if key[2] not in renamed_fids}
+        if not (keys := keys | unavailable.keys()) and not searched_fids:
             continue
-        tree = PointTree(repository.open_view(restore.manifest, point.point_id))
-        paths = {
-            (*link, fid): path
-            for root_path in root_paths
-            for fid, links in find_paths(tree.view, candidates, root_path).items()
-            for link, path in links.items()
+        tree = PointTree(_open_view(restore, point))
+        paths = _find_entry_paths(restore, tree.view, keys, searched_fids)
+        rows = tree.read_all_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
+        if patterns := restore.selection.include_patterns:
+            rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
+        for key in _list_keys(rows.filter(_IS_UNAVAILABLE)):
+            unavailable.setdefault(key, (point.point_id, paths[key]))
+        rows = rows.remove(_IS_UNAVAILABLE)
+        found_keys, found_fids = set(_list_keys(rows)), to_bitmap(rows["fid"]) & deleted_fids
+        unavailable = {
+            key: value
+            for key, value in unavailable.items()
+            if key not in found_keys and key[2] not in found_fids
         }
-        rows = tree.read_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
-        rows = rows.filter(~has_file_type(stat.S_IFDIR).fill_null(False))
-        if selection.include_patterns:
-            rules = PathRules.from_view(tree.view, selection.include_patterns)
-            rows = rows.filter(rules.match_entries(rows))
-        # An earlier point may have an older version of a pending file.
-        pending_fids = to_bitmap(rows.filter(omission=Omission.PENDING.value)["fid"])
-        for row in rows.filter(is_in_bitmap(pending_fids))["parent_fid", "name", "fid"].rows():
-            pending_paths.setdefault((row[2], paths[row]), point.point_id)
-        rows = rows.filter(~is_in_bitmap(pending_fids))
-        found_fids |= to_bitmap(rows["fid"])
-        if rows.height:
-            yield point.point_id, [paths[row] for row in rows["parent_fid", "name", "fid"].rows()]
+        deleted_fids -= found_fids
+        searched_fids = BitMap64(key[2] for key in unavailable) & deleted_fids
+        parts = rows.remove(IS_EXCLUDED), rows.filter(IS_EXCLUDED)
+        yield _Deletions(point.point_id, *([paths[k] for k in _list_keys(part)] for part in parts))
 
-    unavailable_paths = defaultdict(list)  # Their restore reports them as pending.
-    for (fid, path), point_id in pending_paths.items():
-        if fid not in found_fids:
-            unavailable_paths[point_id].append(path)
-    yield from unavailable_paths.items()
+    unavailable_paths = defaultdict(list)  # Their restore reports them.
+    for point_id, path in unavailable.values():
+        unavailable_paths[point_id].append(path)
+    yield from (_Deletions(*item, []) for item in unavailable_paths.items())
 
 
-def _scan_deletions(view: View, directory_fids: BitMap64) -> Iterator[tuple[int, int]]:
-    """Yield each deleted FID that was below `directory_fids`, and the point that removed it."""
+def _list_keys(rows: pl.DataFrame) -> list[_EntryKey]:
+    return rows["parent_fid", "name", "fid"].rows()
+
+
+def _select_renamed(old: View, new: View, fids: BitMap64) -> BitMap64:
+    """Return the `fids` that have gained as many links as they have lost."""
+    old_counts, counts = (Counter(read_links(view, fids)["fid"]) for view in (old, new))
+    return BitMap64(fid for fid in fids if counts[fid] >= old_counts[fid])
+
+
+def _find_entry_paths(
+    restore: Restore, view: View, keys: set[_EntryKey], fids: BitMap64
+) -> dict[_EntryKey, bytes]:
+    """Return the selected entries of `view` that are among `keys` or that name one of `fids`."""
+    paths, all_fids = {}, fids | BitMap64(key[2] for key in keys)
+    for root_path in _get_root_paths(restore):
+        for fid, links in find_paths(view, all_fids, root_path).items():
+            paths |= {(*link, fid): path for link, path in links.items()}
+        path_fids = lookup_names(view, names := split_path(root_path))
+        if len(path_fids) > len(names) > 0:
+            paths[path_fids[-2], names[-1], path_fids[-1]] = root_path
+    return {key: path for key, path in paths.items() if key in keys or key[2] in fids}
+
+
+def _scan_removals(
+    view: View, points: list[Point], paths: Sequence[bytes]
+) -> Iterator[pl.DataFrame]:
+    """Yield the removed entries at or below `paths` whose name is free.
+
+    `end_point_id` removed the entry, and `is_deleted` means that `view` lacks its inode.
+    """
+
+    def select_removals(versions: pl.DataFrame) -> tuple[pl.DataFrame, BitMap64]:
+        """Also return the FIDs that may be directories."""
+        entries = versions.with_columns(
+            end_point_id=pl.col("point_id").shift(-1).over(ENTRIES.key_columns),
+            is_name_free=pl.col("deleted").last().over(ENTRIES.key_columns),
+        ).filter(~pl.col("deleted"))
+        inodes = view.read_inodes(fids := to_bitmap(entries["fid"]))
+        deleted_fids, live_fids = fids - to_bitmap(inodes["fid"]), get_directory_fids(inodes)
+        removals = entries.filter("is_name_free", ~is_in_bitmap(live_fids))
+        columns = *ENTRY_SCHEMA, "end_point_id", is_in_bitmap(deleted_fids).alias("is_deleted")
+        return removals.select(columns), deleted_fids | live_fids
+
+    for parent_path, name in (posixpath.split(path) for path in paths if path != b"/"):
+        for parent_fid in _find_directories(view, parent_path, points):
+            yield select_removals(view.list_versions(ENTRIES, (parent_fid, name)))[0]
+    directory_fids = union_bitmaps(_find_directories(view, path, points) for path in paths)
     visited_fids = BitMap64()
     while directory_fids := directory_fids - visited_fids:
         visited_fids |= directory_fids
         pages, directory_fids = _scan_entry_versions(view, directory_fids), BitMap64()
-        for versions in pages:
-            entries = versions.with_columns(
-                end_point_id=pl.col("point_id").shift(-1).over(ENTRIES.key_columns),
-                is_name_free=pl.col("deleted").last().over(ENTRIES.key_columns),
-            ).filter(~pl.col("deleted"))
-            fids = to_bitmap(entries["fid"])
-            inodes = view.read_inodes(fids)
-            deleted_fids = fids - to_bitmap(inodes["fid"])
-            directory_fids |= deleted_fids | get_directory_fids(inodes)
-            deletions = entries.filter(is_in_bitmap(deleted_fids), "is_name_free")
-            yield from deletions["fid", "end_point_id"].iter_rows()
+        for removals, fids in map(select_removals, pages):
+            directory_fids |= fids
+            yield removals
 
 
 def _scan_entry_versions(view: View, parent_fids: BitMap64) -> Iterator[pl.DataFrame]:

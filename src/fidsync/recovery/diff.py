@@ -15,6 +15,7 @@ from fidsync.changelog.columns import to_bitmap, to_series
 from fidsync.recovery.pairing import compare_inodes, have_same_fids, pair_trees
 from fidsync.recovery.paths import Paths, find_paths
 from fidsync.recovery.point import Omission, PointTree
+from fidsync.recovery.rules import match_path
 from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.resolution import lookup_names, split_path
@@ -39,6 +40,7 @@ class Change(msgspec.Struct, frozen=True):
     path: bytes
     is_directory: bool
     old_path: bytes | None = None  # Of a rename.
+    is_excluded: bool = False  # The path rules match `path`, so a restore omits it.
 
 
 class PointComparison:
@@ -49,6 +51,8 @@ class PointComparison:
         self._old = old
         self._new = new
         self._path = path
+        self._old_patterns = old.point.exclude_patterns
+        self._new_patterns = new.point.exclude_patterns
         self.inconsistencies: set[str] = set()  # Messages about the entries that were compared.
 
     def list_changes(self) -> list[Change]:
@@ -61,7 +65,13 @@ class PointComparison:
         else:
             pages = pair_trees(self._store, old, new, old_root_fid, root_fid)
             changes = itertools.chain.from_iterable(map(self._compare_by_path, pages))
+        changes = map(self._mark_excluded, changes)
         return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+
+    def _mark_excluded(self, change: Change) -> Change:
+        patterns = self._old_patterns if change.change == "deleted" else self._new_patterns
+        is_excluded = match_path(patterns, change.path, change.is_directory)
+        return msgspec.structs.replace(change, is_excluded=True) if is_excluded else change
 
     def _compare_by_fid(self) -> Iterator[Change]:
         old, new = self._old, self._new

@@ -138,7 +138,7 @@ class Mirror:
         state.hold_label = state.hold_label or create_hold_label("mirror", self._destination.path)
         if state.base is None:
             state.listing = create_listing(root.fid)
-            planner = CopyPlanner(index, tree, state.listing, Selection(state.path))
+            planner = CopyPlanner(index, tree, state, Selection(state.path))
             planner.plan_roots()
             planner.plan_round(create_handle(self._repository, tree.view), self._pool)
         elif not have_same_fids(tree.view.manifest, state.base.point_id, state.base.epoch, point):
@@ -220,7 +220,7 @@ class Mirror:
             if state.base and state.step_index == 0:
                 runner.restrict_access()
             if state.listing:
-                runner.run_walk(CopyPlanner(index, tree, state.listing, Selection(state.path)))
+                runner.run_walk(CopyPlanner(index, tree, state, Selection(state.path)))
             runner.run_steps(STEPS)
         self._destination.remove_staging()
         report = create_report(index, state, tree.point)

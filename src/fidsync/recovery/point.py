@@ -75,6 +75,10 @@ class Omission(enum.StrEnum):
     DAMAGED = "damaged in the backup"
     NO_INODE = "without an inode in the backup"
     SECOND_LINK = "a second link to a directory"
+    EXCLUDED = "excluded"  # Only `read_all_entries` returns such entries.
+
+
+IS_EXCLUDED = pl.col("omission").eq_missing(Omission.EXCLUDED.value)
 
 
 class Entry(NamedTuple):
@@ -106,19 +110,21 @@ class PointTree:
 
     def read_entries(self, entries: pl.DataFrame) -> pl.DataFrame:
         """Return `parent_fid`, `name` and the `read_inodes` row of each included entry."""
-        return self.partition_entries(entries)[0]
+        rows = self.read_all_entries(entries)
+        return rows.remove(IS_EXCLUDED) if self.rules.may_match else rows
 
-    def partition_entries(self, entries: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
-        """Return the `read_entries` rows, and the rows that the path rules exclude."""
+    def read_all_entries(self, entries: pl.DataFrame) -> pl.DataFrame:
+        """Like `read_entries`, with the entries that the path rules exclude."""
         entries = entries.select(ENTRY_SCHEMA.names())
         reject_entries(entries.filter(is_invalid_entry()), "has an invalid name or FID")
         inodes = self._read_inodes(to_bitmap(entries["fid"]), self._find_unconfirmed_fids(entries))
         rows = entries.join(inodes, on="fid", how="left", maintain_order="left")
         if not self.rules.may_match:
-            return rows, rows.clear()
+            return rows
         with self._rules_lock:
             is_excluded = self.rules.match_entries(rows, enters_matches=False)
-        return rows.filter(~is_excluded), rows.filter(is_excluded)
+        if_excluded = pl.when(is_excluded).then(pl.lit(Omission.EXCLUDED.value))
+        return rows.with_columns(omission=if_excluded.otherwise("omission"))
 
     def find_damaged_listings(self, directory_fids: BitMap64) -> BitMap64:
         """Return the directories that may have lost entries, or have placeholder attributes."""

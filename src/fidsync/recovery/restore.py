@@ -3,6 +3,7 @@
 import dataclasses
 import os
 import posixpath
+import re
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
@@ -14,12 +15,17 @@ from pyroaring import BitMap64
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination.attributes import restrict_access
-from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.directories import (
+    DIRECTORY_FLAGS,
+    Directories,
+    closing_descriptor,
+)
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     DestinationError,
     DestinationIndex,
     DestinationState,
+    ProblemKind,
     SubtreeVersion,
     open_index,
     read_saved_state,
@@ -61,6 +67,7 @@ class _Marker(msgspec.Struct):
 
     state: DestinationState
     entry_count: int
+    has_excluded_files: bool = True
 
 
 class WrittenTree(msgspec.Struct):
@@ -98,6 +105,7 @@ class Restore:
     report_progress: ReportProgress = ignore_progress
     warn: ReportWarning = ignore_warning
     required_paths: tuple[bytes, ...] = ()  # Other absent paths of `selection` are only reported.
+    discards_other_restore: bool = False  # Instead of resuming it, in `add_missing_entries`.
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
         return call_despite_losses(
@@ -108,7 +116,7 @@ class Restore:
 
     def fill_directory(self, path: Path) -> Report:
         """Restore into the absent or empty directory `path`."""
-        tree = self.check_selection(path)
+        tree = self._check_selection(path)
         with self._lock_destination(resolve_local_path(path)) as destination:
             return self.finish_tree(destination, self._write_tree(destination, tree, None))
 
@@ -126,42 +134,80 @@ class Restore:
         release_point(self.repository, written.hold_label, self.warn)
         return written.report
 
-    def add_missing_entries(self, path: Path, *, discards_other_restore: bool = False) -> Report:
+    def add_missing_entries(self, path: Path) -> Report:
         """Restore the names that the directory `path` lacks. Modify no inode that it has."""
-        tree = self.check_selection(path)
+        tree = self._check_selection(path)
         with self._lock_destination(resolve_local_path(path)) as existing:
-            if (existing.staging_path / _INDEX_NAME).exists():
-                raise DestinationError(
-                    f"{path} has incomplete files of an interrupted restore; repeat that command"
+            return self._add_entries(existing, tree)
+
+    def _add_entries(self, existing: Destination, tree: PointTree | None) -> Report:
+        if (existing.staging_path / _INDEX_NAME).exists():
+            raise DestinationError(
+                f"{existing.path} has incomplete files of an interrupted restore; "
+                "repeat that command"
+            )
+        with (
+            existing.open_private_staging() as staging_path,
+            self._lock_destination(staging_path / "tree") as destination,
+        ):
+            if self.discards_other_restore:
+                _remove_entries(destination)
+            written = self._write_tree(destination, tree, existing)
+            report = self.finish_tree(destination, written)
+            report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
+            existing.sync_writes()
+            shutil.rmtree(destination.path)
+        with suppress(OSError):  # It can have the mailbox of the hosts.
+            existing.staging_path.rmdir()
+        return report
+
+    def _fill_mountpoints(
+        self,
+        existing: Destination,
+        index: DestinationIndex,
+        tree: PointTree,
+        root: Entry,
+        report: Report,
+    ) -> None:
+        """Stage the entries of each mount within it. Other hosts would not sync that mount."""
+        with (
+            closing(Directories(index, root.fid, existing.descriptor)) as directories,
+            WorkerPool(self.pool.local_worker_count) as pool,
+        ):
+            for link, _ in index.list_problems(ProblemKind.MOUNTPOINT):
+                path, parent = index.get_path(link), directories.open_directory(link.parent_fid)
+                restore = dataclasses.replace(
+                    self,
+                    pool=pool,
+                    selector=PointSelector(tree.point.point_id, allows_pending=True),
+                    selection=self.selection.select_subtree(
+                        posixpath.join(self.selection.root, path)
+                    ),
+                    required_paths=(),
                 )
-            with (
-                existing.open_private_staging() as staging_path,
-                self._lock_destination(staging_path / "tree") as destination,
-            ):
-                if discards_other_restore:
-                    _remove_entries(destination)
-                written = self._write_tree(destination, tree, existing)
-                report = self.finish_tree(destination, written)
-                report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
-                existing.sync_writes()
-                shutil.rmtree(destination.path)
-            with suppress(OSError):  # It can have the mailbox of the hosts.
-                existing.staging_path.rmdir()
-            return report
+                with closing_descriptor(
+                    os.open(link.name, DIRECTORY_FLAGS, dir_fd=parent)
+                ) as mount:
+                    destination = Destination(existing.path / os.fsdecode(path), mount)
+                    report.add_report(restore._add_entries(destination, None), path)
 
     def _lock_destination(self, path: Path) -> AbstractContextManager[Destination]:
         return lock_destination(path, waits=self.pool.is_shared)
 
-    def check_selection(self, path: Path) -> PointTree | None:
+    def _check_selection(self, path: Path) -> PointTree | None:
         """A wrong selection must not create the destination."""
         return None if resolve_local_path(path).exists() else self._open_tree(self.selector)
 
+    def read_root(self) -> Inode | None:
+        """Also checks the selection."""
+        return self._open_tree(self.selector).resolve_path(self.selection.root).inode
+
     def read_root_times(self) -> tuple[int, int] | None:
-        inode = self._open_tree(self.selector).resolve_path(self.selection.root).inode
+        inode = self.read_root()
         return (inode.atime_ns, inode.mtime_ns) if inode else None
 
     def _open_tree(self, selector: PointSelector) -> PointTree:
-        root_path, paths, patterns = self.selection
+        root_path, paths, patterns, _ = self.selection
         view = selector.open_view(self.repository, self.manifest, paths or [root_path], self.warn)
         tree = PointTree(view)
         root, *_ = map(tree.resolve_path, [root_path, *self.required_paths])
@@ -200,8 +246,9 @@ class Restore:
                 hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
                 self._run_update(destination, existing, index, state, tree)
                 report = self._create_report(index, state, tree)
-            state.omitted_count = report.omitted_count
-            destination.write_marker(encode_msgpack(_Marker(state, report.written_entry_count)))
+                if existing:
+                    self._fill_mountpoints(existing, index, tree, root, report)
+            destination.write_marker(encode_msgpack(_create_marker(state, report)))
         keeps_root = existing or get_root_fid(root) == SYNTHETIC_ROOT_FID
         return WrittenTree(report, None if keeps_root else root.get_inode(), label)
 
@@ -226,6 +273,7 @@ class Restore:
             hold_label=hold_label,
             time_text=self.selector.time_text,
             selection_digest=self._digest_selection(),
+            unmatched_patterns=self.selection.list_required_patterns(),
         )
         with self._open_planner(existing, index, state, tree) as planner:
             planner.plan_roots()
@@ -248,7 +296,7 @@ class Restore:
         root_fid = state.target.root_fid
         directories = Directories(index, root_fid, existing.descriptor) if existing else None
         with closing(directories) if directories else nullcontext():
-            yield CopyPlanner(index, tree, state.listing, self.selection, directories)
+            yield CopyPlanner(index, tree, state, self.selection, directories)
 
     def _run_update(
         self,
@@ -285,10 +333,10 @@ class Restore:
         return report
 
     def _digest_selection(self) -> str:
-        _, paths, patterns = self.selection
-        return (
-            compute_checksum(encode_msgpack([sorted(paths), patterns])) if paths or patterns else ""
-        )
+        _, paths, patterns, _ = self.selection
+        # MessagePack has no string that is not UTF-8.
+        values = [os.fsencode(p) if re.search(r"[\udc80-\udcff]", p) else p for p in patterns]
+        return compute_checksum(encode_msgpack([sorted(paths), values])) if paths or values else ""
 
     def _check_resumption(self, state: DestinationState) -> int:
         """Return the point of the interrupted restore, if this command selects the same tree."""
@@ -328,6 +376,13 @@ def _remove_entries(destination: Destination) -> None:
         remove(entry.name, dir_fd=destination.descriptor)
 
 
+def _create_marker(state: DestinationState, report: Report) -> _Marker:
+    state.omitted_count, state.failure_counts = report.omitted_count, report.failure_counts
+    state.excluded_entry_count = report.excluded_entry_count
+    state.unmatched_patterns = report.unmatched_patterns
+    return _Marker(state, report.written_entry_count, bool(report.excluded_files))
+
+
 def _load_marker(destination: Destination) -> _Marker | None:
     if destination.is_empty():  # The restored files were deleted.
         destination.remove_marker()
@@ -355,7 +410,9 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
         unavailable_servers=point.unavailable_servers,
         written_entry_count=marker.entry_count,
         open_files=list_paths(point.open_fids),
-        excluded_files=list_paths(point.excluded_fids),
+        excluded_files=list_paths(point.excluded_fids) if marker.has_excluded_files else [],
+        excluded_entry_count=marker.state.excluded_entry_count,
+        unmatched_patterns=marker.state.unmatched_patterns,
         lost_files=[PathProblem(b".", reason)] if marker.state.omitted_count else [],
         failure_counts=marker.state.failure_counts,
     )

@@ -1,6 +1,7 @@
 """Applying path patterns to entries, which have a parent FID but no path."""
 
 import functools
+import posixpath
 import stat
 from collections import defaultdict, deque
 from collections.abc import Sequence
@@ -14,7 +15,18 @@ from fidsync.changelog.columns import has_file_type, to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.repository.query.links import read_links
+from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
+
+
+def derive_matcher(patterns: Sequence[str], directory_path: bytes) -> Matcher:
+    names = split_path(directory_path)
+    return functools.reduce(Matcher.enter_directory, names, compile_patterns(patterns))
+
+
+def match_path(patterns: Sequence[str], path: bytes, is_directory: bool) -> bool:
+    parent_path, name = posixpath.split(path)
+    return bool(patterns) and derive_matcher(patterns, parent_path).matches_name(name, is_directory)
 
 
 class PathRules:

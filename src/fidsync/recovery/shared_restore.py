@@ -3,8 +3,9 @@
 import dataclasses
 import functools
 import os
+import stat
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from fidsync.recovery.destination.index import DestinationError
@@ -14,6 +15,7 @@ from fidsync.recovery.destination.update import Destination, open_root, resolve_
 from fidsync.recovery.hosts.command import OutcomeT, digest_command
 from fidsync.recovery.hosts.mailbox import MailboxRemovedError
 from fidsync.recovery.restore import NOT_EMPTY_REMEDY, Restore, WrittenTree, can_restore_into
+from fidsync.recovery.tree import Inode
 from fidsync.recovery.workers import WorkerPool
 from fidsync.watchdog import get_watchdog
 
@@ -27,7 +29,8 @@ class SharedRestore:
     worker_count: int | None
 
     def fill_directory(self) -> Report | None:
-        with self._open_destination() as destination:
+        self._check_new_destination(Restore.read_root)
+        with open_root(resolve_local_path(self.path)) as destination:
             has_joined = False
             while can_restore_into(destination):
                 has_joined = True
@@ -44,20 +47,32 @@ class SharedRestore:
                 destination.check_empty(NOT_EMPTY_REMEDY)
             return None
 
-    def add_entries(self, description: str, run: Callable[[Restore], Report]) -> Report | None:
-        """Share `run`, which calls `add_missing_entries`, among hosts with this `description`."""
-        with self._open_destination() as existing:
+    def add_entries(
+        self,
+        description: str,
+        run: Callable[[Restore], Report],
+        read_root: Callable[[Restore], Inode | None] = Restore.read_root,
+    ) -> Report | None:
+        """Share `run`, which calls `add_missing_entries`, among hosts with this `description`.
+
+        A destination that is absent gets the attributes that `read_root` returns.
+        """
+        root, report = self._check_new_destination(read_root), None
+        with open_root(resolve_local_path(self.path)) as existing:
             try:
                 with suppress(MailboxRemovedError), existing.open_private_staging() as staging_path:
-                    return self._run_on_hosts(existing, staging_path, description, run, Report)
-                return None
+                    report = self._run_on_hosts(existing, staging_path, description, run, Report)
             finally:
                 with suppress(OSError):  # It has the state of the restore, or other hosts.
                     existing.staging_path.rmdir()
+            if root and stat.S_ISDIR(root.mode):
+                existing.write_root_attributes(root, report or Report(point_id=0))
+        return report
 
-    def _open_destination(self) -> AbstractContextManager[Destination]:
-        self.restore.run_despite_losses(lambda restore: restore.check_selection(self.path))
-        return open_root(resolve_local_path(self.path))
+    def _check_new_destination(self, read_root: Callable[[Restore], Inode | None]) -> Inode | None:
+        """A wrong selection must not create the destination."""
+        is_new = not resolve_local_path(self.path).exists()
+        return self.restore.run_despite_losses(read_root) if is_new else None
 
     def _write_tree(self, destination: Destination) -> WrittenTree:
         write = functools.partial(Restore.write_directory, path=destination.path)

@@ -30,6 +30,8 @@ from fidsync.source.lustre.properties import (
     write_project_id,
 )
 
+OWNER_ACTION = "set the owner"
+
 # The caller lacks a privilege, or the destination file system lacks a feature.
 _REFUSAL_ERRORS = {
     errno.EPERM,
@@ -74,7 +76,7 @@ class AttributeWriter:
             mode |= stat.S_IRUSR | stat.S_IXUSR  # Other workers still open paths through it.
         # The owner comes first: changing it clears the set-ID bits and the capabilities.
         has_group = True
-        if not self._try_call("set the owner", os.chown, target, inode, inode.uid, inode.gid):
+        if not self._try_call(OWNER_ACTION, os.chown, target, inode, inode.uid, inode.gid):
             has_group = _set_group(target, inode.gid)
             if not stat.S_ISDIR(inode.mode):
                 mode &= ~(stat.S_ISUID | stat.S_ISGID)
@@ -149,6 +151,9 @@ class AttributeWriter:
         xattrs.pop(PROPERTIES_XATTR, None)
         # An ACL would give the permissions of the source's group to another group.
         names = xattrs.keys() if has_group else xattrs.keys() - ACL_NAMES
+        if len(names) < len(xattrs):
+            reason = "cannot set an ACL without its group"
+            self._problems.append(Problem(ProblemKind.ATTRIBUTE, inode.fid, b"", reason))
         # An ACL changes the mode, and can revoke the write access that `user.` attributes need.
         for name in sorted(names, reverse=True):
             action = "set an extended attribute"

@@ -40,6 +40,19 @@ def make_writable(target: int | str) -> None:
         os.chmod(target, stat.S_IMODE(mode) | stat.S_IWUSR)
 
 
+def read_mount_key(descriptor: int) -> tuple[int, list[str]]:
+    """Return a value that differs between directories if a link between them gives EXDEV."""
+    with open(f"/proc/self/fdinfo/{descriptor}") as lines:  # A bind mount keeps the device number.
+        return os.fstat(descriptor).st_dev, [line for line in lines if line.startswith("mnt_id:")]
+
+
+def is_writable_mount(parent: int, name: bytes, outer_key: tuple[int, list[str]]) -> bool:
+    """Return whether a directory is writable, and in another mount than that of `outer_key`."""
+    with closing_descriptor(os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as handle:
+        is_mountpoint = read_mount_key(handle) != outer_key
+    return is_mountpoint and os.access(name, os.W_OK, dir_fd=parent, effective_ids=True)
+
+
 def get_staged_name(fid: int) -> str:
     return f"{fid:x}"
 

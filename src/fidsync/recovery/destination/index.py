@@ -99,6 +99,7 @@ class ProblemKind(enum.IntEnum):
     PENDING = 2
     ATTRIBUTE = 3  # The destination rejected only an attribute, or a special file.
     UNEXPECTED = 4  # Another program created the entry in a mirror, which removed it.
+    MOUNTPOINT = 5  # With --skip-existing: the directory needs a restore of its own.
 
 
 class Problem(NamedTuple):
@@ -142,6 +143,8 @@ class DestinationState(msgspec.Struct, kw_only=True):
     is_base_incomplete: bool = False  # An update from `base` was abandoned.
     failure_counts: dict[str, int] = {}  # Attributes that the destination refused, by cause.
     omitted_count: int = 0  # The lost and pending entries of the last finished update.
+    excluded_entry_count: int = 0  # The listed entries that the path rules exclude.
+    unmatched_patterns: list[bytes] = []  # Of --include, so far.
     hold_label: str = ""
     is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
     # What identifies a repeated `restore` command, whose --at may now mean another point.

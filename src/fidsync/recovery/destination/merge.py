@@ -1,5 +1,6 @@
 """Moving a restored tree into a directory that is in use, without replacing anything."""
 
+import errno
 import os
 import stat
 from collections.abc import Iterator
@@ -28,7 +29,9 @@ def merge_directory(source: int, target: int, prefix: bytes = b"") -> Iterator[P
         except (FileExistsError, NotADirectoryError):  # It was created during the restore.
             continue
         except OSError as error:
-            yield PathProblem(prefix + name, describe_rejection(error))
+            is_read_only = error.errno == errno.EROFS  # Another mount than that of `source`.
+            reason = "in a read-only mount" if is_read_only else describe_rejection(error)
+            yield PathProblem(prefix + name, reason)
 
 
 def _merge_subdirectory(

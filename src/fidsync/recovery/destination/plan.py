@@ -3,7 +3,6 @@
 The planner reads the repository and the index, never the destination tree. The caller commits.
 """
 
-import functools
 import stat
 from collections import defaultdict, deque
 from collections.abc import Iterable
@@ -18,7 +17,6 @@ from fidsync.changelog.columns import (
     to_bitmap,
     to_series,
 )
-from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.destination.drift import Drift
 from fidsync.recovery.destination.index import (
     UNKNOWN_FID,
@@ -30,7 +28,7 @@ from fidsync.recovery.destination.index import (
     SubtreeVersion,
 )
 from fidsync.recovery.point import IS_AVAILABLE, Omission, PointTree
-from fidsync.recovery.rules import PathRules
+from fidsync.recovery.rules import PathRules, derive_matcher
 from fidsync.recovery.tree import (
     BATCH_ROW_COUNT,
     Link,
@@ -40,7 +38,6 @@ from fidsync.recovery.tree import (
 )
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.links import read_links
-from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 
 
@@ -131,8 +128,7 @@ class _EntryPlanner:
 
     def compare_rules(self, root_path: bytes) -> None:
         """List the directories in which a rename or a change of the rules can match other paths."""
-        matcher = compile_patterns(self._base.exclude_patterns)
-        matcher = functools.reduce(Matcher.enter_directory, split_path(root_path), matcher)
+        matcher = derive_matcher(self._base.exclude_patterns, root_path)
         old_rules = PathRules(self._base.root_fid, matcher, self._read_base_links)
         fids, compared_fids = BitMap64([self._base.root_fid]), BitMap64()
         moved = "SELECT fid FROM removed WHERE is_directory AND fid IN (SELECT fid FROM pending)"

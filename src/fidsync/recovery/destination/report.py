@@ -1,8 +1,14 @@
 """The result of a restore, or of one update of a mirror."""
 
+import posixpath
+from collections import Counter
+from os import geteuid
+
 import msgspec
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.recovery.destination.attributes import OWNER_ACTION
 from fidsync.recovery.destination.index import DestinationIndex, DestinationState, ProblemKind
 from fidsync.repository.format.manifest import Point
 
@@ -26,7 +32,9 @@ class Report(msgspec.Struct, kw_only=True):
     written_entry_count: int = 0
     removed_entry_count: int = 0
     open_files: list[bytes] = []
-    excluded_files: list[bytes] = []
+    excluded_files: list[bytes] = []  # By `fidsync exclude`.
+    excluded_entry_count: int = 0  # By the path rules. A directory counts once.
+    unmatched_patterns: list[bytes] = []
     pending_files: list[PendingFile] = []
     lost_files: list[PathProblem] = []
     unexpected_files: list[bytes] = []
@@ -36,6 +44,34 @@ class Report(msgspec.Struct, kw_only=True):
     @property
     def omitted_count(self) -> int:
         return len(self.pending_files) + len(self.lost_files)
+
+    @property
+    def has_problems(self) -> bool:
+        """Only root is expected to set owners."""
+        has_refusal = any(
+            OWNER_ACTION not in cause or not geteuid() for cause in self.failure_counts
+        )
+        return has_refusal or any(
+            [self.omitted_count, self.excluded_files, self.unmatched_patterns]
+        )
+
+    def add_report(self, other: "Report", directory: bytes = b"") -> None:
+        """Add another part of the same restore, whose paths are relative to `directory`."""
+
+        def join_path(path: bytes) -> bytes:
+            return posixpath.normpath(posixpath.join(directory, path))
+
+        self.written_entry_count += other.written_entry_count
+        self.excluded_entry_count += other.excluded_entry_count
+        self.failure_counts = dict(Counter(self.failure_counts) + Counter(other.failure_counts))
+        self.unmatched_patterns = [
+            pattern for pattern in self.unmatched_patterns if pattern in other.unmatched_patterns
+        ]
+        self.open_files += map(join_path, other.open_files)
+        self.excluded_files += map(join_path, other.excluded_files)
+        for name in ("pending_files", "lost_files", "rejected_attributes"):
+            items = getattr(other, name)
+            getattr(self, name).extend(replace(item, path=join_path(item.path)) for item in items)
 
 
 def create_report(index: DestinationIndex, state: DestinationState, point: Point) -> Report:
@@ -61,6 +97,8 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
         removed_entry_count=count_rows("removed"),
         open_files=list_paths(point.open_fids),
         excluded_files=list_paths(point.excluded_fids),
+        excluded_entry_count=state.excluded_entry_count,
+        unmatched_patterns=state.unmatched_patterns,
         pending_files=[PendingFile(problem.path) for problem in list_problems(ProblemKind.PENDING)],
         lost_files=list_problems(ProblemKind.LOST, ProblemKind.INCOMPLETE),
         unexpected_files=[problem.path for problem in list_problems(ProblemKind.UNEXPECTED)],

@@ -16,10 +16,11 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
 from fidsync.recovery.destination.batches import add_batches
-from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.directories import Directories, is_writable_mount, read_mount_key
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     DestinationIndex,
+    DestinationState,
     Listing,
     Problem,
     ProblemKind,
@@ -28,7 +29,7 @@ from fidsync.recovery.destination.plan import add_entries, record_damaged_listin
 from fidsync.recovery.destination.tasks import TASK_BYTES
 from fidsync.recovery.handle import ViewHandle, open_cached_tree
 from fidsync.recovery.partitions import ListingPartition, split_listing
-from fidsync.recovery.point import IS_AVAILABLE, Entry, PointTree, omit_second_links
+from fidsync.recovery.point import IS_AVAILABLE, IS_EXCLUDED, Entry, PointTree, omit_second_links
 from fidsync.recovery.rules import PathRules
 from fidsync.recovery.tree import get_directory_fids
 from fidsync.recovery.workers import WorkerPool
@@ -51,6 +52,22 @@ class Selection(NamedTuple):
     root: bytes = b"/"  # What the destination becomes.
     paths: tuple[bytes, ...] = ()  # If any, only these below `root`.
     include_patterns: tuple[str, ...] = ()  # If any, only what these match.
+    is_recursive: bool = True  # Otherwise a directory among `paths` is selected without entries.
+
+    def list_required_patterns(self) -> list[bytes]:
+        """Return the `include_patterns` that are each expected to match an entry."""
+        patterns = list(map(os.fsencode, self.include_patterns))
+        return [pattern for pattern in patterns if not pattern.startswith(b"!")] or patterns
+
+    def select_subtree(self, root: bytes) -> "Selection":
+        """Return the part of the selection at and below the directory `root`."""
+        if self.is_recursive and any(is_within(root, path) for path in self.paths):
+            return self._replace(root=root, paths=())
+        return self._replace(root=root, paths=tuple(p for p in self.paths if is_within(p, root)))
+
+
+def is_within(path: bytes, directory: bytes) -> bool:
+    return (path + b"/").startswith(directory.rstrip(b"/") + b"/")
 
 
 def list_entries(task: ListingPartition) -> pl.DataFrame:
@@ -58,7 +75,7 @@ def list_entries(task: ListingPartition) -> pl.DataFrame:
     tree = open_cached_tree(handle)
     entries = ENTRIES.concat_rows(list(tree.view.list_entries(task.directory_fids, start, end)))
     columns = [*ENTRY_SCHEMA, "mode", "size", "link_count", "omission"]
-    return tree.read_entries(entries).select(columns)
+    return tree.read_all_entries(entries).select(columns)
 
 
 def get_root_fid(root: Entry) -> int:
@@ -74,23 +91,29 @@ def create_listing(root_fid: int) -> Listing:
 class CopyPlanner:
     """Plans the update of an empty destination, and omits the names that `existing` has.
 
-    The caller commits `listing` together with the index.
+    The caller commits `state` together with the index.
     """
 
     def __init__(
         self,
         index: DestinationIndex,
         tree: PointTree,
-        listing: Listing,
+        state: DestinationState,
         selection: Selection,
         existing: Directories | None = None,
     ) -> None:
+        assert state.listing
         self._index = index
+        self._state = state
         self._tree = tree
-        self._listing = listing
+        self._listing = state.listing
         self._selection = selection
         patterns = selection.include_patterns
         self._rules = PathRules.from_view(tree.view, patterns) if patterns else None
+        self._pattern_rules = {
+            pattern: PathRules.from_view(tree.view, [os.fsdecode(pattern)])
+            for pattern in state.unmatched_patterns
+        }
         self._existing = existing
         self._batched_files: list[pl.DataFrame] = []
         self._root = tree.resolve_path(selection.root)
@@ -98,7 +121,7 @@ class CopyPlanner:
         self._visited_fids.add(self._root.fid)
 
     def plan_roots(self) -> None:
-        root, (root_path, paths, _) = self._root, self._selection
+        root, (root_path, paths, _, is_recursive) = self._root, self._selection
         if get_root_fid(root) == SYNTHETIC_ROOT_FID:
             row = self._tree.read_inodes(BitMap64([root.fid])).with_columns(
                 parent_fid=pl.lit(SYNTHETIC_ROOT_FID, pl.UInt64),
@@ -106,9 +129,11 @@ class CopyPlanner:
                 omission=pl.lit(root.omission and str(root.omission), pl.String),
             )
             self._add_rows(row, BitMap64())
-        elif paths and root_path not in paths:
+        elif paths and not (is_recursive and root_path in paths):
             depth = len(split_path(root_path))
-            self._push_level(self._add_paths([split_path(path)[depth:] for path in paths]))
+            fids = self._add_paths([split_path(p)[depth:] for p in paths if p != root_path])
+            if is_recursive:
+                self._push_level(fids)
         else:
             self._push_level(BitMap64([root.fid]))
 
@@ -142,7 +167,8 @@ class CopyPlanner:
         task_count = listing.row_limit // task_row_count
         for task, entries in pool.run_tasks(list_entries, itertools.islice(tasks, task_count)):
             record_damaged_listings(self._index, self._tree, task.directory_fids)
-            rows = omit_second_links(entries, self._visited_fids)
+            self._count_excluded(entries.filter(IS_EXCLUDED))
+            rows = omit_second_links(entries.remove(IS_EXCLUDED), self._visited_fids)
             child_fids |= self._add_rows(rows, BitMap64())
             yield rows
         match task.partition.end:
@@ -151,6 +177,13 @@ class CopyPlanner:
                     listing.start_names[fid] = name
                 self._push_level(fids[fids.rank(fid) - (fid in fids) :])
         self._push_level(child_fids)
+
+    def _count_excluded(self, rows: pl.DataFrame) -> None:
+        """Count the selected `rows`. Any directory among them may have selected entries."""
+        self._state.excluded_entry_count += rows.height
+        if self._rules:
+            is_matched = self._rules.match_entries(rows.filter(~_IS_DIRECTORY))
+            self._state.excluded_entry_count -= int((~is_matched).sum())
 
     def _add_paths(self, paths: list[list[bytes]]) -> BitMap64:
         """Add `paths` and their ancestors, with one query per level. Return the directories."""
@@ -169,17 +202,19 @@ class CopyPlanner:
             level, ancestor_fids = [], BitMap64()
             for (parent_fid, name), suffixes in remainders.items():
                 fid, mode = found.get((parent_fid, name), (0, 0))
-                if fid and (mode is None or [] in suffixes):
+                if fid and (mode is None or ([] in suffixes and self._selection.is_recursive)):
                     continue
                 if stat.S_ISDIR(mode):
-                    ancestor_fids.add(fid)
-                    level += [(fid, names) for names in suffixes]
+                    if [] not in suffixes:
+                        ancestor_fids.add(fid)
+                    level += [(fid, names) for names in suffixes if names]
                     continue
                 reason = f"absent from point {self._tree.point.point_id}, or excluded"
                 self._listing.used_fids.add(parent_fid)
                 self._index.add_problems(
                     Problem(ProblemKind.LOST, parent_fid, b"/".join([name, *names]), reason)
                     for names in suffixes
+                    if names or not fid
                 )
             added_fids = self._add_rows(rows, ancestor_fids)
             directory_fids |= added_fids - ancestor_fids
@@ -191,6 +226,7 @@ class CopyPlanner:
         self._listing.optional_fids |= ancestor_fids
         if self._rules:
             is_matched = self._rules.match_entries(rows)
+            self._remove_matched_patterns(rows.filter(is_matched))
             unmatched_fids = get_directory_fids(rows.filter(~is_matched))
             matchers = self._rules.find_matchers(unmatched_fids)
             searched_fids = BitMap64(fid for fid in unmatched_fids if matchers[fid].may_match)
@@ -204,6 +240,13 @@ class CopyPlanner:
         is_optional = _IS_DIRECTORY & is_in_bitmap(self._listing.optional_fids & directory_fids)
         self._listing.used_fids |= to_bitmap(rows.filter(~is_optional)["parent_fid"])
         return directory_fids
+
+    def _remove_matched_patterns(self, rows: pl.DataFrame) -> None:
+        self._state.unmatched_patterns = [
+            pattern
+            for pattern in self._state.unmatched_patterns
+            if not self._pattern_rules[pattern].match_entries(rows).any()
+        ]
 
     def _store_rows(self, rows: pl.DataFrame) -> None:
         """A file needs a row only if several tasks concern it, or if the report names it."""
@@ -228,17 +271,28 @@ class CopyPlanner:
         self._index.connection.executemany(statement, zip(self._listing.optional_fids))
 
     def _find_conflicts(self, existing: Directories, rows: pl.DataFrame) -> pl.Series:
-        """Return whether each name exists, except for directories that exist as directories."""
+        """Return whether each name exists, except for directories that exist as directories.
+
+        A mountpoint is recorded as a conflict, because no restored entry can be moved into it.
+        """
         has_conflict = [False] * rows.height
+        mount_key = read_mount_key(existing.open_directory(get_root_fid(self._root)))
         rows = rows.select("parent_fid", "name", "fid", _IS_DIRECTORY).with_row_index()
         parent_fids = self._listing.existing_fids & to_bitmap(rows["parent_fid"])
         for row in rows.filter(is_in_bitmap(parent_fids, "parent_fid")).iter_rows():
             row_index, parent_fid, name, fid, is_directory = row
             try:
-                mode = os.lstat(name, dir_fd=existing.open_directory(parent_fid)).st_mode
+                mode = os.lstat(
+                    name, dir_fd=(parent := existing.open_directory(parent_fid))
+                ).st_mode
+                is_merged = is_directory and stat.S_ISDIR(mode)
+                is_mountpoint = is_merged and is_writable_mount(parent, name, mount_key)
             except OSError:  # Absent, or reported when the entry is moved there.
                 continue
-            if is_directory and stat.S_ISDIR(mode):
+            if is_mountpoint:
+                self._index.add_problems([Problem(ProblemKind.MOUNTPOINT, parent_fid, name, "")])
+                self._listing.used_fids.add(parent_fid)
+            if is_merged and not is_mountpoint:
                 self._listing.existing_fids.add(fid)
                 self._listing.optional_fids.add(fid)
             else:
