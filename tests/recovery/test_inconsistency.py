@@ -3,13 +3,21 @@
 import json
 import os
 import stat
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.destination.selection import Selection
+from fidsync.recovery.hosts.leader import SharedPool
+from fidsync.recovery.restore import Restore
+from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.shared_restore import SharedRestore
+from fidsync.recovery.workers import WorkerPool
 from tests.recovery.test_mirror import read_point_id, update_mirror
 from tests.recovery.test_pairing import copy_to_new_epoch
 from tests.support.trees import assert_trees_equal, read_tree
+from tests.support.waiting import wait_until
 
 ABSENT_FID = 9999
 
@@ -202,3 +210,25 @@ def test_diff_names_invalid_links(model, run_command, is_new_epoch):
     assert "added      /new\n" in result.stdout and "/b/file" not in result.stdout
     for path in ("/b/d/cycle", "/a/dangling", "/a/file"):
         assert path in result.stderr
+
+
+def test_all_hosts_of_a_restore_name_the_invalid_links(model, tmp_path, small_tasks, monkeypatch):
+    expected = model.describe_tree()
+    model.link("b", "b/d/cycle")
+    model.entries[model.get_key("a/dangling")] = ABSENT_FID
+    model.publish()
+    enter_pool = SharedPool.__enter__
+
+    def wait_for_follower(pool):
+        enter_pool(pool)
+        wait_until(lambda: pool.count_workers() == 2)
+        return pool
+
+    monkeypatch.setattr(SharedPool, "__enter__", wait_for_follower)
+    manifest = model.repository.read_manifest()
+    restore = Restore(model.repository, manifest, WorkerPool(1), PointSelector(), Selection())
+    shared = SharedRestore(restore, tmp_path / "output", 1)
+    with ThreadPoolExecutor(2) as executor:
+        for host in [executor.submit(shared.fill_directory) for _ in range(2)]:
+            assert list_lost_paths(host.result()) == ["a/dangling", "b/d/cycle"]
+    assert_trees_equal(tmp_path / "output", expected)

@@ -4,13 +4,17 @@ import copy
 import json
 import os
 import stat
+from contextlib import suppress
 
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.mirror import get_default_index_path
+from fidsync.recovery.shared_mirror import release_mirror, resume_mirror
 from fidsync.repository.format.tables import BLOCK_BYTES
-from tests.recovery.test_mirror import update_mirror
-from tests.support.trees import assert_trees_equal
+from fidsync.sim.client import SimulatorClient
+from tests.recovery.test_mirror import record_calls, update_mirror
+from tests.support.trees import assert_restored_tree_equal, assert_trees_equal, read_source_tree
 
 
 def copy_to_new_epoch(old):
@@ -135,3 +139,111 @@ def test_mirror_keeps_the_equal_files(model, tmp_path, crash_after, seed, subtre
     model.publish()
     update_mirror(model, destination, subtree.encode())
     assert_trees_equal(destination, model.describe_tree(subtree))
+
+
+def emulate_promotion(model, mirror, is_new_epoch):
+    """Return the model of the source that the failback writes."""
+    release_mirror(model.repository, mirror, get_default_index_path(mirror), 1)
+    resume_mirror(get_default_index_path(mirror))
+    successor = copy_to_new_epoch(model) if is_new_epoch else model
+    successor.exclude_patterns = model.exclude_patterns
+    return successor
+
+
+@pytest.mark.parametrize("is_new_epoch", [False, True])
+@pytest.mark.parametrize("crash_call_count", [None, 5])
+def test_mirror_keeps_the_directories_that_jobs_renamed(
+    model, tmp_path, monkeypatch, crash_after, crash_call_count, is_new_epoch
+):
+    model.exclude_patterns = ["*.tmp"]
+    for path in ["run", "run/deep", "run/other", "left", "right", "parent", "parent/child"]:
+        model.add_directory(path)
+        model.add_file(f"{path}/data", path.encode())
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+
+    model = emulate_promotion(model, mirror, is_new_epoch)
+    for step in [
+        *("archive", "run archive/old", "archive/old/deep deep", "run"),
+        *("left t", "right left", "t right", "parent/child t", "parent t/child", "t parent"),
+    ]:
+        paths = step.split()
+        (model.rename if paths[1:] else model.add_directory)(*paths)
+        (os.rename if paths[1:] else os.mkdir)(*(mirror / path for path in paths))
+    for path in ["archive/old/checkpoint", "run/new"]:
+        model.add_file(path, b"job")
+        (mirror / path).write_bytes(b"job")
+    (mirror / "archive/old/scratch.tmp").touch()
+    (mirror / "foreign/deep").mkdir(parents=True)
+    model["deep"].mtime_ns += 1
+    model[""].mtime_ns += 1
+    (mirror / "deep/data").write_bytes(b"not failed back")
+    model.publish()
+
+    writes = record_calls(monkeypatch, "pwrite")
+    if crash_call_count:
+        with crash_after(crash_call_count):
+            update_mirror(model, mirror)
+    report = update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+    assert {data for _, data, _ in writes} == {b"job", b"run/deep"}
+    assert report.unexpected_files == [b"archive/old/scratch.tmp", b"foreign"]
+    assert report.removed_entry_count == 2
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("MIRROR_SEED_COUNT", 2))))
+@pytest.mark.parametrize("is_new_epoch", [False, True])
+def test_mirror_converges_after_random_renames_by_jobs(model, tmp_path, seed, is_new_epoch):
+    """The source can receive a rename, a copy of it, or nothing."""
+    model.random.seed(seed)
+    model.exclude_patterns = ["/a/b", "/*/c/a"]
+    model.mutate_randomly(150)
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    model, root = emulate_promotion(model, mirror, is_new_epoch), os.fsencode(mirror)
+    for _ in range(12):
+        paths = [os.path.relpath(path, root) for path, _, _ in os.walk(root)]
+        old_path, parent_path = model.random.choice(paths), model.random.choice(paths)
+        path = os.path.normpath(os.path.join(parent_path, model.random.choice([b"a", b"c", b"x"])))
+        is_creation, is_rename = model.random.random() < 0.3, model.random.random() < 0.8
+        with suppress(OSError, KeyError):
+            if is_creation:
+                os.mkdir(os.path.join(root, path))
+            else:
+                os.rename(os.path.join(root, old_path), os.path.join(root, path))
+            if (
+                model.get_key(path) in model.entries
+                or not model[parent_path.strip(b".")].mode & stat.S_IFDIR
+            ):
+                continue
+            if is_rename and not is_creation:
+                model.rename(old_path, path)
+            else:
+                model.add_directory(path)
+    model.mutate_randomly(5)
+    for node in model.nodes.values():  # A failback also copies the times of directories.
+        node.mtime_ns += stat.S_ISDIR(node.mode)
+    model.publish()
+    update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+
+
+def test_mirror_follows_its_own_failback(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    cluster, mirror = create_cluster({"paths": {"exclude": ["*.tmp"]}}), tmp_path / "mirror"
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/run")
+        client.write_file("/run/data", b"primary")
+    cluster.run("sync")
+    cluster.run("mirror", "--once", "--workers", 1, mirror)
+    cluster.run("promote", "--yes", "--workers", 1, "--mirror", mirror)
+    (mirror / "run").rename(mirror / "renamed")
+    (mirror / "renamed/checkpoint.tmp").write_bytes(b"job")
+    (mirror / "renamed/checkpoint.tmp").rename(mirror / "renamed/checkpoint")
+    change_time_ns = (mirror / "renamed/data").stat().st_ctime_ns
+    cluster.run("failback", "--from", mirror)
+    cluster.run("sync")
+    result = cluster.run("mirror", "--once", "--workers", 1, mirror)
+    assert "removed: 0" in result.stdout and "removed" not in result.stderr
+    assert (mirror / "renamed/data").stat().st_ctime_ns == change_time_ns
+    assert_restored_tree_equal(mirror, read_source_tree(cluster.config))

@@ -289,6 +289,17 @@ def test_deleted_file_can_be_the_path(model, run_command, tmp_path, is_new_epoch
     assert sorted(read_files(tmp_path / "several")) == ["ice/e.nc", "ocean/a.nc"]
 
 
+def test_directory_that_was_moved_before_its_deletion_has_its_files(model, run_command, output):
+    model.publish()
+    model.rename("ocean/run", "ice/trash")
+    model.publish()
+    for path in ("ice/trash/b.nc", "ice/trash/c.txt", "ice/trash"):
+        model.unlink(path)
+    model.publish()
+    run_command("restore", "--path=/ocean", SINCE_START, output)
+    assert sorted(read_files(output)) == ["run/b.nc", "run/c.txt"]
+
+
 def test_deleted_excluded_file_is_counted(model, run_command, output):
     model.exclude_patterns = ["*.txt"]
     model.publish()

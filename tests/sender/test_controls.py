@@ -56,7 +56,7 @@ def test_unreadable_file_prevents_complete_points_until_excluded(cluster, client
     wait_until(lambda: "/damaged" in str(cluster.get_status()))
     cluster.run("exclude", "/damaged")
     request_sync(cluster.config, timeout_seconds=60)
-    result = cluster.run("restore", tmp_path / "excluded", expected_exit_code=None)
+    result = cluster.run("restore", tmp_path / "excluded", expected_exit_code=3)
     assert re.search("excluded .*damaged", result.stderr)
 
     client.set_unreadable("/damaged", False)

@@ -156,7 +156,9 @@ def _list_epoch_deletions(
     point_ids = BitMap64(point.point_id for point in points)
     keys_by_point: dict[int, set[_EntryKey]] = defaultdict(set)
     deleted_fids = omitted_fids.copy()  # Those that have no link left and are not found yet.
+    parent_fids, moved_fids = BitMap64(), BitMap64()
     for rows in _scan_removals(last_view, points, _get_root_paths(restore)):
+        parent_fids |= to_bitmap(rows["parent_fid"])
         deleted_fids |= to_bitmap(rows.filter("is_deleted")["fid"])
         for parent_fid, name, fid, end_point_id, _ in rows.iter_rows():
             if count := point_ids.rank(end_point_id - 1):
@@ -173,7 +175,11 @@ def _list_epoch_deletions(
         if not (keys := keys | unavailable.keys()) and not searched_fids:
             continue
         tree = PointTree(_open_view(restore, point))
+        # `moved_fids` were deleted after their directory had left the selected paths.
+        if (fids := BitMap64(key[2] for key in keys) & deleted_fids) & parent_fids:
+            searched_fids = searched_fids | moved_fids
         paths = _find_entry_paths(restore, tree.view, keys, searched_fids)
+        moved_fids = (moved_fids | fids) - BitMap64(key[2] for key in paths)
         rows = tree.read_all_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
         if patterns := restore.selection.include_patterns:
             rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
@@ -211,7 +217,8 @@ def _find_entry_paths(
     restore: Restore, view: View, keys: set[_EntryKey], fids: BitMap64
 ) -> dict[_EntryKey, bytes]:
     """Return the selected entries of `view` that are among `keys` or that name one of `fids`."""
-    paths, all_fids = {}, fids | BitMap64(key[2] for key in keys)
+    paths: dict[_EntryKey, bytes] = {}
+    all_fids = fids | BitMap64(key[2] for key in keys)
     for root_path in _get_root_paths(restore):
         for fid, links in find_paths(view, all_fids, root_path).items():
             paths |= {(*link, fid): path for link, path in links.items()}

@@ -29,6 +29,12 @@ from fidsync.recovery.destination.index import (
     read_saved_state,
     summarize_status,
 )
+from fidsync.recovery.destination.relocation import (
+    Relocation,
+    RelocationFinder,
+    accept_unexpected_entries,
+    apply_relocations,
+)
 from fidsync.recovery.destination.renumber import plan_by_path
 from fidsync.recovery.destination.report import Report, create_report
 from fidsync.recovery.destination.runner import UpdateRunner
@@ -84,7 +90,8 @@ class Mirror:
         self._state = state
         self._pool = pool
         self._warn = warn
-        self._retries_lost_files = state.omitted_count > 0
+        # A retry before the first point of the failback would revert the changes of jobs.
+        self._retries_lost_files = state.omitted_count > 0 and not state.was_released
 
     def is_current(self) -> bool:
         state, newest = self._state, self._repository.chain.read_newest().newest_point
@@ -143,24 +150,43 @@ class Mirror:
             planner.plan_round(create_handle(self._repository, tree.view), self._pool)
         elif not have_same_fids(tree.view.manifest, state.base.point_id, state.base.epoch, point):
             self._hold_point(tree, state.hold_label + _TARGET_LABEL_SUFFIX)  # Pairing reads both.
+            relocations = self._list_relocations(tree, state.base, has_same_fids=False)
             # The update touches every directory, so all are compared with the index.
             fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
-            drift = self._find_drift(state.base, fids | BitMap64([state.base.root_fid]))
-            plan_by_path(self._repository, index, tree, state.base, target, drift)
+            drift = self._find_drift(
+                state.base, fids | BitMap64([state.base.root_fid]), relocations
+            )
+            plan_by_path(self._repository, index, tree, state.base, target, drift, relocations)
             state.base = target
         else:
             self._hold_point(tree, state.hold_label)
-            drift = self._plan_changes(tree, state.base, target, BitMap64())
+            relocations = self._list_relocations(tree, state.base, has_same_fids=True)
+            drift = self._plan_changes(tree, state.base, target, BitMap64(), relocations)
             path, root_fid = self._destination.path, state.base.root_fid
             fids = find_modified_directories(index, path, root_fid, self._pool)
             if fids - drift.modified_fids:
                 index.connection.rollback()
-                self._plan_changes(tree, state.base, target, fids)
+                self._plan_changes(tree, state.base, target, fids, relocations)
+        if state.was_released:
+            accept_unexpected_entries(index)
         state.target = target
         index.commit_state(state)
 
+    def _list_relocations(
+        self, tree: PointTree, base: SubtreeVersion, *, has_same_fids: bool
+    ) -> list[Relocation]:
+        if not self._state.was_released:
+            return []
+        finder = RelocationFinder(self._index, base, tree, self._state.path)
+        return finder.list_relocations(self._destination.descriptor, has_same_fids=has_same_fids)
+
     def _plan_changes(
-        self, tree: PointTree, base: SubtreeVersion, target: SubtreeVersion, listed_fids: BitMap64
+        self,
+        tree: PointTree,
+        base: SubtreeVersion,
+        target: SubtreeVersion,
+        listed_fids: BitMap64,
+        relocations: list[Relocation],
     ) -> Drift:
         """Plan the update, with the repair of lost entries and of the directories `listed_fids`."""
         index, manifest = self._index, tree.view.manifest
@@ -176,20 +202,24 @@ class Mirror:
                 for damage in manifest.damage
             )
         )
-        drift = self._find_drift(base, listed_fids)
+        drift = self._find_drift(base, listed_fids, relocations)
         if has_all_changes:
             plan.plan_difference(index, tree, base, self._state.path, drift)
         else:
             plan.plan_comparison(index, tree, base, target, drift)
         return drift
 
-    def _find_drift(self, base: SubtreeVersion, listed_fids: BitMap64) -> Drift:
+    def _find_drift(
+        self, base: SubtreeVersion, listed_fids: BitMap64, relocations: list[Relocation]
+    ) -> Drift:
         index, drift = self._index, Drift()
         for link, reason in index.list_problems(ProblemKind.LOST):
             drift.add_missing_link(index, link)
             if reason == Omission.SECOND_LINK:
                 drift.second_links.append(link)
         index.connection.execute("DELETE FROM problems")
+        apply_relocations(index, relocations, drift)
+        listed_fids = listed_fids | BitMap64(item.fid for item in relocations)
         listed_fids = BitMap64(
             fid
             for fid in listed_fids | BitMap64(link.parent_fid for link in drift.missing_links)

@@ -98,7 +98,7 @@ def resume_mirror(index_path: Path) -> None:
 def _set_released(index_path: Path, is_released: bool) -> None:
     state = read_mirror_state(index_path)
     if state.is_released != is_released:
-        state.is_released = is_released
+        state.is_released, state.was_released = is_released, True
         with open_index(index_path) as index:
             index.commit_state(state)
 

@@ -39,6 +39,9 @@ class Drift:
 
     missing_links: list[Link] = dataclasses.field(default_factory=list)
     second_links: list[Link] = dataclasses.field(default_factory=list)  # Among `missing_links`.
+    # Directories whose entries the index lacks, and those in which other path rules applied.
+    unlisted_fids: BitMap64 = dataclasses.field(default_factory=BitMap64)
+    compared_subtree_fids: BitMap64 = dataclasses.field(default_factory=BitMap64)
     modified_fids: BitMap64 = dataclasses.field(default_factory=BitMap64)
 
     def add_missing_link(self, index: DestinationIndex, link: Link) -> None:

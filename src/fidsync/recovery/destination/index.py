@@ -147,6 +147,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     unmatched_patterns: list[bytes] = []  # Of --include, so far.
     hold_label: str = ""
     is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
+    was_released: bool = False  # Since `base`, so the next update looks for the jobs' renames.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
     selection_digest: str = ""

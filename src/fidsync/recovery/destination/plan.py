@@ -76,12 +76,15 @@ def plan_difference(
     planner.apply_changes(view.scan_changes(ENTRIES, base.point_id))
     if drift.missing_links:
         schema = {name: ENTRIES.schema[name] for name in ENTRIES.key_columns}
-        keys = pl.DataFrame(drift.missing_links, schema, orient="row")
-        planner.apply_changes([view.lookup_entries(keys)])
+        keys = pl.DataFrame(drift.missing_links, schema, orient="row").unique()
+        rows = keys.join(view.lookup_entries(keys), ENTRIES.key_columns, "left")
+        planner.apply_changes([rows.with_columns(pl.col("deleted").fill_null(True))])
+    planner.apply_changes(view.list_entries(drift.unlisted_fids))
     planner.add_new_subtrees()
     if base.exclude_patterns or tree.point.exclude_patterns:
         planner.compare_rules(path)
-        planner.compare_subtrees(_find_repaired_directories(view, drift.second_links))
+        repaired_fids = _find_repaired_directories(view, drift.second_links)
+        planner.compare_subtrees(repaired_fids | drift.compared_subtree_fids)
     changed_fids, deleted_fids = drift.modified_fids.copy(), BitMap64()
     for changes in view.scan_changes(INODES, base.point_id):
         changed_fids |= to_bitmap(changes.filter(~pl.col("deleted"))["fid"])

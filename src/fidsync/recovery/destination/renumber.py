@@ -1,12 +1,18 @@
 """Gives a mirror's index the FIDs of a point after a failback, so that equal files stay."""
 
+import itertools
+
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import select_fids
 from fidsync.recovery.destination.drift import Drift
-from fidsync.recovery.destination.index import DestinationIndex, SubtreeVersion
+from fidsync.recovery.destination.index import (
+    DestinationIndex,
+    SubtreeVersion,
+)
 from fidsync.recovery.destination.plan import plan_comparison
+from fidsync.recovery.destination.relocation import FIRST_CREATED_FID, Relocation
 from fidsync.recovery.pairing import pair_trees
 from fidsync.recovery.point import PointTree
 from fidsync.repository.format.catalog import get_point_ids
@@ -23,6 +29,7 @@ def plan_by_path(
     base: SubtreeVersion,
     target: SubtreeVersion,
     drift: Drift,
+    relocations: list[Relocation],
 ) -> None:
     """Plan an update from a `base` with unrelated FIDs.
 
@@ -32,13 +39,17 @@ def plan_by_path(
     connection.execute("DROP TABLE IF EXISTS pairs")
     connection.execute("CREATE TABLE pairs (old_fid INTEGER PRIMARY KEY, new_fid INTEGER UNIQUE)")
     statement = "INSERT OR IGNORE INTO pairs VALUES (?, ?)"  # Hard links can repeat either FID.
-    connection.execute(statement, [base.root_fid, target.root_fid])
+    roots = [(item.fid, item.target_fid) for item in reversed(relocations)]  # Children first.
+    roots.append((base.root_fid, target.root_fid))
+    connection.executemany(statement, reversed(roots))
     if base.point_id in get_point_ids(manifest):
         old = repository.open_view(manifest, base.point_id)
         # After the loss of a row, the base no longer describes what the mirror has.
         if all(damage.pack_hashes is not None for damage in list_damage(old)):
-            for page in pair_trees(
-                repository.store, old, tree.view, base.root_fid, target.root_fid
+            for page in itertools.chain.from_iterable(
+                pair_trees(repository.store, old, tree.view, old_fid, fid)
+                for old_fid, fid in roots
+                if old_fid < FIRST_CREATED_FID
             ):
                 pairs = page.filter("has_same_data")
                 connection.executemany(statement, pairs["old_fid", "fid"].iter_rows())

@@ -94,7 +94,9 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
         written_entry_count=state.batched_count
         + count_rows("pending")
         - count_rows(f"pending WHERE (parent_fid, name) IN ({lost_links})"),
-        removed_entry_count=count_rows("removed"),
+        removed_entry_count=count_rows(
+            "removed WHERE (parent_fid, name) NOT IN (SELECT parent_fid, name FROM pending)"
+        ),
         open_files=list_paths(point.open_fids),
         excluded_files=list_paths(point.excluded_fids),
         excluded_entry_count=state.excluded_entry_count,
