@@ -109,12 +109,12 @@ def test_mirror_omits_an_entry_while_its_inode_is_deleted(model, mirror, path):
 
 
 def test_mirror_updates_all_names_despite_a_low_link_count(model, mirror, small_tasks):
-    model["a/file"].write_chunk(1, b"unchanged")
-    model.link("a/file", "b/d/e/link")
+    model["b/file"].write_chunk(1, b"unchanged")
+    model.link("b/file", "a/link")
+    model.rename("a", "b/d/e/a")  # The name that is written last is the first in the index.
     model.publish_verbatim()
     update_mirror(model, mirror)
-    model.link("a/file", "b/d/e/other")
-    model["a/file"].write_chunk(0, b"new")
+    model["b/file"].write_chunk(0, b"new")
     model.publish()
     update_mirror(model, mirror)
     assert_trees_equal(mirror, model.describe_tree())
