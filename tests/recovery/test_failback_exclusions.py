@@ -13,7 +13,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.source.interface import SkipReason
 from fidsync.source.simulator.snapshot import SimulatorSnapshot
 from tests.recovery.test_failback import run_failback
-from tests.support.trees import read_source_tree
+from tests.support.trees import assert_trees_equal, read_source_tree
 
 PATHS = [b"scratch/run/old", b"linked", b"skipped", b"released", b"released-rewritten"]
 
@@ -103,3 +103,36 @@ def test_released_file_is_neither_unreplicated_nor_patched(trees):
     assert not [path for path in new if b"/files/released" in path]
     assert new[b"released"]["content"] == old[b"released"]["content"]
     assert new[b"released-rewritten"]["fid"] != old[b"released-rewritten"]["fid"]
+
+
+def test_excluded_names_that_the_tree_had_are_removed(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    cluster, live = create_cluster({"paths": {"exclude": ["*.tmp"]}}), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/run", "/merged.tmp", "/merged.tmp/inner"):
+            client.mkdir(path)
+        for path in ("/run/a", "/run/b", "/own.tmp", "/merged.tmp/inner/own"):
+            client.write_file(path, b"primary")
+    request_sync(cluster.config, 120)
+    old_tree = read_source_tree(cluster.config)
+    cluster.run("mirror", "--once", "--workers", 1, live)
+    cluster.run("promote", "--yes", "--workers", 1, "--mirror", live)
+
+    (live / "run").rename(live / "run.tmp")
+    (live / "run.tmp/a").unlink()
+    for name in ("output.tmp", "merged.tmp/inner"):
+        (live / name).mkdir(parents=True)
+    for name in ("checkpoint.tmp", "deleted.tmp", "output.tmp/part", "merged.tmp/inner/new"):
+        (live / name).write_bytes(b"backup site")
+    run_failback(cluster, "--from", live, "--pre-copy")
+    (live / "checkpoint.tmp").rename(live / "checkpoint")
+    (live / "deleted.tmp").unlink()
+    for name in ("output.tmp", "merged.tmp"):
+        shutil.rmtree(live / name)
+    run_failback(cluster, "--from", live)
+
+    tree = read_source_tree(cluster.config)
+    for path in (b"own.tmp", b"merged.tmp/inner/own"):
+        assert tree.pop(path) == old_tree[path]
+    del tree[b"merged.tmp"], tree[b"merged.tmp/inner"]
+    assert_trees_equal(tree, live)

@@ -29,6 +29,10 @@ CREATE INDEX IF NOT EXISTS copies_by_key ON copies (key);
 CREATE TABLE IF NOT EXISTS creations (
     parent_fid INTEGER, name BLOB, key BLOB, size INTEGER, mtime_ns INTEGER
 );
+-- The names that passes have added to the former primary, so the path rules do not protect them.
+CREATE TABLE IF NOT EXISTS links (
+    parent_fid INTEGER, name BLOB, PRIMARY KEY (parent_fid, name)
+) WITHOUT ROWID;
 -- The paths that the entries of the staging directory had.
 CREATE TABLE IF NOT EXISTS staged (name BLOB PRIMARY KEY, path BLOB) WITHOUT ROWID;
 -- The lines of the list of unreplicated changes.
@@ -95,6 +99,14 @@ class CopyIndex:
             connection.executemany("REPLACE INTO copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)", copies)
             connection.execute("DELETE FROM creations WHERE TRUE")
             connection.executemany("INSERT INTO creations VALUES (?, ?, ?, ?, ?)", creations)
+
+    def commit_links(self, links: Iterable[tuple[int, bytes]]) -> None:
+        with self.connection as connection:
+            connection.executemany("INSERT OR IGNORE INTO links VALUES (?, ?)", links)
+
+    def has_link(self, parent_fid: int, name: bytes) -> bool:
+        query = "SELECT 1 FROM links WHERE parent_fid = ? AND name = ?"
+        return bool(self.connection.execute(query, [parent_fid, name]).fetchall())
 
     def commit_staged_paths(self, paths: dict[bytes, bytes]) -> None:
         with self.connection as connection:

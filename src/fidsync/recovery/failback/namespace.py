@@ -209,6 +209,10 @@ class NamespacePass:
                 added_links.append((entry, target))
 
         self._remove_entries(removed_entries, inodes, replaceable_fids)
+        if self._state.base:
+            self._index.commit_links(
+                (e.parent.fid, e.name) for e, t in links if t.fid != e.fid or not t.fid
+            )
         self._inode_writer.create_inodes(list(targets.values()))
         self._claimed_fids.update([target.fid for target in targets.values()])
         self._add_links(added_links)
@@ -329,16 +333,56 @@ class NamespacePass:
         self, entries: list[_Entry], inodes: dict[int, Inode], replaceable_fids: BitMap64
     ) -> None:
         staged_entries, moved_entries = list[SourceEntry](), list[SourceEntry]()
+        entries = [e for e in entries if e.fid in inodes and e.fid not in self._renamed_fids]
+        excluded_links, merged_entries = self._select_excluded_links(entries, inodes), []
         for entry in entries:
-            if (inode := inodes.get(entry.fid)) and entry.fid not in self._renamed_fids:
-                is_directory = stat.S_ISDIR(inode.mode)
-                if not entry.node and entry.parent.matcher.matches_name(entry.name, is_directory):
-                    continue  # The path rules kept it from the backup site.
+            is_directory = stat.S_ISDIR((inode := inodes[entry.fid]).mode)
+            if (entry.parent.fid, entry.name) not in excluded_links:
                 is_staged = is_directory or inode.fid in replaceable_fids
                 removed = SourceEntry(entry.parent.fid, entry.name, entry.path, inode)
                 (staged_entries if is_staged else moved_entries).append(removed)
+            elif is_directory and self._index.get_copy(entry.fid):
+                merged_entries.append(entry)
         self._unreplicated.move_entries(moved_entries)
         self._staging.add_entries(staged_entries)
+        if merged_entries:
+            self._unmerge_directories(merged_entries)
+
+    def _select_excluded_links(
+        self, entries: list[_Entry], inodes: dict[int, Inode]
+    ) -> set[tuple[int, bytes]]:
+        """Return the links that the tree never had, because the path rules exclude them."""
+        links = {
+            (parent.fid, name)
+            for parent, name, node, fid in entries
+            if not node
+            and parent.matcher.matches_name(name, stat.S_ISDIR(inodes[fid].mode))
+            and not self._index.has_link(parent.fid, name)
+        }
+        if not (base := self._state.base) or not links:
+            return set()
+        # A job can have moved the directory of an included entry to an excluded path.
+        included = base.read_entries(lookup_keys(base.view, links))
+        return links - set(included["parent_fid", "name"].rows())
+
+    def _unmerge_directories(self, entries: list[_Entry]) -> None:
+        """Remove what earlier passes have added to excluded directories that the tree now lacks."""
+        listings = self._state.list_directories(BitMap64(entry.fid for entry in entries))
+        children = []
+        for entry in entries:
+            matcher = entry.parent.matcher.enter_directory(entry.name)
+            directory = entry.parent._replace(fid=entry.fid, path=entry.path, matcher=matcher)
+            children += [
+                _Entry(directory, name, None, fid) for name, fid in listings[entry.fid].items()
+            ]
+        inodes = self._state.read_inodes(BitMap64(child.fid for child in children))
+        self._remove_entries(children, inodes, self._state.select_replaceable(inodes))
+        # A directory that a job has renamed is claimed later, and must then get its links again.
+        self._state.moved_links.update(
+            (parent.fid, name)
+            for parent, name, *_ in children
+            if self._index.has_link(parent.fid, name)
+        )
 
     def _add_links(self, links: list[tuple[_Entry, Target]]) -> None:
         directory_fids = BitMap64(t.fid for _, t in links if t.is_directory and t.inode)
