@@ -228,6 +228,12 @@ class GetLinks(CrossSiteRequest[dict[int, tuple[int, bytes]]]):
     fids: bytes
 
 
+class LookupRootEntry(CrossSiteRequest[int | None]):
+    """Returns the live FID of a name in the root directory."""
+
+    name: bytes
+
+
 class InodeRows(msgspec.Struct):
     rows: bytes  # INODE_COLUMNS
     variable_fields: list[tuple[int, bytes | None, bytes | None]]  # FID, symlink target, xattrs.

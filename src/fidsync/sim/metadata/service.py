@@ -10,6 +10,7 @@ from array import array
 from collections import defaultdict
 from collections.abc import Sequence
 
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import SimulatorConfig
 from fidsync.errors import UnreachableError
 from fidsync.rpc.router import Handlers
@@ -72,6 +73,7 @@ class MetadataService(Service):
             messages.ReadRecords: self._read_records,
             messages.ListOpenFiles: lambda _: self._shard.handles.open_fids.serialize(),
             messages.GetLinks: self._get_links,
+            messages.LookupRootEntry: self._lookup_root_entry,
             messages.ReadInodes: self._reader.read_inodes,
             messages.ListEntries: self._reader.start_listing,
             messages.ContinueListing: self._reader.continue_listing,
@@ -162,6 +164,9 @@ class MetadataService(Service):
             for fid in array("q", request.fids)
             if (inode := self._shard.namespace.get_linked_inode(fid))
         }
+
+    def _lookup_root_entry(self, request: messages.LookupRootEntry) -> int | None:
+        return self._shard.namespace.entries.get((ROOT_FID, request.name)) or None
 
     def _renew_lease(self, client_id: int) -> None:
         self._idle_intervals.pop(client_id, None)

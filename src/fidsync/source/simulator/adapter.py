@@ -213,6 +213,9 @@ class SimulatorSource:
         return {fid: paths[fid] or b"/" for fid in fids if fid in paths}
 
     def resolve_path(self, path: bytes) -> int | None:
+        # Unlike the operations of a client, this is open to a failback at the backup site.
+        if path.rfind(b"/") == 0 and path[1:] not in (b"", b".", b".."):
+            return self._metadata_servers[0].call(messages.LookupRootEntry(path[1:]))
         with contextlib.closing(Driver(self._servers, INACTIVITY_TIMEOUT_SECONDS)) as driver:
             paths = PathApi(FidApi(driver.servers))
             try:
