@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import re
+import secrets
 import shlex
 import shutil
 import signal
@@ -209,7 +210,10 @@ def run_failback(runbook, cluster, live):
     output_path = runbook.run_next_block("Failback", WRITER=address)
     wait_until(lambda: "Listening" in output_path.read_text())
 
-    link, config_path, address = route_through_link(cluster, address)
+    link, config_path, address = route_through_link(
+        cluster, address, runbook.variables["BACKUP_TLS"]
+    )
+    runbook.variables["CONFIG"] = config_path
     sent_bytes, stored_bytes = (
         cluster.get_link_counters().bytes_to_backup,
         count_stored_bytes(cluster),
@@ -217,10 +221,11 @@ def run_failback(runbook, cluster, live):
     for _ in range(2):
         with (live / "archive/run1.nc").open("ab") as file:
             file.write(b"7 bytes")
-        runbook.run_next_block("Failback", CONFIG=config_path, WRITER=address, LIVE=live)
+        runbook.run_next_block("Failback", WRITER=address, LIVE=live)
+    copied_bytes = sum(astuple(link.get_counters()))
     runbook.run_next_block("Failback")
     byte_counts = (
-        sum(astuple(link.get_counters())),
+        copied_bytes,
         cluster.get_link_counters().bytes_to_backup - sent_bytes,
         count_stored_bytes(cluster) - stored_bytes,
     )
@@ -231,8 +236,12 @@ def run_failback(runbook, cluster, live):
 @requires_mounts
 def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_path):
     standby, live, mountpoint = (tmp_path / name for name in ("standby", "live", "source"))
-    cluster = create_cluster(storage_nodes=1)
+    cluster, backup_tls = create_cluster(storage_nodes=1), tmp_path / "backup-tls"
+    shutil.copytree(
+        cluster.directory / "tls", backup_tls, ignore=shutil.ignore_patterns("primary.*")
+    )
     runbook.select_cluster(cluster)
+    runbook.variables |= {"BACKUP_TLS": backup_tls, "FIDSYNC_WRITER_TOKEN": secrets.token_hex(16)}
     runbook.variables |= {"STANDBY": standby, "MOUNT": mountpoint, "XDG_STATE_HOME": tmp_path}
     create_results(cluster, random.Random(1).randbytes(DATA_BYTES) + b"compressible" * 500_000)
     runbook.run_next_block("Standby mirror")
@@ -267,8 +276,13 @@ def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_pat
     destroy_primary(cluster)
     runbook.run_next_block("Failover without a mirror")
     assert_trees_equal(live, standby)
-    second = create_cluster(shards=1, storage_nodes=1, repository=cluster.config.repository)
+    settings = {"paths": {"exclude": ["/scratch", "*.tmp", "!included.tmp"]}}
+    second = create_cluster(
+        settings, shards=1, storage_nodes=1, repository=cluster.config.repository
+    )
     runbook.select_cluster(second)
+    runbook.run_next_block("Keys for a new primary site", PRIMARY_TLS=second.directory / "tls")
+    shutil.copytree(backup_tls, second.directory / "tls", dirs_exist_ok=True)  # Its receivers.
     runbook.remaining_blocks["Failback"] = failback_blocks
     runbook.enter_context(mount_source(second, mountpoint))
     copied_bytes, *byte_counts = run_failback(runbook, second, live)
@@ -278,11 +292,22 @@ def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_pat
 
     Repository.open(second.config.repository).promote_backup()
     (live / "log").write_bytes(b"copied by rsync")
+    for root in (live, mountpoint):
+        (root / "scratch").mkdir()
+    (live / "scratch/new").write_bytes(b"backup site")
+    excluded_paths = {b"scratch/old", b"archive/old.tmp"}
+    for path in (*excluded_paths, b"included.tmp"):
+        (mountpoint / os.fsdecode(path)).write_bytes(b"primary site")
     runbook.run_next_block("A source filled by other means", LIVE=live)
     request_sync(second.config, 120)
     tree = read_source_tree(second.config)
     moved_paths = set(filter(UNREPLICATED_PATTERN.match, tree)) - read_tree(live).keys()
     assert any(path.endswith(b"/log") for path in moved_paths)
-    assert_trees_equal({path: tree[path] for path in tree.keys() - moved_paths}, live)
+    assert excluded_paths <= tree.keys()
+    assert_trees_equal(
+        {path: tree[path] for path in tree.keys() - moved_paths - excluded_paths}, live
+    )
+    for path in (*excluded_paths, b"scratch", b"scratch/new"):
+        del tree[path]
     assert_backup_equals(second, tree, tmp_path / "new-epoch")
     assert_backup_equals(second, primary_tree, tmp_path / "old-epoch", last_point_id)

@@ -88,7 +88,7 @@ class Matcher:
 
 def compile_patterns(patterns: Iterable[str]) -> Matcher:
     """Return the matcher of the root directory."""
-    rules = tuple(map(_parse_pattern, patterns))
+    rules = tuple(map(parse_pattern, patterns))
     if len(rules) > MAX_PATTERN_COUNT:
         raise ConfigurationError(f"{len(rules)} patterns exceed the limit of {MAX_PATTERN_COUNT}")
     return _create_matcher(rules)
@@ -105,7 +105,7 @@ def unite_patterns(old: list[str], new: list[str]) -> list[str] | None:
     return old if is_subsequence and negations[0] == negations[1] else None
 
 
-def _parse_pattern(pattern: str) -> _Rule:
+def parse_pattern(pattern: str) -> _Rule:
     text = pattern.encode(errors="surrogateescape")
     if len(text) > MAX_PATTERN_BYTES:
         raise ConfigurationError(f"pattern {pattern[:40]!r}... exceeds {MAX_PATTERN_BYTES} bytes")

@@ -6,8 +6,10 @@ import random
 import re
 import shutil
 import time
+from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -15,8 +17,10 @@ from typer.testing import CliRunner
 
 from fidsync.cli.main import create_app
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.errors import FidsyncError
+from fidsync.config import read_settings
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.failback import content, local
+from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
 from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
@@ -24,7 +28,7 @@ from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import Rename, Write
 from fidsync.source.simulator.writer import SimulatorExecutor
-from tests.support.failback import check_failback
+from tests.support.failback import check_failback, start_writer
 from tests.support.trees import (
     assert_restored_tree_equal,
     assert_trees_equal,
@@ -297,3 +301,26 @@ def test_failback_to_the_former_primary_and_to_a_new_source(
     assert run_failback(old, "--no-copy")["is_complete"]
     restore_point(repository, tmp_path / "returned", request_sync(old.config, 120), worker_count=1)
     assert_restored_tree_equal(tmp_path / "returned", resumed_tree)
+
+
+def test_the_backup_key_needs_the_token_of_the_writer(empty_cluster, tree, monkeypatch):
+    def check_refusal(address, message):
+        with pytest.raises(ConfigurationError, match=message):
+            run_failback(empty_cluster, "--from", tree, "--writer", address)
+
+    key_path = Path(empty_cluster.config.primary_tls.key_file)
+    with contextlib.ExitStack() as stack:
+        closed_address, _ = stack.enter_context(start_writer(empty_cluster))
+        monkeypatch.setenv(TOKEN_VARIABLE, "a" * 32)
+        address, _ = stack.enter_context(start_writer(empty_cluster))
+        settings = read_settings(empty_cluster.config_path)
+        settings["primary_tls"]["key_file"] = str(key_path.with_name("absent.key"))
+        empty_cluster.config_path.write_bytes(msgspec.toml.encode(settings))
+        check_refusal(closed_address, "not started with")
+        for token, message in {"b" * 32: "not started with", "a": "at least 32"}.items():
+            monkeypatch.setenv(TOKEN_VARIABLE, token)
+            check_refusal(address, message)
+        monkeypatch.delenv(TOKEN_VARIABLE)
+        check_refusal(address, "requires the certificate")
+        monkeypatch.setenv(TOKEN_VARIABLE, "a" * 32)
+        assert run_failback(empty_cluster, "--from", tree, "--writer", address)["is_complete"]

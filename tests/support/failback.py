@@ -51,10 +51,11 @@ def _describe_files(files):
     return {(path, fields["content"], fields["size"], fields["mode"]) for path, fields in files}
 
 
-def route_through_link(cluster, writer_address):
+def route_through_link(cluster, writer_address, tls_directory=None):
     """Put the source and the writer behind a new link, as the backup site sees them.
 
     Return the link emulator, and the configuration file and the writer's address that use it.
+    That file takes its certificates and keys from `tls_directory`, if there is one.
     """
     emulator, settings = LinkEmulator(LinkSettings()), read_settings(cluster.config_path)
     writer = {"address": writer_address}
@@ -66,6 +67,9 @@ def route_through_link(cluster, writer_address):
         listener = socket.create_server(("127.0.0.1", 0))
         emulator.add_route(listener, node["address"])
         node["address"] = f"127.0.0.1:{listener.getsockname()[1]}"
+    if tls_directory:
+        for section in (settings["primary_tls"], settings["backup_tls"]):
+            section |= {key: str(tls_directory / os.path.basename(section[key])) for key in section}
     config_path = cluster.config_path.with_name("backup-site.toml")
     config_path.write_bytes(msgspec.toml.encode(settings))
     return emulator, config_path, writer["address"]

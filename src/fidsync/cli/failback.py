@@ -23,6 +23,8 @@ from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.failback.changes import OverlayChanges
+from fidsync.recovery.failback.control import SourceControl
+from fidsync.recovery.failback.delegation import DelegatingClient, read_token
 from fidsync.recovery.failback.index import FailbackError, open_copy_index
 from fidsync.recovery.failback.procedure import Failback, PassReport
 from fidsync.recovery.failback.promotion import (
@@ -30,9 +32,10 @@ from fidsync.recovery.failback.promotion import (
     hold_last_points,
     needs_failback,
 )
+from fidsync.recovery.failback.rsync import list_rsync_filters
 from fidsync.recovery.failback.selection import check_entry_count, open_local_tree, open_point_tree
 from fidsync.recovery.failback.tree import BackupTree
-from fidsync.recovery.failback.writer import WriterClient, WriterConnection
+from fidsync.recovery.failback.writer import CheckSource, WriterClient, WriterConnection
 from fidsync.recovery.mirror import get_default_index_path
 from fidsync.recovery.shared_mirror import resume_mirror
 from fidsync.repository.format.manifest import Manifest
@@ -58,7 +61,11 @@ PreCopyOption = Annotated[
 ]
 WriterOption = Annotated[
     str | None,
-    typer.Option("--writer", metavar="HOST:PORT", help="The address of `fidsync failback-writer`."),
+    typer.Option(
+        "--writer",
+        metavar="HOST:PORT",
+        help="The address of `fidsync failback-writer`. Set FIDSYNC_WRITER_TOKEN as there.",
+    ),
 ]
 IndexOption = Annotated[
     Path | None,
@@ -68,6 +75,10 @@ IndexOption = Annotated[
         help="Keeps what earlier passes have written.",
         show_default="$XDG_STATE_HOME/fidsync",
     ),
+]
+FiltersOption = Annotated[
+    bool,
+    typer.Option("--rsync-filters", help="Only print paths.exclude as rules for rsync --from0."),
 ]
 AllowSmallerOption = Annotated[
     bool, typer.Option("--allow-smaller", help="Accept a tree far smaller than the last point.")
@@ -85,6 +96,7 @@ def run_command(
     index_directory: IndexOption = None,
     mirror_index_path: MirrorIndexOption = None,
     allow_smaller: AllowSmallerOption = False,
+    prints_filters: FiltersOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """After `promote`, make the configured source equal to a tree, and resume replication.
@@ -94,9 +106,14 @@ def run_command(
     """
     if sum([directory is not None, point_id is not None, time_text is not None, is_filled]) > 1:
         raise ConfigurationError("only one of --from, --point, --at and --no-copy can be given")
-    if is_filled and (is_pre_copy or writer_address):
-        raise ConfigurationError("--no-copy cannot be combined with --pre-copy or --writer")
+    if is_filled and is_pre_copy:
+        raise ConfigurationError("--no-copy cannot be combined with --pre-copy")
     config = load_config(config_path)
+    if prints_filters:
+        typer.echo(
+            b"".join(rule + b"\0" for rule in list_rsync_filters(config.paths.exclude)), nl=False
+        )
+        return
     repository, report = Repository.open(config.repository), PassReport()
     with ExitStack() as stack:
         source = stack.enter_context(closing(open_source(config)))
@@ -110,7 +127,16 @@ def run_command(
             _print_result(manifest, identity, report, as_json)
             return
         hold_last_points(repository, manifest)  # `promote` may have been interrupted.
-        failback = Failback(repository, manifest, source, config.replication)
+        connection: WriterConnection
+        if writer_address:
+            client, token = Client(writer_address, config.primary_tls), read_token()
+            connection = DelegatingClient(client, token) if token else client
+            connection.call(CheckSource(identity))
+        elif is_filled:
+            connection = SourceControl(source, config.replication)
+        else:
+            connection = create_writer(stack, config, source, None)
+        failback = Failback(repository, manifest, source, config.replication.consumer, connection)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
             failback.check_filled(repository.open_view(manifest, None))
@@ -125,12 +151,7 @@ def run_command(
                 tree = open_point_tree(repository, manifest, point_id)
             if identity != manifest.source_identity and (fids := tree.base.point.excluded_fids):
                 print_warning(f"excluded files are empty and have mode 000 (count: {len(fids):,})")
-            connection: WriterConnection = (
-                Client(writer_address, config.primary_tls)
-                if writer_address
-                else create_writer(stack, config, source, None)
-            )
-            writer = WriterClient(connection, identity, print_warning)
+            writer = WriterClient(connection, print_warning)
             report = _run_pass(failback, tree, writer, index_path, is_pre_copy, allow_smaller)
             point_id = tree.base.point.point_id
         if not is_pre_copy:

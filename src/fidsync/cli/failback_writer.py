@@ -13,6 +13,7 @@ from fidsync.cli.recovery_options import PoolMapOption
 from fidsync.config import Config, SimulatorConfig, load_config
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.logs import configure_logging
+from fidsync.recovery.failback.delegation import add_delegation, read_token
 from fidsync.recovery.failback.posix import MountExecutor
 from fidsync.recovery.failback.writer import Writer
 from fidsync.rpc.server import Server, reduce_thread_switch_interval
@@ -40,15 +41,16 @@ def run_command(
 ) -> None:
     """Write what `fidsync failback --writer` sends, and stay in the foreground.
 
-    Run it as root at the primary site, and stop it after the failback.
+    Run it as root at the primary site, and stop it after the failback. The backup site's key is
+    accepted only with the value that FIDSYNC_WRITER_TOKEN has here.
     """
-    config = load_config(config_path)
+    config, token = load_config(config_path), read_token()
     configure_logging("failback-writer")
     reduce_thread_switch_interval()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Also ends the worker processes.
     with ExitStack() as stack:
         writer = create_writer(stack, config, open_source(config), mountpoint)
-        Server(address, config.primary_tls, writer.handlers)
+        Server(address, config.primary_tls, add_delegation(writer.handlers, token))
         print(escape_text(f"Listening on {address}."), flush=True)
         signal.pause()
 
@@ -57,11 +59,17 @@ def create_writer(
     stack: ExitStack, config: Config, source: Source, mountpoint: Path | None
 ) -> Writer:
     if mountpoint:
-        return Writer(source, MountExecutor(source, os.open(mountpoint, os.O_DIRECTORY)))
+        return Writer(
+            source, config.replication, MountExecutor(source, os.open(mountpoint, os.O_DIRECTORY))
+        )
     if not isinstance(config.source, SimulatorConfig):
         raise ConfigurationError(
             "a Lustre file system is written through a client mount; run `fidsync failback-writer "
             "MOUNT` on a client, and pass its address to `fidsync failback --writer`"
         )
     pool = stack.enter_context(ClientPool(config, DEFAULT_PROCESS_LIMIT))
-    return Writer(source, SimulatorExecutor(stack.enter_context(SimulatorClient(config)), pool))
+    return Writer(
+        source,
+        config.replication,
+        SimulatorExecutor(stack.enter_context(SimulatorClient(config)), pool),
+    )

@@ -3,18 +3,22 @@
 import functools
 import json
 import secrets
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import msgspec
-from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
-from fidsync.config import ReplicationConfig
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
+from fidsync.recovery.failback.control import (
+    MARKER_PREFIX,
+    CreateFailbackSnapshot,
+    DestroyFailbackSnapshots,
+    ListSourceChanges,
+    SetMarker,
+)
 from fidsync.recovery.failback.index import CopyIndex, FailbackError
 from fidsync.recovery.failback.namespace import NamespacePass
 from fidsync.recovery.failback.preload import preload_nodes
@@ -23,18 +27,14 @@ from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.staging import StagingDirectory
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
-from fidsync.recovery.failback.writer import WriterClient
+from fidsync.recovery.failback.writer import WriterClient, WriterConnection
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.sender.coordinator.cut import SourceController
-from fidsync.source.errors import BarrierError
 from fidsync.source.interface import Source
-
-_BARRIER_RETRY_SECONDS = 60.0  # The barrier of a killed command lasts until its timeout.
 
 
 class PassReport(msgspec.Struct, frozen=True):
@@ -52,19 +52,18 @@ class Failback:
         repository: Repository,
         manifest: Manifest,
         source: Source,
-        settings: ReplicationConfig,
+        consumer: str,
+        connection: WriterConnection,
     ) -> None:
         self._repository = repository
         self._manifest = manifest
         self._source = source
         self._identity = source.get_identity()
-        self._consumer = settings.consumer
+        self._consumer = consumer
+        self._connection = connection
         self._state_store = source.shards[0].state_store
         self._number = get_promotion_number(manifest)
-        # Neither is a valid consumer name, so the senders leave the marker and the snapshots alone.
-        self._marker_key = f"failback-copy/{manifest.repository_id}/{self._number}"
-        settings = replace(settings, consumer=f"{settings.consumer}_failback")
-        self._snapshots = SourceController(source, settings)
+        self._marker_key = f"{manifest.repository_id}/{self._number}"
 
     def check_filled(self, view: View) -> None:
         """Refuse a source that evidently does not hold the data of `view`."""
@@ -76,7 +75,7 @@ class Failback:
                 f"the new source has none of the top-level entries of point {view.point_id}; "
                 "copy the data to it before you pass --no-copy"
             )
-        self._snapshots.destroy_snapshots()
+        self._connection.call(DestroyFailbackSnapshots())
 
     def copy_tree(
         self,
@@ -115,7 +114,7 @@ class Failback:
                 tree, state, index, checkpoint, writer, staging, unreplicated, preload
             )
             namespace.copy_tree(report_progress)
-        if self._state_store.list_keys(f"{self._marker_key}-attempts/") != [attempt_id]:
+        if self._list_attempts() != [attempt_id]:
             raise FailbackError("another failback is filling the same source")
         report = PassReport(
             namespace.written_entry_count,
@@ -132,30 +131,16 @@ class Failback:
     def resume_replication(self, point_id: int | None) -> Manifest:
         self._check_promotion()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
-        self._remove_attempts()
         self._remove_marker()
         return manifest
 
     @contextmanager
     def _create_snapshot(self) -> Iterator[str]:
-        deadline = time.monotonic() + _BARRIER_RETRY_SECONDS
-        while True:
-            self._snapshots.destroy_snapshots()
-            name = self._snapshots.generate_snapshot_name()
-            try:
-                barrier = self._snapshots.create_snapshot(name)
-                break
-            except BarrierError:
-                self._source.destroy_snapshot(name)
-                if time.monotonic() > deadline:
-                    raise
-                time.sleep(max(self._snapshots.next_cut_time - time.monotonic(), 0.2))
+        name = self._connection.call(CreateFailbackSnapshot())
         try:
-            if servers := barrier.unavailable_servers:
-                raise FailbackError(f"storage servers {servers} are down; start them")
             yield name
         finally:
-            self._source.destroy_snapshot(name)
+            self._connection.call(DestroyFailbackSnapshots(name))
 
     def _mark_source(self, state: SourceState) -> str:
         """Record that the source's content belongs to this failback. Return the attempt's key."""
@@ -164,26 +149,32 @@ class Failback:
                 "the source is not empty, and is not the one that the tree was replicated from; "
                 "format it, or pass --no-copy to replicate it as it is"
             )
-        self._state_store.create(self._marker_key, b"")
+        self._connection.call(SetMarker(self._marker_key, is_present=True))
         self._remove_attempts()
-        self._state_store.create(key := f"{self._marker_key}-attempts/{secrets.token_hex(8)}", b"")
+        key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
+        self._connection.call(SetMarker(key, is_present=True))
         return key
 
     def _is_marked(self) -> bool:
-        return self._state_store.get(self._marker_key) is not None
+        return self._state_store.get(MARKER_PREFIX + self._marker_key) is not None
 
     def _remove_marker(self) -> None:
+        self._remove_attempts()
         if self._is_marked():
-            self._state_store.delete(self._marker_key)
+            self._connection.call(SetMarker(self._marker_key, is_present=False))
 
     def _check_promotion(self) -> None:
         """Stop a delayed command, because clients may be using the source again."""
         if self._repository.read_manifest().failback_count != self._manifest.failback_count:
             raise FailbackError("another command has completed this failback meanwhile")
 
+    def _list_attempts(self) -> list[str]:
+        keys = self._state_store.list_keys(f"{MARKER_PREFIX}{self._marker_key}-attempts/")
+        return [key.removeprefix(MARKER_PREFIX) for key in keys]
+
     def _remove_attempts(self) -> None:
-        for key in self._state_store.list_keys(f"{self._marker_key}-attempts/"):
-            self._state_store.delete(key)
+        for key in self._list_attempts():
+            self._connection.call(SetMarker(key, is_present=False))
 
     def _has_base_fids(self, tree: BackupTree) -> bool:
         manifest = self._manifest
@@ -232,18 +223,12 @@ class Failback:
     def _list_changed_fids(
         self, cursor: bytes | None, snapshot_name: str
     ) -> tuple[bytes, BitMap64 | None]:
-        """Return the cursor of the snapshot, and the changes since `cursor` if they are known.
-
-        The logs would lack writes and, after a crash, transactions that other shards have kept.
-        """
-        unlogged = self._source.list_unlogged_changes(cursor, snapshot_name)
-        if unlogged.rolled_back_servers:
+        """Return the cursor of the snapshot, and the changes since `cursor` if they are known."""
+        changes = self._connection.call(ListSourceChanges(cursor, snapshot_name))
+        if changes.rolled_back_servers:
             self._remove_marker()  # No pass can finish the copy, so `--no-copy` must be accepted.
-            raise _create_rollback_error(", ".join(unlogged.rolled_back_servers))
-        if not cursor or unlogged.fids is None:
-            return unlogged.cursor, None
-        fids = self._source.open_snapshot(snapshot_name).list_changed_inodes(cursor)
-        return unlogged.cursor, None if fids is None else fids | unlogged.fids
+            raise _create_rollback_error(", ".join(changes.rolled_back_servers))
+        return changes.cursor, changes.fids
 
 
 def _create_rollback_error(servers: str) -> FailbackError:

@@ -9,7 +9,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 import polars as pl
 import zstandard
@@ -17,7 +17,9 @@ from blake3 import blake3
 from msgspec import Raw
 
 from fidsync.changelog.columns import RANGE_SCHEMA
+from fidsync.config import ReplicationConfig
 from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
+from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.progress import ReportWarning
 from fidsync.rpc.protocol import ReplyT, Request
@@ -31,11 +33,14 @@ _CONCURRENT_REQUEST_COUNT = 8
 T = TypeVar("T")
 
 
+class CheckSource(Request[None]):
+    source_identity: str
+
+
 class OpenSession(Request[None]):
     """Fence the previous session, and wait for its operations to end."""
 
     session_id: str
-    source_identity: str
 
 
 class ExecuteOperations(Request[OperationResults]):
@@ -52,29 +57,30 @@ def hash_block(data: Buffer) -> bytes:
     return blake3(data).digest(16)
 
 
-class Writer:
-    def __init__(self, source: Source, executor: OperationExecutor) -> None:
-        self.handlers: dict[type, Callable[[Any], Any]] = {
+class Writer(SourceControl):
+    def __init__(
+        self, source: Source, settings: ReplicationConfig, executor: OperationExecutor
+    ) -> None:
+        super().__init__(source, settings)
+        self.handlers |= {
+            CheckSource: self._check_source,
             OpenSession: self._open_session,
             ExecuteOperations: self._execute_operations,
             HashRanges: self._hash_ranges,
         }
-        self._source = source
         self._executor = executor
         self._session_id = ""
         self._running_count = 0
         self._condition = threading.Condition()
 
-    def call(self, request: Request[ReplyT]) -> ReplyT:
-        reply: ReplyT = self.handlers[type(request)](request)
-        return reply
-
-    def _open_session(self, request: OpenSession) -> None:
+    def _check_source(self, request: CheckSource) -> None:
         if (identity := self._source.get_identity()) != request.source_identity:
             raise FailbackError(
                 f"the writer has source {identity}, but the configuration has source "
                 f"{request.source_identity}"
             )
+
+    def _open_session(self, request: OpenSession) -> None:
         with self._condition:
             self._session_id = request.session_id
             self._condition.wait_for(lambda: not self._running_count)
@@ -107,12 +113,12 @@ class WriterConnection(Protocol):
 class WriterClient:
     """Keeps a bounded number of requests in flight."""
 
-    def __init__(self, connection: WriterConnection, identity: str, warn: ReportWarning) -> None:
+    def __init__(self, connection: WriterConnection, warn: ReportWarning) -> None:
         self.sent_bytes = 0
         self.warn = warn
         self._connection = connection
         self._session_id = secrets.token_hex(8)
-        connection.call(OpenSession(self._session_id, identity))
+        connection.call(OpenSession(self._session_id))
 
     def execute_operations(self, operations: Iterable[Operation]) -> list[int]:
         """Execute independent `operations` durably, and return the FID of each."""
