@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 
 from fidsync.cli.failback_writer import create_writer
 from fidsync.cli.options import ConfigOption, JsonOption
-from fidsync.cli.output import print_json, print_line, print_warning
+from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
 from fidsync.cli.promote import MirrorIndexOption
 from fidsync.cli.recovery_options import (
     PointOption,
@@ -158,6 +158,8 @@ def run_command(
             manifest = failback.resume_replication(point_id)
             _release_indexes(index_path, mirror_index_path)
     _print_result(manifest, identity, report, as_json)
+    if report.inconsistent_paths:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _run_pass(

@@ -12,6 +12,10 @@ Blocks = list[tuple[int, bytes]]  # Offsets and data.
 FileState = tuple[int, int]  # The size and `mtime_ns` of a regular file.
 
 
+class OperationError(FidsyncError):
+    """The file system has refused an operation."""
+
+
 class Attributes(msgspec.Struct, array_like=True, gc=False):
     mode: int
     uid: int
@@ -99,9 +103,9 @@ def check_unmodified(actual: object, expected: object) -> None:
         raise OSError("another client has modified it; stop that client and repeat the command")
 
 
-def create_operation_error(operation: Operation, error: OSError) -> FidsyncError:
+def create_operation_error(operation: Operation, error: OSError) -> OperationError:
     if isinstance(operation, BeginUpdate | Write | SetAttributes):
         target = f"FID {format_fid(operation.fid)}"
     else:
         target = f"{escape_text(operation.name)} in directory {format_fid(operation.parent_fid)}"
-    return FidsyncError(f"{type(operation).__name__} failed for {target} of the source: {error}")
+    return OperationError(f"{type(operation).__name__} failed for {target} of the source: {error}")

@@ -7,7 +7,7 @@ claims its own FID, only the names that changed on one of the two sides are visi
 
 import os
 import stat
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from pyroaring import BitMap64
@@ -18,6 +18,7 @@ from fidsync.changelog.matching import LinkedPaths
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.failback.changes import get_base_identity
 from fidsync.recovery.failback.checkpoint import Checkpoint
+from fidsync.recovery.failback.inconsistency import UNCOUNTED_LINK, Inconsistencies
 from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError, is_same_time
 from fidsync.recovery.failback.inodes import InodeWriter, Target, convert_inode
 from fidsync.recovery.failback.source_state import (
@@ -35,7 +36,7 @@ from fidsync.recovery.failback.unreplicated import (
     has_attributes,
 )
 from fidsync.recovery.failback.writer import WriterClient
-from fidsync.recovery.point import OmittedError
+from fidsync.recovery.point import Omission, OmittedError
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import Inode
 from fidsync.source.operations import Link, Rename, SetAttributes
@@ -65,6 +66,10 @@ class _Entry(NamedTuple):
     def path(self) -> bytes:
         return os.path.join(self.parent.path, self.name)
 
+    @property
+    def row(self) -> tuple[int, bytes, int]:
+        return self.parent.fid, self.name, self.fid
+
 
 class NamespacePass:
     def __init__(
@@ -76,6 +81,7 @@ class NamespacePass:
         writer: WriterClient,
         staging: StagingDirectory,
         unreplicated: UnreplicatedDirectory,
+        inconsistencies: Inconsistencies,
         preload_nodes: Callable[[dict[int, Node]], None],
     ) -> None:
         self.written_entry_count = 0
@@ -92,7 +98,8 @@ class NamespacePass:
         self._preload_nodes = preload_nodes
         self._unreplicated = unreplicated
         self._claimed_fids = BitMap64([ROOT_FID])
-        self._renamed_fids = BitMap64()  # Directories that have left their name in the snapshot.
+        self._inconsistencies = inconsistencies
+        self._renamed_links: set[tuple[int, bytes]] = set()  # Their directories have left them.
 
     def copy_tree(self, report_progress: ReportProgress) -> None:
         root, point = self._tree.read_root(), self._tree.base.point
@@ -119,7 +126,13 @@ class NamespacePass:
                 if fid != ROOT_FID
                 and (not old or fid in modified_fids or not has_attributes(old, node.inode))
             )
-        self._staging.remove_tree(self._state, self._claimed_fids, self._unreplicated)
+        self._staging.remove_tree(
+            self._state,
+            self._claimed_fids,
+            self._renamed_links,
+            self._unreplicated,
+            self._inconsistencies,
+        )
         self._unreplicated.write_list()
         self._writer.execute_operations([SetAttributes(ROOT_FID, convert_inode(root.inode))])
         self._checkpoint.commit_subtrees([ROOT_FID, *self.incomplete_fids])
@@ -182,12 +195,20 @@ class NamespacePass:
 
     def _copy_entries(self, entries: list[_Entry], modified_fids: BitMap64) -> list[_Directory]:
         """Return the subdirectories. Add the parents whose entries change to `modified_fids`."""
-        candidates = [self._list_candidates(entry) for entry in entries]
-        fids = BitMap64(fid for fids in candidates for fid in fids)
-        inodes = self._state.read_inodes(fids | BitMap64(e.fid for e in entries if e.fid))
+        inodes = self._state.read_inodes(BitMap64(e.fid for e in entries if e.fid))
+        entries = list(self._resolve_dangling_entries(entries, inodes, modified_fids))
+        entries, shared_fids = self._resolve_second_links(entries, inodes)
+        candidates = [
+            [entry.fid]
+            if entry.fid in shared_fids
+            else [fid for fid in self._list_candidates(entry) if fid not in shared_fids]
+            for entry in entries
+        ]
+        other_fids = BitMap64(fid for fids in candidates for fid in fids) - BitMap64(inodes)
+        inodes |= self._read_reachable_inodes(other_fids)
         replaceable_fids = self._state.select_replaceable(inodes)
         replaceable_fids |= self._claimed_fids & BitMap64(inodes)
-        free_fids = replaceable_fids.copy()
+        free_fids = replaceable_fids | shared_fids
         self._protect_excluded_paths(entries, candidates, inodes, free_fids)
         targets: dict[bytes, Target] = {}
         links, added_links, removed_entries = [], [], []
@@ -196,7 +217,8 @@ class NamespacePass:
             is_first_link = not target
             if not target:
                 target = self._claim_inode(entry, candidate_fids, inodes, free_fids)
-            elif target.is_directory:  # A job has renamed it during the pass.
+            elif target.is_directory:
+                self._report_repeated_directory(entry)
                 target = None
             if target:
                 targets[target.node.identity.key] = target
@@ -234,6 +256,76 @@ class NamespacePass:
                 )
         return subdirectories
 
+    def _resolve_dangling_entries(
+        self, entries: list[_Entry], inodes: dict[int, Inode], modified_fids: BitMap64
+    ) -> Iterator[_Entry]:
+        inconsistencies = self._inconsistencies
+        dangling_rows = inconsistencies.select_listed(
+            [entry.row for entry in entries if entry.fid and entry.fid not in inodes]
+        )
+        for entry in entries:
+            if entry.node and entry.node.omission == Omission.NO_INODE:
+                inconsistencies.report_path(entry.path, Omission.NO_INODE)
+                if entry.fid == entry.node.inode.fid and self._state.base:
+                    continue
+                entry = entry._replace(node=None)
+            if entry.row not in dangling_rows:
+                yield entry
+            elif inconsistencies.remove_dangling_entry(entry.row, entry.path):
+                modified_fids.add(entry.parent.fid)
+                yield entry._replace(fid=0)
+            elif entry.node:
+                yield self._displace_entry(entry)
+
+    def _resolve_second_links(
+        self, entries: list[_Entry], inodes: dict[int, Inode]
+    ) -> tuple[list[_Entry], BitMap64]:
+        """Leave the links of a directory that has several, and update it through one of them.
+
+        Also return the directories that are updated through one of the returned entries.
+        """
+        rows = [e.row for e in entries if e.fid in inodes and stat.S_ISDIR(inodes[e.fid].mode)]
+        uncounted_rows = self._inconsistencies.select_uncounted(rows, inodes)
+        fids = BitMap64(fid for _, _, fid in uncounted_rows)
+        results, shared_fids = [], BitMap64()
+        for entry in entries:
+            if entry.fid not in fids or entry.row[:2] in self._renamed_links:
+                results.append(entry)
+                continue
+            self._inconsistencies.report_path(entry.path, UNCOUNTED_LINK)
+            if not entry.node or entry.node.omission:
+                continue
+            is_same = stat.S_ISDIR(entry.node.inode.mode) and entry.fid in self._list_candidates(
+                entry
+            )
+            if is_same and entry.fid not in self._claimed_fids and entry.fid not in shared_fids:
+                shared_fids.add(entry.fid)
+                results.append(entry)
+            elif not is_same or entry.node.local_path is not None:
+                results.append(self._displace_entry(entry))
+        return results, shared_fids
+
+    def _displace_entry(self, entry: _Entry) -> _Entry:
+        parent_fid, name = self._unreplicated.reserve_displaced_link(entry.path)
+        self._writer.warn(
+            f"the name {escape_text(entry.path)} cannot be freed, so the tree's version is in "
+            f"/{self._unreplicated.name.decode()}/displaced"
+        )
+        return _Entry(entry.parent._replace(fid=parent_fid), name, entry.node, 0)
+
+    def _report_repeated_directory(self, entry: _Entry) -> None:
+        """A local directory is repeated if a job has renamed it during the pass."""
+        if entry.node and entry.node.local_path is None:
+            self._inconsistencies.report_path(entry.path, Omission.SECOND_LINK)
+
+    def _read_reachable_inodes(self, fids: BitMap64) -> dict[int, Inode]:
+        """An inode without an entry can be neither renamed nor linked."""
+        inodes = self._state.read_inodes(fids)
+        if not self._state.base:
+            return inodes
+        links = self._inconsistencies.list_reachable_links(BitMap64(inodes))
+        return {fid: inodes[fid] for _, _, fid in links}
+
     def _list_candidates(self, entry: _Entry) -> list[int]:
         if not entry.node:
             return []
@@ -263,7 +355,7 @@ class NamespacePass:
             return
         patched_claims = []
         for entry, fids in zip(entries, candidates, strict=True):
-            if not entry.node:
+            if not entry.node or entry.node.omission:
                 continue
             if stat.S_ISDIR((new := entry.node.inode).mode):
                 is_directory = entry.fid in inodes and stat.S_ISDIR(inodes[entry.fid].mode)
@@ -313,11 +405,10 @@ class NamespacePass:
         for fid in candidate_fids:
             if fid in self._claimed_fids:
                 if (copy := self._index.get_copy(fid)) and copy.key == node.identity.key:
-                    # For a directory, this means that a job has renamed it during the pass.
-                    is_directory = stat.S_ISDIR(node.inode.mode)
-                    return (
-                        None if is_directory else Target(node, link, None, fid, needs_update=False)
-                    )
+                    if not stat.S_ISDIR(node.inode.mode):
+                        return Target(node, link, None, fid, needs_update=False)
+                    self._report_repeated_directory(entry)
+                    return None
             elif fid in free_fids and self._can_hold_node(inodes[fid], node):
                 free_fids.remove(fid)
                 return Target(node, link, inodes[fid], fid)
@@ -333,12 +424,22 @@ class NamespacePass:
         self, entries: list[_Entry], inodes: dict[int, Inode], replaceable_fids: BitMap64
     ) -> None:
         staged_entries, moved_entries = list[SourceEntry](), list[SourceEntry]()
-        entries = [e for e in entries if e.fid in inodes and e.fid not in self._renamed_fids]
+        entries = [e for e in entries if e.fid in inodes and e.row[:2] not in self._renamed_links]
         excluded_links, merged_entries = self._select_excluded_links(entries, inodes), []
+        uncounted_rows = self._inconsistencies.select_uncounted(
+            [
+                e.row
+                for e in entries
+                if e.fid in replaceable_fids and e.row[:2] not in excluded_links
+            ],
+            inodes,
+        )
         for entry in entries:
             is_directory = stat.S_ISDIR((inode := inodes[entry.fid]).mode)
             if (entry.parent.fid, entry.name) not in excluded_links:
-                is_staged = is_directory or inode.fid in replaceable_fids
+                if is_uncounted := entry.row in uncounted_rows:
+                    self._inconsistencies.report_path(entry.path, UNCOUNTED_LINK)
+                is_staged = is_directory or (inode.fid in replaceable_fids and not is_uncounted)
                 removed = SourceEntry(entry.parent.fid, entry.name, entry.path, inode)
                 (staged_entries if is_staged else moved_entries).append(removed)
             elif is_directory and self._index.get_copy(entry.fid):
@@ -398,7 +499,7 @@ class NamespacePass:
                 self._writer.execute_operations(
                     [Rename(old_parent_fid, old_name, target.fid, *link)]
                 )
-                self._renamed_fids.add(target.fid)
+                self._renamed_links.add((old_parent_fid, old_name))
             else:
                 operations.append(Link(*link, target.fid))
         self._writer.execute_operations(operations)

@@ -19,6 +19,7 @@ from fidsync.recovery.failback.control import (
     ListSourceChanges,
     SetMarker,
 )
+from fidsync.recovery.failback.inconsistency import Inconsistencies
 from fidsync.recovery.failback.index import CopyIndex, FailbackError
 from fidsync.recovery.failback.namespace import NamespacePass
 from fidsync.recovery.failback.preload import preload_nodes
@@ -42,6 +43,7 @@ class PassReport(msgspec.Struct, frozen=True):
     sent_bytes: int = 0
     unreplicated_directory: bytes | None = None
     unreplicated_changes: list[dict[str, object]] = []  # Of all passes.
+    inconsistent_paths: list[bytes] = []
 
 
 class Failback:
@@ -103,7 +105,8 @@ class Failback:
             attempt_id = self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
-            unreplicated = UnreplicatedDirectory(name, state, index, writer)
+            inconsistencies = Inconsistencies(self._source, state, writer)
+            unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
             staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
             if fids and not position.follows_base:
@@ -111,7 +114,15 @@ class Failback:
             checkpoint.commit_position(position, state, fids)
             preload = functools.partial(preload_nodes, self._repository, self._identity, tree)
             namespace = NamespacePass(
-                tree, state, index, checkpoint, writer, staging, unreplicated, preload
+                tree,
+                state,
+                index,
+                checkpoint,
+                writer,
+                staging,
+                unreplicated,
+                inconsistencies,
+                preload,
             )
             namespace.copy_tree(report_progress)
         if self._list_attempts() != [attempt_id]:
@@ -121,6 +132,7 @@ class Failback:
             writer.sent_bytes,
             b"/" + name if self._source.resolve_path(b"/" + name) else None,
             list(map(json.loads, index.list_differences(includes_written=True))),
+            sorted(inconsistencies.paths),
         )
         return report, not namespace.incomplete_fids
 

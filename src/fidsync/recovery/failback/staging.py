@@ -7,6 +7,7 @@ import stat
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.failback.inconsistency import UNCOUNTED_LINK, Inconsistencies
 from fidsync.recovery.failback.index import CopyIndex, FailbackError
 from fidsync.recovery.failback.source_state import BATCH_INODE_COUNT, SourceState
 from fidsync.recovery.failback.unreplicated import (
@@ -57,32 +58,51 @@ class StagingDirectory:
         return (self._fid, name) if name else None
 
     def remove_tree(
-        self, state: SourceState, claimed_fids: BitMap64, unreplicated: UnreplicatedDirectory
+        self,
+        state: SourceState,
+        claimed_fids: BitMap64,
+        renamed_links: set[tuple[int, bytes]],
+        unreplicated: UnreplicatedDirectory,
+        inconsistencies: Inconsistencies,
     ) -> None:
         """Move aside what is not replaceable, and delete the rest.
 
-        The directories among `claimed_fids` have moved out since the snapshot.
+        The directories of `renamed_links` have moved out since the snapshot.
         """
         stack = self._entries + [  # The snapshot has the entries of interrupted passes.
             (self._fid, name, fid, self._index.get_staged_path(name) or path)
             for _, name, fid, path in self._list_entries(state, {self._fid: b"/" + self.name})
         ]
         levels = [[Remove(ROOT_FID, self.name, self._fid, None)]]
+        new_links, kept_fids = {entry[:2] for entry in self._entries}, BitMap64()
         while batch := stack[-BATCH_INODE_COUNT:]:
             del stack[-len(batch) :]
             inodes = state.read_inodes(BitMap64(fid for _, _, fid, _ in batch))
             replaceable_fids = state.select_replaceable(inodes)
             directory_paths, removals, moved_entries = {}, [], []
             levels.append([])
+            batch = [entry for entry in batch if entry[:2] not in renamed_links]
+            uncounted_entries = inconsistencies.select_uncounted(
+                [e[:3] for e in batch if e[2] in inodes and e[:2] not in new_links], inodes
+            )
             for parent_fid, name, fid, path in batch:
-                inode, is_claimed = inodes[fid], fid in claimed_fids
+                if not (inode := inodes.get(fid)):
+                    if not inconsistencies.remove_dangling_entry((parent_fid, name, fid), path):
+                        kept_fids.add(parent_fid)
+                    continue
+                is_claimed, is_directory = fid in claimed_fids, stat.S_ISDIR(inode.mode)
                 is_replaceable = is_claimed or fid in replaceable_fids
+                if (parent_fid, name, fid) in uncounted_entries or (is_directory and is_claimed):
+                    inconsistencies.report_path(path, UNCOUNTED_LINK)
+                    if is_directory:
+                        kept_fids.add(parent_fid)
+                        continue
+                    is_replaceable = False
                 if not is_replaceable:
                     moved_entries.append(SourceEntry(parent_fid, name, path, inode))
-                if stat.S_ISDIR(inode.mode):
-                    if not is_claimed:
-                        directory_paths[fid] = path
-                        levels[-1].append(Remove(parent_fid, name, fid, None))
+                if is_directory:
+                    directory_paths[fid] = path
+                    levels[-1].append(Remove(parent_fid, name, fid, None))
                 elif is_replaceable:
                     is_checked = stat.S_ISREG(inode.mode) and not is_claimed
                     expected_state = (inode.size, inode.mtime_ns) if is_checked else None
@@ -91,7 +111,11 @@ class StagingDirectory:
             self._writer.execute_operations(removals)
             stack += self._list_entries(state, directory_paths)
         for removals in reversed(levels):
-            self._writer.execute_operations(removals)
+            kept_fids.update([item.parent_fid for item in removals if item.fid in kept_fids])
+            self._writer.execute_operations(item for item in removals if item.fid not in kept_fids)
+        if self._fid in kept_fids:
+            link = unreplicated.reserve_displaced_link(b"/" + self.name)
+            self._writer.execute_operations([Rename(ROOT_FID, self.name, self._fid, *link)])
 
     def _list_entries(self, state: SourceState, paths: dict[int, bytes]) -> list[_Entry]:
         return [

@@ -17,6 +17,7 @@ from fidsync.changelog.columns import is_in_bitmap
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.failback.content import list_writes
+from fidsync.recovery.failback.inconsistency import Inconsistencies
 from fidsync.recovery.failback.index import CopyIndex, is_same_time
 from fidsync.recovery.failback.source_state import SourceState, split_fids
 from fidsync.recovery.failback.writer import WriterClient
@@ -65,12 +66,18 @@ class UnreplicatedDirectory:
     """`/NAME/files` has the files under their paths, and `/NAME/changes-*.jsonl` the list."""
 
     def __init__(
-        self, name: bytes, state: SourceState, index: CopyIndex, writer: WriterClient
+        self,
+        name: bytes,
+        state: SourceState,
+        index: CopyIndex,
+        writer: WriterClient,
+        inconsistencies: Inconsistencies,
     ) -> None:
         self.name = name
         self._state = state
         self._index = index
         self._writer = writer
+        self._inconsistencies = inconsistencies
         self._directory_fids = {b"/": ROOT_FID}
         self._listings: dict[int, dict[bytes, int]] = {}
 
@@ -99,7 +106,9 @@ class UnreplicatedDirectory:
                 self._index.commit_differences(self._describe_entries(entries, base_inodes))
             # The source has the only copy of an omitted file, which therefore keeps its name.
             kept_fids = state.select_replaceable(inodes) | omitted_fids
-            self.move_entries([entry for entry in entries if entry.inode.fid not in kept_fids])
+            self._move_reachable_entries(
+                [entry for entry in entries if entry.inode.fid not in kept_fids]
+            )
         self.write_list()
 
     def collect_files(self, fids: BitMap64, patterns: list[str], staging_name: bytes) -> None:
@@ -113,7 +122,9 @@ class UnreplicatedDirectory:
             links = read_ancestor_links(state.snapshot.list_links, moved_fids)
             directories = derive_values(links, root, _enter_directory)
             inodes = {fid: inodes[fid] for fid in moved_fids}
-            self.move_entries(self._list_entries(links, directories, inodes, staging_name))
+            self._move_reachable_entries(
+                self._list_entries(links, directories, inodes, staging_name)
+            )
 
     def move_entries(self, entries: list[SourceEntry]) -> None:
         """A directory can contain replicated files, so only an empty copy of it is made."""
@@ -143,6 +154,13 @@ class UnreplicatedDirectory:
             self._state.moved_links.add((parent_fid, name))
         self._writer.execute_operations(renames)
 
+    def reserve_displaced_link(self, path: bytes) -> tuple[int, bytes]:
+        """Return a parent FID and a name for what cannot be at `path`."""
+        parent_path, name = os.path.split(b"/%s/displaced%s" % (self.name, path))
+        self._create_directories({parent_path})
+        parent_fid = self._directory_fids[parent_path]
+        return parent_fid, self._reserve_name(parent_fid, name)
+
     def write_list(self) -> None:
         """Write the changes that no earlier call has written."""
         if not (data := b"".join(self._index.list_differences(includes_written=False))):
@@ -155,6 +173,19 @@ class UnreplicatedDirectory:
         self._writer.execute_operations(list_writes(fid, len(data), iter([(0, data)]), []))
         self._writer.execute_operations([SetAttributes(fid, attributes)])
         self._index.mark_differences_written()
+
+    def _move_reachable_entries(self, entries: list[SourceEntry]) -> None:
+        """`entries` are the links that their inodes name."""
+        links = self._inconsistencies.list_reachable_links(BitMap64(e.inode.fid for e in entries))
+        reachable_entries = []
+        for entry in entries:
+            if (entry.parent_fid, entry.name, entry.inode.fid) in links:
+                reachable_entries.append(entry)
+            else:
+                self._inconsistencies.report_path(
+                    entry.path, "named by an inode, but absent on the source"
+                )
+        self.move_entries(reachable_entries)
 
     def _list_entries(
         self,
