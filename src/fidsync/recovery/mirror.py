@@ -6,7 +6,7 @@ The index is outside the destination, so that between updates the tree is exactl
 import functools
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -61,6 +61,13 @@ from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
 
 _TARGET_LABEL_SUFFIX = ":next"
+# Without its signature, a file is replaced and not patched, so its other links keep their data.
+_DELETE_SUBTREE_SIGNATURES = """
+    DELETE FROM signatures WHERE fid IN (WITH RECURSIVE subtree (fid) AS (
+        SELECT fid FROM unchanged WHERE parent_fid = ? AND name = ?
+        UNION SELECT unchanged.fid FROM subtree JOIN unchanged ON parent_fid = subtree.fid
+    ) SELECT fid FROM subtree)
+"""
 
 
 class DamagedPointError(FidsyncError):
@@ -92,12 +99,15 @@ class Mirror:
         self._warn = warn
         # A retry before the first point of the failback would revert the changes of jobs.
         self._retries_lost_files = state.omitted_count > 0 and not state.was_released
+        # If set, updates go to the last point of any kind. It returns the pending links of that
+        # point, each with whether the file that a base has there stays, outside the index.
+        self.select_pending_links: Callable[[SubtreeVersion], dict[Link, bool]] | None = None
 
     def is_current(self) -> bool:
-        state, newest = self._state, self._repository.chain.read_newest().newest_point
+        state, manifest = self._state, self._repository.chain.read_newest()
         if state.target or state.is_base_incomplete or self._retries_lost_files:
             return False
-        return bool(newest and state.base and state.base.point_id == newest.point_id)
+        return bool(state.base and state.base.point_id == self._select_point_id(manifest))
 
     def update_tree(self, report_progress: ReportProgress = ignore_progress) -> Report:
         """Finish an interrupted update, if there is one, and update to the newest point."""
@@ -108,8 +118,8 @@ class Mirror:
     def _update_from_manifest(self, manifest: Manifest, report_progress: ReportProgress) -> Report:
         self._index.connection.rollback()  # An earlier call may have failed.
         self._state = self._index.read_state() or self._state
-        newest = PointTree(self._repository.open_view(manifest, None))
         self._check_rollback(manifest)
+        newest = PointTree(self._repository.open_view(manifest, self._select_point_id(manifest)))
         self._retries_lost_files, target = False, self._state.target
         if target and target.point_id not in get_point_ids(manifest):
             self._abandon_update(manifest, report_progress)
@@ -118,6 +128,9 @@ class Mirror:
             report = self._run_update(PointTree(view), report_progress, is_resumed=True)
             if target.point_id == newest.point.point_id:
                 return report
+        base = self._state.base
+        if base and base.point_id == newest.point.point_id and not newest.point.is_complete:
+            return create_report(self._index, self._state, newest.point)
         if self._state.base and newest.damage:
             raise DamagedPointError(
                 f"point {newest.point.point_id} is damaged, so the mirror stays as it is until "
@@ -126,6 +139,14 @@ class Mirror:
         report_progress("Listing changes", 0, None)
         self._plan_update(newest)
         return self._run_update(newest, report_progress)
+
+    def _select_point_id(self, manifest: Manifest) -> int | None:
+        """A mirror of a partial point never returns to the complete point before it."""
+        if self.select_pending_links:
+            return manifest.last_point_id
+        trees = self._state.base, self._state.target, manifest.newest_point
+        point_ids = BitMap64(tree.point_id for tree in trees if tree) & get_point_ids(manifest)
+        return max(point_ids, default=None)
 
     def _check_rollback(self, manifest: Manifest) -> None:
         for tree in filter(None, (self._state.base, self._state.target)):
@@ -202,7 +223,8 @@ class Mirror:
                 for damage in manifest.damage
             )
         )
-        drift = self._find_drift(base, listed_fids, relocations)
+        pending_links = self.select_pending_links(base) if self.select_pending_links else None
+        drift = self._find_drift(base, listed_fids, relocations, pending_links)
         if has_all_changes:
             plan.plan_difference(index, tree, base, self._state.path, drift)
         else:
@@ -210,13 +232,19 @@ class Mirror:
         return drift
 
     def _find_drift(
-        self, base: SubtreeVersion, listed_fids: BitMap64, relocations: list[Relocation]
+        self,
+        base: SubtreeVersion,
+        listed_fids: BitMap64,
+        relocations: list[Relocation],
+        pending_links: dict[Link, bool] | None = None,
     ) -> Drift:
-        index, drift = self._index, Drift()
-        for link, reason in index.list_problems(ProblemKind.LOST):
+        index, drift, pending_links = self._index, Drift(), pending_links or {}
+        kept_links = set(filter(pending_links.get, pending_links))
+        index.connection.executemany(_DELETE_SUBTREE_SIGNATURES, kept_links)
+        problems = index.list_problems(ProblemKind.LOST) + index.list_problems(ProblemKind.PENDING)
+        for link in dict(problems).keys() | pending_links.keys():
             drift.add_missing_link(index, link)
-            if reason == Omission.SECOND_LINK:
-                drift.second_links.append(link)
+        drift.second_links += [link for link, reason in problems if reason == Omission.SECOND_LINK]
         index.connection.execute("DELETE FROM problems")
         apply_relocations(index, relocations, drift)
         listed_fids = listed_fids | BitMap64(item.fid for item in relocations)
@@ -226,7 +254,7 @@ class Mirror:
             if fid == base.root_fid or index.list_base_links(fid)
         )
         names = LOST_AND_FOUND, self._destination.staging_path.name
-        ignored_links = {Link(base.root_fid, name.encode()) for name in names}
+        ignored_links = {Link(base.root_fid, name.encode()) for name in names} | kept_links
         with self._open_directories(base) as directories:
             compare_directories(index, directories, listed_fids, ignored_links, drift)
         index.connection.execute(  # Files of an abandoned update, in a directory that is missing.
