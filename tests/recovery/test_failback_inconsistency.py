@@ -92,6 +92,15 @@ def test_failback_to_an_inconsistent_source(create_cluster, tmp_path, is_replica
     assert_source_has_files(cluster, live)
 
 
+def test_failback_from_a_mirror_of_an_inconsistent_point(create_cluster, tmp_path):
+    cluster, live = create_inconsistent_source(create_cluster, True), tmp_path / "live"
+    cluster.run("mirror", "--once", "--workers", 1, live, expected_exit_code=3)
+    cluster.run("promote", "--yes", "--workers", 1, "--mirror", live)
+    write_files(live)
+    cluster.run("failback", "--from", live, expected_exit_code=3)
+    assert_source_has_files(cluster, live)
+
+
 def test_file_whose_name_cannot_be_freed_is_kept(create_cluster, tmp_path, monkeypatch):
     def refuse_dangling_entries(executor, batch, original=SimulatorExecutor.execute_operations):
         if isinstance(batch[0], Remove) and batch[0].name in (b"g", b"lost"):

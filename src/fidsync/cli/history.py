@@ -28,10 +28,12 @@ def run_command(
     url: RepositoryOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List the versions of PATH, oldest first, with the recovery points that contain each."""
+    """List the versions of PATH, oldest first, with the points in which each is exact."""
     versions = list_versions(open_repository(config_path, url), os.fsencode(path), print_warning)
     if not versions:
-        raise PathNotFoundError(f"{path} does not exist in any retained recovery point")
+        raise PathNotFoundError(
+            f"{path} does not exist in any retained point, except where it is pending"
+        )
     if as_json:
         print_json(list(map(_describe_version, versions)))
     else:

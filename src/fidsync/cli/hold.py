@@ -1,5 +1,6 @@
 """`fidsync hold`."""
 
+import functools
 from typing import Annotated
 
 import typer
@@ -12,8 +13,10 @@ from fidsync.cli.recovery_options import (
     RepositoryOption,
     TimeOption,
     open_repository,
-    select_point,
 )
+from fidsync.recovery.holds import get_partial_label
+from fidsync.recovery.selector import PointSelector
+from fidsync.repository.holds import validate_label
 from fidsync.repository.locks import get_lock_end, parse_lock_end
 
 
@@ -35,17 +38,40 @@ def run_command(
 ) -> None:
     """Exempt a recovery point from retention until `fidsync release LABEL`.
 
-    `fidsync points` lists the holds.
+    --at also holds the last partial point up to TIME. `fidsync points --partial` lists the holds.
     """
     repository = open_repository(config_path, url)
     lock_end = None if lock_date is None else parse_lock_end(lock_date)
-    point_id = select_point(repository, point_id, time_text)
-    if lock_end and point_id is None:  # An existing hold is locked on its own point.
-        point_id = repository.read_manifest().holds.get(label)
+    holds, partial_label, partial_id = (
+        repository.read_manifest().holds,
+        get_partial_label(label),
+        None,
+    )
+    if time_text is not None:
+        selector = PointSelector(point_id, time_text)
+        _, points = repository.chain.apply_to_newest(
+            functools.partial(selector.list_candidates, repository)
+        )
+        point_id, partial_id = points[0].point_id, points[1].point_id if points[1:] else None
+    elif lock_end and point_id is None:  # An existing hold is locked on its own points.
+        point_id, partial_id = holds.get(label), holds.get(partial_label)
+    if partial_id:
+        validate_label(partial_label)
     held_id = repository.add_hold(label, point_id, lock_end=lock_end)
+    if partial_id:
+        repository.add_hold(partial_label, partial_id, lock_end=lock_end)
     lock_end = get_lock_end(repository.read_manifest(), label)
     if is_json:
-        print_json({"label": label, "point_id": held_id, "locked_until": lock_end})
+        print_json(
+            {
+                "label": label,
+                "point_id": held_id,
+                "partial_point_id": partial_id,
+                "locked_until": lock_end,
+            }
+        )
     else:
         suffix = f", locked until {lock_end.isoformat()}" if lock_end else ""
         print_line(f"Point {held_id} is held as {label!r}{suffix}.")
+        if partial_id:
+            print_line(f"Partial point {partial_id} is held as {partial_label!r}{suffix}.")

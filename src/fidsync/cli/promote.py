@@ -1,12 +1,13 @@
 """`fidsync promote`."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line, print_warning
+from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     PoolMapOption,
@@ -16,10 +17,13 @@ from fidsync.cli.recovery_options import (
     show_progress,
 )
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.failback.promotion import promote_backup
+from fidsync.recovery.fallbacks import Fallbacks
 from fidsync.recovery.mirror import get_default_index_path, read_mirror_state
 from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time
+from fidsync.repository.repository import Repository
 
 _FIELD_NAMES = ("point_id", "cut_time", "hold_label")
 
@@ -43,6 +47,10 @@ def run_command(
         ),
     ] = None,
     index_path: MirrorIndexOption = None,
+    allows_pending: Annotated[
+        bool,
+        typer.Option("--partial", help="Apply the newest point of any kind to --mirror."),
+    ] = False,
     _pool_map: PoolMapOption = None,
     worker_count: WorkersOption = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask to confirm.")] = False,
@@ -51,15 +59,17 @@ def run_command(
     """Fence the primary site, so that it cannot publish even if it returns.
 
     Holds the last recovery point, and the partial point after it, if any. Needs only the
-    repository. A drill does not need this command.
+    repository. A drill does not need this command. With --partial, each pending path keeps its
+    last exact version and is listed, and the exit code is then 3.
     """
     repository = open_repository(config_path, url)
     if mirror_path:
         index_path = index_path or get_default_index_path(mirror_path)
         if read_mirror_state(index_path).repository_id != repository.read_manifest().repository_id:
             raise ConfigurationError(f"--mirror {mirror_path} follows another repository")
-    elif index_path:
-        raise ConfigurationError("--mirror-index requires --mirror")
+    elif index_path or allows_pending:
+        option = "--mirror-index" if index_path else "--partial"
+        raise ConfigurationError(f"{option} requires --mirror")
     manifest = repository.read_manifest()
     point = manifest.newest_point or repository.catalog.find_point(manifest, manifest.last_point_id)
     if not is_confirmed and not manifest.promoted:
@@ -81,13 +91,49 @@ def run_command(
             result[prefix + name] = value
         lines.append(f"Its last {kind}, {point.point_id} from {cut_time}, is held as {label}.")
     result["mirror_point_id"] = None
+    pending_files: list[PendingFile] = []
     if mirror_path and index_path:
-        with show_progress() as report_progress:
-            result["mirror_point_id"] = point_id = release_mirror(
-                repository, mirror_path, index_path, worker_count, print_warning, report_progress
-            )
+        point_id, pending_files = _release_mirror(
+            repository, mirror_path, index_path, worker_count, allows_pending
+        )
+        result["mirror_point_id"] = point_id
         lines.append(f"Jobs can use {mirror_path}, which has point {point_id}.")
     if as_json:
-        print_json(result)
+        print_json(result | {"pending_files": pending_files})
     else:
+        for file in pending_files:
+            outcome = f"as in point {file.exact_point_id}" if file.exact_point_id else "omitted"
+            print_line(f"pending, so {outcome}: {os.fsdecode(file.path)}")
         print_line(" ".join(lines))
+    if pending_files:
+        raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _release_mirror(
+    repository: Repository,
+    path: Path,
+    index_path: Path,
+    worker_count: int | None,
+    allows_pending: bool,
+) -> tuple[int, list[PendingFile]]:
+    """Return the point that the mirror has, and the paths that are older."""
+    state, fallbacks = read_mirror_state(index_path), None
+    with repository.pin_manifest() as manifest, show_progress() as report_progress:
+        last = manifest.last_point
+        if last and not last.is_complete:
+            # An interrupted update to the partial point cannot be undone.
+            is_started = any(t and t.point_id == last.point_id for t in (state.base, state.target))
+            if allows_pending and state.is_released and not is_started:
+                raise ConfigurationError(
+                    f"jobs may have modified {path} since its release, so --partial cannot update "
+                    "it; `fidsync restore --partial` copies that point to another directory"
+                )
+            if allows_pending or is_started:
+                fallbacks = Fallbacks(repository, manifest, state.path)
+        arguments = repository, path, index_path, worker_count, print_warning, report_progress
+        if not fallbacks:
+            return release_mirror(*arguments), []
+        point_id = release_mirror(*arguments, None if fallbacks.is_root_pending else fallbacks)
+        if point_id != fallbacks.point_id:
+            return point_id, [PendingFile(b".", point_id)]
+        return point_id, fallbacks.list_files(path)

@@ -8,6 +8,7 @@ from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.holds import get_partial_label
 
 
 def run_command(
@@ -18,11 +19,18 @@ def run_command(
 ) -> None:
     """Remove a hold. If no retention rule or other hold keeps its point, that is pruned at once."""
     repository = open_repository(config_path, url)
-    point_id = repository.read_manifest().holds.get(label)
-    if point_id is None:
+    holds, partial_label = repository.read_manifest().holds, get_partial_label(label)
+    if not (labels := [name for name in (label, partial_label) if name in holds]):
         raise ConfigurationError(f"no hold has the label {label!r}; `fidsync points` lists them")
-    repository.release_hold(label)
+    for name in labels:
+        repository.release_hold(name)
+        if not is_json:
+            print_line(f"Released the hold {name!r} on point {holds[name]}.")
     if is_json:
-        print_json({"label": label, "point_id": point_id})
-    else:
-        print_line(f"Released the hold {label!r} on point {point_id}.")
+        print_json(
+            {
+                "label": label,
+                "point_id": holds[labels[0]],
+                "partial_point_id": holds.get(partial_label),
+            }
+        )

@@ -1,4 +1,4 @@
-"""The versions of one path in the retained recovery points."""
+"""The versions of one path in the retained points in which it is exact."""
 
 import bisect
 import functools
@@ -18,6 +18,7 @@ from fidsync.recovery.tree import Inode, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.damage import find_damaged_inodes
+from fidsync.repository.query.pending import ExactPointFinder
 from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -41,14 +42,14 @@ def list_versions(
 
     def read_versions(manifest: Manifest) -> list[Version]:
         versions: list[Version] = []
-        points = [point for point in repository.catalog.list_points(manifest) if point.is_complete]
+        points = repository.catalog.list_points(manifest)
         for _, group in itertools.groupby(
             points, lambda point: (point.epoch, manifest.list_rollbacks(0, point.point_id))
         ):
-            first, *others = _read_epoch_versions(repository, manifest, path, list(group))
-            if versions and _is_continued(repository, manifest, versions[-1], first):
-                first = first._replace(first_point=versions.pop().first_point)
-            versions += [first, *others]
+            added = list(_read_epoch_versions(repository, manifest, path, list(group)))
+            if versions and added and _is_continued(repository, manifest, versions[-1], added[0]):
+                added[0] = added[0]._replace(first_point=versions.pop().first_point)
+            versions += added
         if damaged_ids := [point.point_id for point in points if is_damaged(manifest, point)]:
             warn(
                 f"damaged points: {len(damaged_ids):,} (first {damaged_ids[0]}, "
@@ -97,15 +98,36 @@ def _read_epoch_versions(
 
     view = repository.open_view(manifest, points[-1].point_id)
     states = zip(points, resolve_at_points(view, path, points), strict=True)
-    versions = []
+    finder, versions = ExactPointFinder(repository, manifest), []
     for (inode, damage_flags), group in itertools.groupby(states, get_state):
-        equal_points = [point for point, _ in group]
+        if not (equal_points := _trim_inexact_points(finder, path, [point for point, _ in group])):
+            continue
         # The last of them depends on the most lost rows.
         state = check_state(equal_points[-1], inode) if any(damage_flags) else (inode, False)
         versions.append(Version(equal_points[0], equal_points[-1], *state))
     for _, equal in itertools.groupby(versions, lambda item: (item.inode, item.is_damaged)):
         parts = list(equal)
         yield parts[0]._replace(last_point=parts[-1].last_point)
+
+
+def _trim_inexact_points(finder: ExactPointFinder, path: bytes, points: list[Point]) -> list[Point]:
+    """Return `points`, from the first to the last in which `path` is exact."""
+
+    def find_exact_point(point: Point) -> Point | None:
+        return (
+            point
+            if point.is_complete
+            else finder.find_point([path], points[0].point_id, point.point_id)
+        )
+
+    if not (last := find_exact_point(points[-1])):
+        return []
+    points = [point for point in points if point.point_id <= last.point_id]
+    if points[0].is_complete:
+        return points
+    return points[
+        bisect.bisect_left(points, True, key=lambda point: bool(find_exact_point(point))) :
+    ]
 
 
 def resolve_at_points(view: View, path: bytes, points: list[Point]) -> Iterator[Inode | None]:

@@ -10,7 +10,7 @@ from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.times import find_point_at, parse_time
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.query.pending import ExactPointFinder
+from fidsync.repository.query.pending import ExactPointFinder, find_exact_point
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
@@ -34,6 +34,14 @@ class PointSelector(NamedTuple):
             raise ConfigurationError("--point and --at cannot be combined")
         moment = parse_time(self.time_text, datetime.now(UTC))
         return find_point_at(repository.catalog.scan_points(manifest), moment)
+
+    def list_candidates(self, repository: Repository, manifest: Manifest) -> list[Point]:
+        """Return the complete point that the options select, and the last partial one after it."""
+        point = self.find_candidate(repository, manifest)
+        if point.is_complete:
+            return [point]
+        complete = find_exact_point(repository, manifest, [b"/"], max_point_id=point.point_id)
+        return [complete, point] if complete else [point]
 
     def open_view(
         self,

@@ -10,6 +10,7 @@ from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.index import DestinationError, open_index
 from fidsync.recovery.destination.sharing import update_on_hosts
 from fidsync.recovery.destination.update import open_root, resolve_local_path
+from fidsync.recovery.fallbacks import Fallbacks
 from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
 from fidsync.recovery.mirror import (
     DamagedPointError,
@@ -63,16 +64,31 @@ def release_mirror(
     worker_count: int | None = None,
     warn: ReportWarning = ignore_warning,
     report_progress: ReportProgress = ignore_progress,
+    fallbacks: Fallbacks | None = None,
 ) -> int:
-    """Stop the mirror's hosts, apply the newest point, and forbid updates. Return the point ID."""
+    """Stop the mirror's hosts, apply the newest point, and forbid updates. Return the point ID.
 
-    def finish_mirror(mirror: Mirror) -> bool:
+    With `fallbacks`, that is their partial point.
+    """
+
+    def update_mirror(mirror: Mirror) -> None:
         try:
-            if not mirror.is_current():
-                for problem in mirror.update_tree(report_progress).lost_files:
-                    warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
+            for problem in mirror.update_tree(report_progress).lost_files:
+                warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
         except DamagedPointError as error:
             warn(str(error))
+
+    def finish_mirror(mirror: Mirror) -> bool:
+        if not mirror.is_current() and not (fallbacks and has_no_complete_point):
+            update_mirror(mirror)
+        if fallbacks:
+            mirror.select_pending_links = fallbacks.select_links
+            update_mirror(mirror)
+        else:
+            _set_released(index_path, True)
+        return True
+
+    def release_tree(_mirror: Mirror) -> bool:
         _set_released(index_path, True)
         return True
 
@@ -80,10 +96,17 @@ def release_mirror(
     if state.inode_number != destination_path.stat().st_ino:
         raise DestinationError(f"{index_path} describes another directory than {destination_path}")
     shared = SharedMirror(repository, destination_path, index_path, state.path, worker_count, warn)
+    has_no_complete_point = not repository.read_manifest().newest_point
     while not (state := read_mirror_state(index_path)).is_released:
         write_file_atomically(_get_request_path(index_path), b"")
         with suppress(OtherCommandError):  # The running mirror first finishes its update.
             shared.run_on_hosts("release", finish_mirror, bool)
+            if fallbacks:  # A restore needs the lock that the mirror holds.
+                base = read_mirror_state(index_path).base
+                if base and base.point_id == fallbacks.point_id:
+                    with WorkerPool(worker_count) as pool:
+                        fallbacks.restore_versions(destination_path, pool, warn)
+                shared.run_on_hosts("release", release_tree, bool)
     _get_request_path(index_path).unlink(missing_ok=True)
     assert state.base is not None
     return state.base.point_id

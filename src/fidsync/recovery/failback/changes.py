@@ -4,11 +4,12 @@ import os
 import secrets
 import stat
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.destination.index import DestinationIndex, compute_signature
+from fidsync.recovery.destination.index import DestinationIndex, ProblemKind, compute_signature
 from fidsync.recovery.destination.properties import (
     get_short_path,
 )
@@ -20,6 +21,7 @@ from fidsync.recovery.failback.local import (
     read_xattrs,
     scan_directories,
 )
+from fidsync.recovery.point import Omission
 from fidsync.recovery.tree import Link, read_inode
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
@@ -42,6 +44,8 @@ class ScanResult(NamedTuple):
 
 class DirectoryChanges:
     """Nothing is known about an ordinary directory, so any of its entries may have changed."""
+
+    shows_omitted_entries = True  # An entry that the base omits is part of the tree.
 
     def __init__(self, view: View, scanned_root: int) -> None:
         self.view = view
@@ -136,6 +140,8 @@ class OverlayChanges(DirectoryChanges):
 class MirrorChanges(DirectoryChanges):
     """Compares each inode with the status in which the mirror left it."""
 
+    shows_omitted_entries = False
+
     def __init__(self, view: View, root: int, index: DestinationIndex) -> None:
         super().__init__(view, root)
         self._index = index
@@ -173,12 +179,17 @@ class MirrorChanges(DirectoryChanges):
         )
         # The base FID of each directory that is not listed yet, and the keys along its path.
         directories: dict[bytes, tuple[int, list[bytes]]] = {b"": (ROOT_FID, [])}
+        second_links = defaultdict(set)  # Unlike other lost entries, the base does not omit them.
+        for link, reason in self._index.list_problems(ProblemKind.LOST):
+            if reason == Omission.SECOND_LINK:
+                second_links[link.parent_fid].add(link.name)
         for path, listing in scan_directories(self._root):
             base_fid, keys = directories.pop(path)
             rows = {name: row for name, *row in self._index.connection.execute(query, [base_fid])}
             # The mirror never had a lost entry, so no job has deleted it.
             absent_names = rows.keys() - listing.keys()
             names = {n for n in absent_names if not self._index.is_lost(Link(base_fid, n))}
+            names |= second_links.get(base_fid, set())
             for name, status in listing.items():
                 fid, signature = rows.get(name, (0, None))
                 if is_changed := signature != compute_signature(status):
@@ -191,7 +202,7 @@ class MirrorChanges(DirectoryChanges):
                     directories[child_path] = fid, [*keys, key]
             if names:
                 self._add_changed_names(path, keys, names)
-                self._add_to_digests(path, {name: listing[name] for name in names - absent_names})
+                self._add_to_digests(path, {name: listing[name] for name in names & listing.keys()})
             yield path, listing
 
     def _add_changed_names(self, path: bytes, keys: list[bytes], names: set[bytes]) -> None:

@@ -395,7 +395,10 @@ class NamespacePass:
             if self._tree.is_skipped(node):
                 self._writer.warn(f"not copied, because it has no data: {escape_text(entry.path)}")
                 return None
-            if node.omission and self._state.base:
+            changes = self._tree.changes
+            if node.omission and (
+                self._state.base or (changes and not changes.shows_omitted_entries)
+            ):
                 return None
             if node.omission:
                 raise OmittedError(

@@ -1,0 +1,209 @@
+"""The last exact version of each pending path, which a mirror of a partial point keeps."""
+
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.destination.index import SubtreeVersion
+from fidsync.recovery.destination.report import PendingFile
+from fidsync.recovery.destination.selection import Selection
+from fidsync.recovery.destination.update import open_root, resolve_local_path
+from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_short_path
+from fidsync.recovery.paths import find_paths
+from fidsync.recovery.point import Omission, PointTree
+from fidsync.recovery.progress import ReportWarning
+from fidsync.recovery.restore import Restore
+from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.tree import Link, iterate_inodes
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.tables import PENDING
+from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.query.resolution import split_path
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+
+class _Step(NamedTuple):
+    """One component of a path."""
+
+    fid: int
+    start_point_id: int  # Since this point, the path up to here has led to `fid`.
+
+
+class _Version(NamedTuple):
+    point_id: int  # The newest point in which the path exists and is exact.
+    fid: int
+    start_point_id: int  # Since this point, the inode and all below it were the same.
+
+
+class Fallbacks:
+    """The pending paths below `root_path` in the last point of the pinned `manifest`."""
+
+    def __init__(self, repository: Repository, manifest: Manifest, root_path: bytes) -> None:
+        self.point_id = manifest.last_point_id
+        self._repository = repository
+        self._manifest = manifest
+        self._root_path = root_path
+        self._tree = PointTree(repository.open_view(manifest, manifest.last_point_id))
+        self.is_root_pending = self._tree.resolve_path(root_path).omission == Omission.PENDING
+        self._links = {} if self.is_root_pending else self._list_pending_links()
+        self._versions = self._find_versions()
+
+    def select_links(self, base: SubtreeVersion) -> dict[Link, bool]:
+        """Return whether a mirror of `base` has the last exact version at each pending link."""
+        kept_links = set()
+        if base.point_id in get_point_ids(self._manifest):
+            view = self._repository.open_view(self._manifest, base.point_id)
+            for path, steps in _resolve_paths(view, self._versions).items():
+                version, link = self._versions[path], self._links[path]
+                is_same_link = [step.fid for step in steps[-2:]] == [link.parent_fid, version.fid]
+                is_current = version.start_point_id <= base.point_id <= version.point_id
+                if _exists(path, steps) and is_same_link and is_current:
+                    kept_links.add(link)
+        return {link: link in kept_links for link in self._links.values()}
+
+    def restore_versions(self, mirror_path: Path, pool: WorkerPool, warn: ReportWarning) -> None:
+        """Add the versions that the mirror lacks. Idempotent."""
+        paths_by_point = defaultdict(list)
+        for path in self._versions.keys() - self._select_present(mirror_path):
+            paths_by_point[self._versions[path].point_id].append(path)
+        for point_id, paths in paths_by_point.items():
+            selector = PointSelector(point_id, allows_pending=True)
+            selection = Selection(self._root_path, tuple(sorted(paths)))
+            report = Restore(
+                self._repository,
+                self._manifest,
+                pool,
+                selector,
+                selection,
+                discards_other_restore=True,
+            ).run_despite_losses(lambda restore: restore.add_missing_entries(mirror_path))
+            for problem in report.lost_files:
+                warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
+        self._reset_directory_times(mirror_path)
+
+    def list_files(self, mirror_path: Path) -> list[PendingFile]:
+        """Return each pending path, with the point of the version that the mirror has."""
+        point_ids = {p: self._versions[p].point_id for p in self._select_present(mirror_path)}
+        return [
+            PendingFile(self._get_relative_path(p), point_ids.get(p)) for p in sorted(self._links)
+        ]
+
+    def _list_pending_links(self) -> dict[bytes, Link]:
+        """Omit the excluded ones, and those below another."""
+        view = self._tree.view
+        links = find_paths(view, PendingTree(view).fids, self._root_path)
+        paths = {(*link, fid): path for fid in links for link, path in links[fid].items()}
+        rows = self._tree.read_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
+        pending = {paths[row]: Link(*row[:2]) for row in rows.select(ENTRY_SCHEMA.names()).rows()}
+
+        def has_pending_ancestor(path: bytes) -> bool:
+            while (path := os.path.dirname(path)) != b"/" and path not in pending:
+                pass
+            return path != b"/"
+
+        return {path: link for path, link in pending.items() if not has_pending_ancestor(path)}
+
+    def _find_versions(self) -> dict[bytes, _Version]:
+        """Search from the newest point down, for all paths at once, as `ExactPointFinder` does."""
+        repository, manifest, versions = self._repository, self._manifest, {}
+        point_ids, complete_paths = get_point_ids(manifest), set()
+        if manifest.newest_point:
+            resolved = _resolve_paths(repository.open_view(manifest, None), self._links)
+            complete_paths = {path for path, steps in resolved.items() if _exists(path, steps)}
+        paths_by_point = defaultdict(list, {manifest.last_point_id: list(self._links)})
+        while paths_by_point:
+            view = repository.open_view(manifest, max(paths_by_point))
+            resolved = _resolve_paths(view, paths_by_point.pop(view.point_id))
+            fids = BitMap64(step.fid for steps in resolved.values() for step in steps)
+            pending_ids, inodes = _read_pending_starts(view, fids), view.read_inodes(fids)
+            inode_ids = dict(inodes["fid", "point_id"].rows())
+            directory_fids, tree = select_fids(inodes, has_file_type(stat.S_IFDIR)), None
+            for path, steps in resolved.items():
+                fid, start_id = steps[-1].fid, view.point_id
+                if starts := [max(id_, pending_ids[f]) for f, id_ in steps if f in pending_ids]:
+                    start_id = min(starts)
+                elif not _exists(path, steps) or fid not in inode_ids:
+                    if path not in complete_paths:  # A deletion does not hide the mirror's version.
+                        continue
+                elif fid not in directory_fids:
+                    versions[path] = _Version(view.point_id, fid, inode_ids[fid])
+                    continue
+                elif (tree := tree or PendingTree(view)).is_exact(path):
+                    versions[path] = _Version(view.point_id, fid, view.point_id)
+                    continue
+                else:
+                    start_id = tree.find_inexact_start(path)
+                if not view.point.is_complete:
+                    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+                    if count := point_ids.rank(max(start_id - 1, complete_id)):
+                        paths_by_point[point_ids[count - 1]].append(path)
+        return versions
+
+    def _select_present(self, mirror_path: Path) -> set[bytes]:
+        paths = set()
+        with open_root(resolve_local_path(mirror_path)) as mirror:
+            for path in self._versions:
+                relative_path = self._get_relative_path(path)
+                with (
+                    suppress(*ABSENCE_ERRORS),
+                    open_short_path(mirror.descriptor, relative_path) as short_path,
+                ):
+                    os.lstat(short_path)
+                    paths.add(path)
+        return paths
+
+    def _reset_directory_times(self, mirror_path: Path) -> None:
+        paths = {self._links[path].parent_fid: os.path.dirname(path) for path in self._versions}
+        paths[self._tree.resolve_path(self._root_path).fid] = self._root_path
+        with open_root(resolve_local_path(mirror_path)) as mirror:
+            for inode in iterate_inodes(self._tree.view.read_inodes(BitMap64(paths))):
+                path = self._get_relative_path(paths[inode.fid])
+                # The update has reported a directory that is absent, or refuses its times.
+                with suppress(OSError), open_short_path(mirror.descriptor, path) as short_path:
+                    os.utime(short_path, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=False)
+            mirror.sync_writes()
+
+    def _get_relative_path(self, path: bytes) -> bytes:
+        return os.path.relpath(path, self._root_path)
+
+
+def _resolve_paths(view: View, paths: Iterable[bytes]) -> dict[bytes, list[_Step]]:
+    """Return the root and each component that exists, with one lookup per tree level."""
+    names = {path: split_path(path) for path in paths}
+    steps = {path: [_Step(ROOT_FID, 0)] for path in names}
+    while keys := {
+        path: (steps[path][-1].fid, names[path][len(steps[path]) - 1]) for path in names
+    }:
+        rows = pl.DataFrame([(*key, 0) for key in set(keys.values())], ENTRY_SCHEMA, orient="row")
+        rows = view.lookup_entries(rows)["parent_fid", "name", "fid", "point_id"]
+        entries = {row[:2]: row[2:] for row in rows.iter_rows()}
+        for path, key in keys.items():
+            if entry := entries.get(key):
+                steps[path].append(_Step(entry[0], max(entry[1], steps[path][-1].start_point_id)))
+            if not entry or len(steps[path]) > len(names[path]):
+                del names[path]
+    return steps
+
+
+def _exists(path: bytes, steps: list[_Step]) -> bool:
+    return len(steps) > len(split_path(path))
+
+
+def _read_pending_starts(view: View, fids: BitMap64) -> dict[int, int]:
+    """Return the point since which each of `fids` is pending, if it is."""
+    if view.point.is_complete:
+        return {}
+    start = pl.min_horizontal("changed_point_id", "point_id").min()
+    return dict(view.read_rows(PENDING, fids).group_by("fid").agg(start).rows())
