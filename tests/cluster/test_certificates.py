@@ -11,6 +11,7 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping
 from fidsync.rpc.server import Server
 from fidsync.sender.messages import ApplyControls
+from fidsync.sim.client import SimulatorClient
 
 
 def send_ping(client_tls, server_tls):
@@ -36,6 +37,8 @@ def test_old_and_new_certificates_interoperate_only_while_both_authorities_are_t
 
 
 def test_backup_site_can_observe_but_not_command_the_primary(cluster):
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/directory")
     cluster.run("sync")
     config = cluster.config
     Path(config.primary_tls.key_file).unlink()

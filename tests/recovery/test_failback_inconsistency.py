@@ -95,7 +95,7 @@ def test_failback_to_an_inconsistent_source(create_cluster, tmp_path, is_replica
 def test_failback_from_a_mirror_of_an_inconsistent_point(create_cluster, tmp_path):
     cluster, live = create_inconsistent_source(create_cluster, True), tmp_path / "live"
     cluster.run("mirror", "--once", "--workers", 1, live, expected_exit_code=3)
-    cluster.run("promote", "--yes", "--workers", 1, "--mirror", live)
+    cluster.run("promote", "--yes")
     write_files(live)
     cluster.run("failback", "--from", live, expected_exit_code=3)
     assert_source_has_files(cluster, live)

@@ -11,7 +11,7 @@ def test_hold_release_and_prune(create_cluster):
     history = History(repository)
     history.publish_windows(4)
 
-    expected = {"label": "audit", "point_id": 2, "locked_until": None}
+    expected = {"label": "audit", "point_id": 2, "partial_point_id": None, "locked_until": None}
     assert cluster.run_json("hold", "audit", "--point", 2) == expected
     assert "already holds point 2" in cluster.run("hold", "audit", expected_exit_code=2).stderr
     manifest = repository.read_manifest()

@@ -88,6 +88,7 @@ class Inconsistencies:
         return {entry for entry in entries if entry[2] in shared_fids or is_unknown_link(entry)}
 
     def _filter_listed(self, links: pl.DataFrame) -> pl.DataFrame:
-        keys, parent_fids = ENTRY_SCHEMA.names(), to_bitmap(links["parent_fid"])
-        pages = self._state.snapshot.list_directories(parent_fids) if parent_fids else ()
-        return pl.concat([links.clear(), *(links.join(page, keys, "semi") for page in pages)])
+        pages = self._state.lookup_entries(links["parent_fid", "name"].rows())
+        return links.join(
+            pl.concat([ENTRY_SCHEMA.to_frame(), *pages]), ENTRY_SCHEMA.names(), "semi"
+        )

@@ -191,6 +191,15 @@ class NamespacePass:
         for fid, name in keys:
             if (child_fid := changed_names[fid].get(name)) is not None:
                 listings[fid][name] = child_fid
+        # The base can omit a name without an inode, which still prevents a creation.
+        added_links = [
+            (directory.fid, name)
+            for directory, children in pairs
+            for name, node in children.nodes.items()
+            if node and not children.is_complete and name not in listings[directory.fid]
+        ]
+        for fid, listing in group_entries(self._state.lookup_entries(added_links)).items():
+            listings[fid] |= listing
         return listings | self._state.list_directories(listed_fids)
 
     def _copy_entries(self, entries: list[_Entry], modified_fids: BitMap64) -> list[_Directory]:

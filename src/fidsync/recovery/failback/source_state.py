@@ -93,6 +93,12 @@ class SourceState:
                 del listing[name]
         return listings
 
+    def lookup_entries(self, links: list[tuple[int, bytes]]) -> Iterator[pl.DataFrame]:
+        """Yield the entries of the snapshot that have one of the parent FIDs and names `links`."""
+        keys = pl.DataFrame(links, list(ENTRY_SCHEMA.items())[:2], orient="row")
+        for page in self.snapshot.list_directories(to_bitmap(keys["parent_fid"])) if links else ():
+            yield page.select(ENTRY_SCHEMA.names()).join(keys, keys.columns, "semi")
+
     def select_replaceable(self, inodes: dict[int, Inode]) -> BitMap64:
         """Return the inodes whose content is that of the base, or was written by this failback.
 
