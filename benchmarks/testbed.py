@@ -162,13 +162,13 @@ class Testbed(Cluster):
                     peak_bytes[role] = max(peak_bytes[role], process.memory_info().rss)
 
         start_time, start_host_times = time.time(), psutil.cpu_times()
-        start_cpu_seconds = {process: _sum_cpu_seconds(process) for process in processes}
+        start_cpu_seconds = {process: sum_cpu_seconds(process) for process in processes}
         with call_periodically(sample_memory, SAMPLE_INTERVAL_SECONDS):
             yield resources
         seconds = time.time() - start_time
         cores = defaultdict(list)
         for process, role in processes.items():
-            cpu_seconds = _sum_cpu_seconds(process) - start_cpu_seconds[process]
+            cpu_seconds = sum_cpu_seconds(process) - start_cpu_seconds[process]
             cores[role].append(max(cpu_seconds, 0) / seconds)
         resources["cpu_s"] = {role: round(sum(values) * seconds) for role, values in cores.items()}
         for name in ("system", "steal"):
@@ -184,12 +184,12 @@ class Testbed(Cluster):
         print("  steps, s:", *(f"{step} {seconds:.1f}" for step, seconds in step_seconds.items()))
 
 
-def _sum_cpu_seconds(process):
+def sum_cpu_seconds(process):
     """Include the descendants of `process`."""
     seconds = 0
     with contextlib.suppress(psutil.NoSuchProcess):
         seconds += sum(process.cpu_times()[:4])
-        seconds += sum(map(_sum_cpu_seconds, process.children()))
+        seconds += sum(map(sum_cpu_seconds, process.children()))
     return seconds
 
 

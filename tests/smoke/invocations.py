@@ -27,6 +27,11 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
+    Invocation(
+        "benchmarks/backup_site.py",
+        "steady idle restore --scale 0.002 --files 100000 --duration 1 --receivers 2 "
+        "--shards 2 --senders 1",
+    ),
     Invocation("benchmarks/lab.py", "steady --files 200 --rate 50 --duration 1 --outage 1"),
     Invocation(
         "benchmarks/replication.py",
