@@ -4,7 +4,6 @@ import contextlib
 import enum
 import os
 import sys
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
@@ -13,23 +12,34 @@ from typing import Annotated
 import psutil
 import typer
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
 from benchmarks.lab import summarize_load
-from benchmarks.testbed import create_testbed, print_summary, sum_cpu_seconds, summarize_ages
+from benchmarks.remote_store import create_remote_testbed
+from benchmarks.testbed import (
+    TIMEOUT_SECONDS,
+    print_summary,
+    sum_cpu_seconds,
+    summarize_ages,
+)
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.repository.format.tables import CHUNKS
+from fidsync.sim.client import SimulatorClient
 from fidsync.sim.load.generator import populate_files, prepare_load
 from fidsync.sim.load.lab import LAB_RATE
 from fidsync.sim.load.workload import Profile, WorkloadSettings
-from tests.repository.s3_server import run_s3_server
-from tests.support.s3_proxy import S3Proxy
+from tests.support.waiting import wait_until
 
+DELETED_FILE_COUNT = 20
+DELETED_BYTES = 2 << 30
 WARM_UP_FRACTION = 0.25  # Of the duration.
 
 
 class Scenario(enum.StrEnum):
     STEADY = "steady"
     IDLE = "idle"
+    DELETION = "deletion"
     RESTORE = "restore"
 
 
@@ -41,7 +51,7 @@ def measure_backup_site(testbed, proxy):
     figures, start_time = {}, time.monotonic()
     start_cpu_seconds = sum(map(sum_cpu_seconds, children))
     requests = proxy.count_requests() if proxy else contextlib.nullcontext(Counter())
-    with requests as counts, testbed.report_resources() as resources:
+    with requests as counts, testbed.report_timings(), testbed.report_resources() as resources:
         yield figures
     seconds = time.monotonic() - start_time
     rates = (f"{kind} {count / seconds:.1f}" for kind, count in counts.most_common() if count)
@@ -69,6 +79,33 @@ def measure_idle(testbed, proxy, duration_seconds):
     with measure_backup_site(testbed, proxy) as figures:
         time.sleep(duration_seconds)
     return figures
+
+
+def measure_deletion(testbed, byte_count):
+    """Return the seconds from the pruning of some large files until 90% of their packs are gone."""
+    paths = [f"/deleted-{index}" for index in range(DELETED_FILE_COUNT)]
+    store, catalog = testbed.repository.store, testbed.repository.catalog
+    with SimulatorClient(testbed.config) as client:
+        fids = [client.write_file(path, os.urandom(byte_count // len(paths))) for path in paths]
+        testbed.wait_for_point(time.time())
+        with testbed.repository.open_point() as view:
+            pack_keys = set(view.read_rows(CHUNKS, BitMap64(fids))["pack_key"])
+        for path in paths:
+            client.unlink(path)
+    testbed.wait_for_point(time.time())
+    point_id = testbed.read_newest_point().point_id
+
+    def is_pruned():
+        _, points = testbed.repository.chain.apply_to_newest(catalog.list_points)
+        return points[0].point_id >= point_id
+
+    def is_freed():
+        return len(pack_keys.intersection(store.list_keys("data/"))) <= len(pack_keys) / 10
+
+    wait_until(is_pruned, TIMEOUT_SECONDS, interval_seconds=0.5)
+    start_time = time.monotonic()
+    wait_until(is_freed, TIMEOUT_SECONDS, interval_seconds=1)
+    return time.monotonic() - start_time
 
 
 def measure_restore(testbed):
@@ -108,17 +145,11 @@ def run_benchmark(
         storage_nodes=shards,
         senders=senders,
         receivers=receivers[0],
-        repository="s3://backup/benchmark" if remote else None,
     )
-    with print_summary() as summary, contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=directory)))
-        if remote:
-            os.environ.update(environment := stack.enter_context(run_s3_server(directory / "s3")))
-        testbed = stack.enter_context(create_testbed(directory, options))
-        proxy = None
-        if remote:  # The testbed samples the point age without the proxy.
-            proxy = stack.enter_context(S3Proxy(environment, process_count=4))
-            os.environ.update(proxy.environment)
+    with (
+        print_summary() as summary,
+        create_remote_testbed(directory, options, remote) as (testbed, proxy),
+    ):
         testbed.set_retention(retention)
         testbed.set_link(bytes_per_second=scale * LinkSettings().bytes_per_second)
         populate_files(testbed.config, replace(workload, mean_file_bytes=64), round(scale * files))
@@ -133,6 +164,8 @@ def run_benchmark(
                 )
             if Scenario.IDLE in scenarios:
                 summary[f"idle_{count}"] = measure_idle(testbed, proxy, duration)
+        if Scenario.DELETION in scenarios:  # It needs a short `retention`.
+            summary["freed_after_s"] = measure_deletion(testbed, round(scale * DELETED_BYTES))
         summary["verify_s"] = testbed.verify_backup()
         if Scenario.RESTORE in scenarios:
             summary["restore_s"] = measure_restore(testbed)

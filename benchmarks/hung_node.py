@@ -3,6 +3,7 @@
 Usage: python -m benchmarks.hung_node FLAG_PATH FIDSYNC_ARGUMENT...
 """
 
+import itertools
 import os
 import sys
 import threading
@@ -10,10 +11,11 @@ import time
 
 from fidsync.cli.main import main as run_fidsync
 from fidsync.repository.store.directory import DirectoryStore
+from fidsync.repository.store.s3 import S3Store
 from fidsync.rpc.client import Client
 from tests.faults.wrapping import wrap_function
 
-STORE_METHODS = ("get", "get_range", "get_ranges", "scan_keys", "put", "create", "delete")
+STORE_METHODS = ("get", "get_ranges", "get_clipped_ranges", "scan_keys", "put", "create", "delete")
 
 
 def install_hang(flag_path):
@@ -25,8 +27,8 @@ def install_hang(flag_path):
         return original(*arguments, **options)
 
     wrap_function(Client, "send_request")(wait_and_call)
-    for name in STORE_METHODS:
-        wrap_function(DirectoryStore, name)(wait_and_call)
+    for store_class, name in itertools.product([DirectoryStore, S3Store], STORE_METHODS):
+        wrap_function(store_class, name)(wait_and_call)
 
 
 if __name__ == "__main__":

@@ -14,14 +14,14 @@ from typing import Annotated
 
 import typer
 
-from benchmarks.testbed import call_periodically, create_testbed
+from benchmarks.remote_store import create_remote_testbed
 from fidsync.cluster.launcher import FIDSYNC_COMMAND
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.sim.load.generator import populate_files
 from fidsync.sim.load.workload import WorkloadSettings
+from tests.faults.damage import damage_cached_file
+from tests.support.slowdown import slow_down
 
-SLOWDOWN_FACTOR = 10
-TIME_SLICE_SECONDS = 0.002
 RECOVERY_SECONDS = 2
 
 
@@ -31,11 +31,13 @@ class Fault(enum.StrEnum):
     PAUSED = "paused"
     HUNG = "hung"
     SLOW = "slow"
+    BAD_CACHE = "bad-cache"
 
 
 class Role(enum.StrEnum):
     COORDINATOR = "coordinator"
     SENDER = "sender"
+    LEADER = "leader"
     RECEIVER = "receiver"
 
 
@@ -49,14 +51,6 @@ def start_replicator(testbed):
         return dataclasses.replace(node, command=launcher + node.command[len(FIDSYNC_COMMAND) :])
 
     testbed.start(list(map(add_launcher, testbed.select_nodes("receiver", "sender"))))
-
-
-def run_time_slice(node):
-    start_time = time.monotonic()
-    node.send_signal(signal.SIGCONT)
-    time.sleep(TIME_SLICE_SECONDS)
-    node.send_signal(signal.SIGSTOP)
-    time.sleep((SLOWDOWN_FACTOR - 1) * (time.monotonic() - start_time))
 
 
 @contextlib.contextmanager
@@ -73,7 +67,12 @@ def inject_fault(testbed, fault, node):
                 get_flag_path(node).touch()
                 stack.callback(get_flag_path(node).unlink)
             case Fault.SLOW:
-                stack.enter_context(call_periodically(lambda: run_time_slice(node), 0))
+                stack.enter_context(slow_down(node))
+            case Fault.BAD_CACHE:
+                paths = list(Path(testbed.config.cache.directory).glob("*/*"))
+                for path in paths:
+                    with contextlib.suppress(FileNotFoundError):
+                        damage_cached_file(path, random.choice(paths), random)
         yield
 
 
@@ -81,7 +80,10 @@ def select_node(testbed, role):
     coordinator = testbed.find_coordinator()
     if role == Role.COORDINATOR:
         return coordinator
-    return random.choice([node for node in testbed.select_nodes(role) if node != coordinator])
+    leader = testbed.select_nodes("receiver")[0]
+    if role == Role.LEADER:
+        return leader
+    return random.choice([n for n in testbed.select_nodes(role) if n not in (coordinator, leader)])
 
 
 def list_reactions(testbed, start_time):
@@ -114,18 +116,20 @@ def run_benchmark(
     rate: Annotated[int, typer.Option(help="Changes per second.")] = 40_000,
     duration: Annotated[float, typer.Option(help="Seconds of each fault.")] = 15,
     nodes: Annotated[int, typer.Option(help="Senders, and receivers.")] = 4,
+    remote: Annotated[bool, typer.Option(help="MinIO, instead of a directory.")] = False,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
 ):
     sys.stdout.reconfigure(line_buffering=True)
     options = ClusterOptions(shards=8, storage_nodes=4, senders=nodes, receivers=nodes)
-    with create_testbed(directory, options) as testbed:
+    with create_remote_testbed(directory, options, remote) as (testbed, _):
         populate_files(testbed.config, WorkloadSettings(mean_file_bytes=64), files)
         start_replicator(testbed)
         testbed.wait_for_point(time.time())
         with testbed.generate_load(WorkloadSettings(), rate) as load:
             testbed.wait_for_point(time.time() + RECOVERY_SECONDS)
-            for fault, node_role in itertools.product(faults or Fault, role or Role):
-                if fault != Fault.NONE or node_role == Role.COORDINATOR:
+            for fault in faults or Fault:
+                roles = role or list(Role)
+                for node_role in roles[:1] if fault in (Fault.NONE, Fault.BAD_CACHE) else roles:
                     measure_fault(testbed, fault, node_role, duration)
         print(f"load: {load.wait_for_report().changes_per_second:.0f} changes/s")
         testbed.verify_backup()

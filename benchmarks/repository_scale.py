@@ -100,6 +100,7 @@ def run_receiver(url, node_index, node_count, errors, merged_rows):
         node_count,
         threading.Event(),
         report_error,
+        lambda: node_index == 0,
     )
 
 

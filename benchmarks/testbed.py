@@ -10,7 +10,8 @@ import tempfile
 import threading
 import time
 import traceback
-from collections import defaultdict
+import urllib.request
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
@@ -18,6 +19,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import psutil
+from prometheus_client.parser import text_string_to_metric_families
 
 from fidsync.cluster.process import stop_nodes
 from fidsync.repository.repository import Repository
@@ -28,6 +30,7 @@ from tests.support.waiting import wait_until
 
 SAMPLE_INTERVAL_SECONDS = 0.1
 TIMEOUT_SECONDS = 1200
+PRINTED_TIMING_COUNT = 12
 SOURCE_ROLES = ("mds", "oss", "link")
 REPLICATOR_ROLES = ("sender", "receiver")
 
@@ -116,6 +119,30 @@ class Testbed(Cluster):
                     event_time, start_time
                 )
         return step_seconds
+
+    def read_timings(self):
+        """Return the counts and sums of all nodes' summary metrics, by name and first label."""
+        timings, opener = Counter(), urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for node in [*self.config.senders, *self.config.receivers]:
+            with opener.open(f"http://{node.metrics_address}/metrics") as response:
+                families = text_string_to_metric_families(response.read().decode())
+            for family in (family for family in families if family.type == "summary"):
+                for sample in family.samples:
+                    label = next(iter(sample.labels.values()), "")
+                    timings[family.name, label, sample.name.rpartition("_")[2]] += sample.value
+        return timings
+
+    @contextlib.contextmanager
+    def report_timings(self):
+        """Print the operations that take the most time: their number, and their mean duration."""
+        start_timings = self.read_timings()
+        yield
+        timings, lines = self.read_timings() - start_timings, defaultdict(list)
+        for (name, label, field), seconds in timings.most_common():
+            if field == "sum" and (count := timings[name, label, "count"]):
+                lines[name].append(f"{label} {count:.0f} x {1000 * seconds / count:.0f}")
+        for name, items in lines.items():
+            print(f"  {name.split('_')[1]}, ms:", ", ".join(items[:PRINTED_TIMING_COUNT]))
 
     def find_coordinator(self):
         def get_last_cut_time(node):

@@ -1,6 +1,5 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -10,10 +9,11 @@ from fidsync.receiver.node import Receiver
 from fidsync.repository.store.base import StoreError
 
 
-def test_concurrent_probes_share_a_write_but_no_failure(tmp_path, monkeypatch):
+def test_concurrent_probes_share_a_write_but_no_failure(create_cluster, monkeypatch):
     monkeypatch.setattr("fidsync.receiver.node._PROBE_REUSE_SECONDS", 60)
     monkeypatch.setattr("fidsync.receiver.node._STUCK_PROBE_SECONDS", 60)
-    receiver = Receiver(SimpleNamespace(repository=str(tmp_path)), SimpleNamespace(name="a"))
+    config = create_cluster(start=False).config
+    receiver = Receiver(config, config.receivers[0])
     receiver.repository.chain.initialize()
     receiver.repository.store.put = Mock(side_effect=StoreError("disk failed"))
     for _ in range(2):

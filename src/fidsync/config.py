@@ -26,7 +26,14 @@ KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 
 # A relative value of these keys starts at the directory of the configuration file.
-_PATH_KEYS = {"repository", "ca_file", "certificate_file", "key_file", "data_directory"}
+_PATH_KEYS = {
+    "repository",
+    "ca_file",
+    "certificate_file",
+    "key_file",
+    "data_directory",
+    "directory",
+}
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -41,6 +48,10 @@ class TlsConfig(Section, frozen=True):
 
 class EncryptionConfig(Section, frozen=True):
     key_file: str | None = None
+
+
+class CacheConfig(Section, frozen=True):
+    directory: str | None = None  # By default, `fidsync` in the user's cache directory.
 
 
 class NodeConfig(Section, frozen=True):
@@ -146,6 +157,7 @@ class Config(Section, frozen=True):
     senders: list[NodeConfig] = []
     receivers: list[NodeConfig] = []
     encryption: EncryptionConfig = EncryptionConfig()
+    cache: CacheConfig = CacheConfig()
     replication: ReplicationConfig = ReplicationConfig()
     paths: PathsConfig = PathsConfig()
     retention: RetentionConfig = RetentionConfig()

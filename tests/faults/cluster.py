@@ -195,7 +195,13 @@ class FaultCluster(Cluster):
             if not self.nodes[name].get_pid():
                 self.history.record_event(PromiseViolated("no_internal_error", f"{name} exited"))
         self.update_states(
-            self.nodes, clock_offset_ns=0, disk_errno=0, is_disk_hung=False, ignores_lease=False
+            self.nodes,
+            clock_offset_ns=0,
+            disk_errno=0,
+            is_disk_hung=False,
+            is_cache_hung=False,
+            ignores_lease=False,
+            ignores_leader=False,
         )
         for name in self._proxies:
             self._set_proxy_state(name, ProxyState())

@@ -102,3 +102,14 @@ class ObjectDamager:
             self._store.put(key, data if method == 1 else data[:offset])
         else:
             self._store.delete(key)
+
+
+def damage_cached_file(path, other_path, generator):
+    data = path.read_bytes()
+    offset = generator.randrange(len(data) or 1)
+    flipped = data[:offset] + bytes(byte ^ 1 for byte in data[offset:][:1]) + data[offset + 1 :]
+    choices = [None, b"", data[:offset], flipped, bytes(len(data)), other_path.read_bytes()]
+    if (damaged := generator.choice(choices)) is None:
+        path.unlink()
+    else:
+        path.write_bytes(damaged)

@@ -3,9 +3,11 @@
 import shutil
 import stat
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 from fidsync.sim.client import SimulatorClient
-from tests.faults.damage import ObjectDamager
+from tests.faults.damage import ObjectDamager, damage_cached_file
 from tests.faults.model import CHECKED_ROOT
 
 BURST_LINK_BYTES_PER_SECOND = 1 << 20
@@ -44,6 +46,13 @@ class DataFaults:
 
     def destroy_pack(self, _name):
         return ["repository"] if self.damager.damage_pack(self._trial.idle_fids) else []
+
+    def damage_cache(self, _name):
+        paths = list(Path(self._cluster.config.cache.directory).glob("*/*"))
+        for path in paths:
+            with suppress(FileNotFoundError):  # Receivers also delete them.
+                damage_cached_file(path, self._random.choice(paths), self._random)
+        return ["repository"] if paths else []
 
     def change_path_rules(self, _name):
         self._cluster.set_path_rules(**choose_path_rules(self._random))

@@ -35,6 +35,9 @@ FAULTS = {
     "corrupt_traffic": (1, ("sender",)),
     "cut_link": (1, ("link",)),
     "duplicate_coordinator": (2, ("sender",)),
+    "duplicate_leader": (2, ("receiver",)),
+    "damage_cache": (3, ("receiver",)),
+    "hang_cache": (1, ("receiver",)),
     "jump_clock": (1, ROLES),
     "fill_backup_disk": (1, ("receiver",)),
     "fail_backup_disk": (1, ("receiver",)),
@@ -67,6 +70,7 @@ CLIENT_FAULTS = [
 # While these are active, points may be partial.
 PARTIAL_POINT_FAULTS = {"write_burst", "make_files_unreadable", "stop_storage_server"}
 DIRECTORY_FAULTS = {"fill_backup_disk", "fail_backup_disk", "cut_backup_power"}
+S3_FAULTS = {"damage_cache", "hang_cache"}
 VOLUME_FAULTS = {"cut_server_power", "cut_primary_power"}
 
 STEP_TIMEOUT_SECONDS = 3
@@ -89,7 +93,7 @@ class Injector(ServerFaults):
         self._step_counts = Counter()
         self._active_faults = []
         self._start_ns = 0
-        unavailable_faults = set() if cluster.repository_directory else set(DIRECTORY_FAULTS)
+        unavailable_faults = set(S3_FAULTS if cluster.repository_directory else DIRECTORY_FAULTS)
         unavailable_faults |= set() if cluster.volumes else VOLUME_FAULTS
         if options.load_rate:
             # The load cannot be paused, and `ViewTables` cannot read past a lost run.
@@ -228,6 +232,14 @@ class Injector(ServerFaults):
         names = self._cluster.list_names("sender")
         self._cluster.update_states(names, ignores_lease=True)
         return names
+
+    def duplicate_leader(self, _name):
+        self._cluster.update_states(self._cluster.nodes, ignores_leader=True)
+        return ["repository"]
+
+    def hang_cache(self, _name):
+        self._cluster.update_states(self._cluster.list_names("receiver"), is_cache_hung=True)
+        return ["repository"]
 
     def jump_clock(self, name):
         offset_seconds = self._random.choice([-1, 1]) * self._random.choice([30, 3600, 400 * 86400])

@@ -28,6 +28,7 @@ import msgspec
 
 from fidsync.cli.main import main as run_fidsync
 from fidsync.rpc.client import Client, PendingCall
+from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.server import Server
 from fidsync.sim import server as simulator_server
 from fidsync.sim.transport import Peer
@@ -44,6 +45,7 @@ IGNORED_STEP_SUFFIXES = (
     "Status",
     "Stats",
     "GetMembership",
+    "ListLiveObjects",
     "Ping",
     "ProbeSites",
     "ProbeStorage",
@@ -88,8 +90,10 @@ class NodeState(msgspec.Struct):
     clock_offset_ns: int = 0
     disk_errno: int = 0
     is_disk_hung: bool = False
+    is_cache_hung: bool = False
     records_data_reads: bool = False
     ignores_lease: bool = False
+    ignores_leader: bool = False  # Every receiver leads, and senders commit through any of them.
     stop_step: str | None = None  # The node that claims its token sends itself SIGSTOP there.
 
 
@@ -114,6 +118,7 @@ class Probes:
             self._probe_lease()
         if self._role == "receiver":
             self._probe_store()
+            self._probe_leader_and_cache()
         if self._role in ("mds", "oss"):
             self._probe_log_syncs()
         if self.state.forces_rare_paths:
@@ -302,6 +307,27 @@ class Probes:
         def renew_lease(original, lease):
             return lease._held.set() if self.state.ignores_lease else original(lease)
 
+        @wrap_function(ServerPool, "call")
+        def call_server(original, pool, request, prefers_first=False):
+            prefers_first &= not self.state.ignores_leader
+            return original(pool, request, prefers_first=prefers_first)
+
+    def _probe_leader_and_cache(self):
+        from fidsync.receiver.peers import Peers
+        from fidsync.repository.store.cache import CachedStore
+
+        @wrap_function(Peers, "find_leader")
+        def find_leader(original, peers):
+            return None if self.state.ignores_leader else original(peers)
+
+        def access_cache(original, *arguments):
+            while self.state.is_cache_hung:
+                time.sleep(POLL_INTERVAL_SECONDS)
+            return original(*arguments)
+
+        for name in ("_read_files", "_write_file"):
+            wrap_function(CachedStore, name)(access_cache)
+
     def _probe_store(self):
         from fidsync.repository.store.directory import DirectoryStore
         from fidsync.repository.store.s3 import S3Store
@@ -326,7 +352,15 @@ class Probes:
             return original(*arguments, **options)
 
         for store_class in (DirectoryStore, S3Store):
-            for name in ("get", "get_range", "get_ranges", "scan_keys", "put", "create", "delete"):
+            for name in (
+                "get",
+                "get_ranges",
+                "get_clipped_ranges",
+                "scan_keys",
+                "put",
+                "create",
+                "delete",
+            ):
                 wrap_function(store_class, name)(access_object)
             for name in ("put", "create", "delete"):
                 wrap_function(store_class, name)(modify_object)

@@ -31,9 +31,10 @@ def test_error_reply_to_resolve_path_leaves_the_connection_usable(create_cluster
 
     cluster = create_cluster(start=False, shards=1, storage_nodes=1)
     with contextlib.closing(FileSystem(cluster.config)) as file_system:
-        fid = file_system.client.mkdir("/directory")
+        file_system.client.mkdir("/parent")
+        fid = file_system.client.mkdir("/parent/directory")
         monkeypatch.setattr(file_system.servers["mds0"].service, "execute_queries", fail_queries)
         with pytest.raises(FidsyncError, match="injected server error"):
-            file_system.source.resolve_path(b"/directory")
+            file_system.source.resolve_path(b"/parent/directory")
         monkeypatch.undo()
-        assert file_system.source.resolve_path(b"/directory") == fid
+        assert file_system.source.resolve_path(b"/parent/directory") == fid

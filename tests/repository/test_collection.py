@@ -1,5 +1,6 @@
 """Garbage collection, repacking and repair."""
 
+import functools
 import os
 import random
 import threading
@@ -17,7 +18,7 @@ from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError, StoreError
+from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
 from fidsync.repository.store.redundancy import failed_keys, put_redundant
 from tests.repository.model import (
     KEEP_NOTHING,
@@ -189,8 +190,11 @@ def test_pass_reads_only_what_has_changed(repository, monkeypatch):
 
     restarted = Repository.open(repository.store.url)
     store = mock.Mock(wraps=restarted.store)
+    store.scan_prefixes = functools.partial(Store.scan_prefixes, store)
     assert create_maintenance(Repository(store)).collect_garbage().deleted_count == 2
-    keys = [call.args[0] for call in store.method_calls if "data/" in call.args[0]]
+    keys = [
+        key for _, (key, *_), _ in store.method_calls if isinstance(key, str) and "data/" in key
+    ]
     assert min(key.removeprefix("copies/") for key in keys) > get_plan_prefix(old_sequence)
 
 
@@ -298,6 +302,7 @@ def test_failed_listing_does_not_restart_at_the_oldest_key(repository):
         return repository.store.scan_keys(prefix, *arguments)
 
     store = mock.Mock(wraps=repository.store)
+    store.scan_prefixes = functools.partial(Store.scan_prefixes, store)
     with mock.patch.object(store, "scan_keys", fail_data_listing), pytest.raises(StoreError):
         create_maintenance(Repository(store)).collect_garbage()
     assert create_maintenance(Repository(store)).collect_garbage().deleted_count == 1

@@ -31,12 +31,9 @@ def test_publication_after_a_stale_read_omits_no_run(repository, monkeypatch):
         window.plan_id, position, window.runs[:1], WindowStats(), PendingChanges(), run_lists
     )
 
-    with monkeypatch.context() as patch, pytest.raises(StalePlanError):
+    with monkeypatch.context() as patch:
         patch.setattr(repository, "read_manifest", lambda: stale_manifest)
-        commits.publish_window(repository, request)
-    assert repository.list_points() == []
-
-    state = commits.publish_window(repository, request)
+        state = commits.publish_window(repository, request)
     assert commits.publish_window(repository, request) == state
     with repository.open_point() as view:
         assert read_state(repository, view) == window.state

@@ -22,8 +22,8 @@ def claim_runs(repository, runs, node_index=None):
     return CompactionJob.claim(repository, lambda *_: Merge(runs, 1), node_index)
 
 
-def execute_job(job, stop=None):
-    return job.execute(lambda rows, _: (rows, 0), stop or threading.Event())
+def execute_job(job, stop=None, **options):
+    return job.execute(lambda rows, _: (rows, 0), stop or threading.Event(), **options)
 
 
 def test_maintenance_preserves_every_retained_point(repository, small_limits):
@@ -51,7 +51,10 @@ def test_maintenance_preserves_every_retained_point(repository, small_limits):
         assert live_count == len(expected), table
 
 
-def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, small_limits):
+@pytest.mark.parametrize("applies_resets", [False, True])
+def test_merging_any_subset_of_runs_preserves_every_retained_point(
+    repository, small_limits, applies_resets
+):
     history = History(repository)
     for _ in range(15):
         history.publish_windows(hold_probability=0.2)
@@ -59,17 +62,20 @@ def test_merging_any_subset_of_runs_preserves_every_retained_point(repository, s
         for table in ("entries", "chunks", "chunks"):
             if runs := [run for run in list_runs(repository) if run.table == table]:
                 inputs = history.random.sample(runs, history.random.randint(1, len(runs)))
-                execute_job(claim_runs(repository, inputs))
+                execute_job(
+                    claim_runs(repository, inputs),
+                    applies_resets=applies_resets and table == "chunks",
+                )
         history.check_points()
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(4))
 def test_merges_beside_backfill_jobs_preserve_every_retained_point(repository, small_limits, seed):
     history, jobs = BackfillHistory(repository, seed), []
     for _ in range(24):
         history.commit_random_step()
         for job in jobs:  # They were claimed before the step, which may have opened a job.
-            execute_job(job)
+            execute_job(job, applies_resets=seed > 1 and job.merge.inputs[0].table == "chunks")
         history.remove_random_point()
         history.check_points()
         jobs = []

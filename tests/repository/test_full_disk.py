@@ -78,7 +78,7 @@ def test_pruning_works_after_another_program_fills_an_empty_volume(tmp_path):
             replace_file(str(path))
         repository.add_hold("audit", 1)
         maintenance = create_maintenance(repository)
-        maintenance.collect_if_due(is_idle=True)
+        maintenance.maintain_space()
         subprocess.run(["mount", "-o", "remount,size=8m", path], check=True)
         for operation in (
             lambda: repository.release_hold("audit"),

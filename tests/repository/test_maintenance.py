@@ -49,7 +49,8 @@ def run_receivers(url, node_indexes, node_count, report_error):
     with ThreadPoolExecutor() as executor:
         for index in node_indexes:
             arguments = (Repository.open(url), KEEP_NOTHING, index, node_count, stop, report_error)
-            executor.submit(maintenance.run_maintenance, *arguments)
+            is_leader = index == node_indexes[0]
+            executor.submit(maintenance.run_maintenance, *arguments, lambda flag=is_leader: flag)
         try:
             yield
         finally:

@@ -37,7 +37,7 @@ from tests.support.waiting import wait_until
 
 def create_scrub(repository):
     """Return the scrub of a new process, which has nothing cached."""
-    return scrub.Scrub(Repository(repository.store), 0, 1, threading.Event())
+    return scrub.Scrub(Repository(repository.store), 1, threading.Event())
 
 
 def run_scrub(repository):
@@ -137,7 +137,7 @@ def test_running_receiver_restores_a_manifest_and_a_page_from_memory(repository,
         put_redundant(repository.store, key, b"corrupt")
     with pytest.raises(CorruptDataError, match="verify --repair"):
         run_scrub(repository)
-    scrub.Scrub(repository, 0, 1, threading.Event()).check_metadata()
+    scrub.Scrub(repository, 1, threading.Event()).check_metadata()
     assert run_scrub(repository) == manifest
 
 

@@ -299,3 +299,20 @@ def test_s3_errors_name_their_cause(s3_url, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(StoreError, match="SignatureDoesNotMatch"):
         open_store(s3_url).list_keys("manifests/")
+
+
+def test_prefixes_are_listed_together_past_other_keys(store, monkeypatch):
+    monkeypatch.setattr(s3, "_PAGE_KEY_COUNT", 2)
+    for index, name in itertools.product(range(8), "abc"):
+        store.put(f"data/{index}/{name}", b"")
+    prefixes = [f"data/{index}/" for index in (1, 2, 6, 9)]
+    expected = [prefix + name for prefix in prefixes[:-1] for name in "abc"]
+    assert sorted(store.scan_prefixes(prefixes)) == expected
+
+
+def test_overlapping_and_distant_ranges_are_read_exactly(store, monkeypatch):
+    monkeypatch.setattr(s3, "_MAX_GAP_BYTES", 4)
+    for key in "ab":
+        store.put(key, data := bytes(range(100)))
+    ranges = [("b", 90, 10), ("a", 5, 20), ("a", 8, 2), ("a", 27, 1), ("a", 60, 3), ("a", 8, 2)]
+    assert store.get_ranges(ranges) == [data[offset:][:length] for _, offset, length in ranges]

@@ -12,8 +12,10 @@ from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, ErrorReporter
+from fidsync.receiver.caching import open_cached_store
+from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver
-from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
+from fidsync.receiver.peers import Peers
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
@@ -30,28 +32,28 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     )
     reduce_thread_switch_interval()
     receiver = Receiver(config, node)
-    threading.Thread(target=_follow_clock, args=[receiver.repository], daemon=True).start()
-    start_monitoring(config, node)
+    start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
     receiver.run(BackupObserver(receiver.repository).handlers, maintenance.supervise_process)
-
-
-def _follow_clock(repository: Repository) -> None:
-    """The repository clock loses the time for which a new manifest stays unread."""
-    while True:
-        time.sleep(MAX_CLOCK_LEAD_NS / 2e9)
-        with contextlib.suppress(FidsyncError):  # The maintenance process reports it.
-            repository.chain.read_newest()
 
 
 def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
     configure_logging(node.name)
+    peers = Peers(config, node)
     while True:
         with contextlib.suppress(FidsyncError):  # The receiver creates it, or reports the error.
-            repository = Repository.open(config.repository)
+            repository = Repository(open_cached_store(config, peers)[0])
+            repository.chain.read_newest()
             break
         time.sleep(1)
     repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
-    node_index, node_count = config.receivers.index(node), len(config.receivers)
+    leader = LeaderClient(repository, peers)
     run_maintenance(
-        repository, config.retention, node_index, node_count, threading.Event(), report_error
+        repository,
+        config.retention,
+        peers.own_index,
+        len(config.receivers),
+        threading.Event(),
+        report_error,
+        leader.poll_leadership,
+        leader,
     )

@@ -65,6 +65,7 @@ def find_free_addresses(reserved_addresses: set[str]) -> Iterator[str]:
 def create_settings(directory: Path, options: ClusterOptions, addresses: Iterator[str]) -> Settings:
     settings = {
         "repository": str(directory / "repository"),
+        "cache": {"directory": str(directory / "cache")},
         "source": {
             "type": "simulator",
             "identity": str(uuid.uuid4()),

@@ -134,7 +134,7 @@ class BackupObserver:
         return CachedQuery(lambda: self._repository.chain.apply_to_newest(apply_query)[1])
 
     def _get_status(self, request: GetBackupStatus) -> BackupStatus:
-        """Every node polls every receiver, so polls share their reads of the store."""
+        """Every node polls the leader, so polls share their reads of the store."""
         if request.is_interactive:
             return self._read_status(request)
         with self._poll_lock:

@@ -1,12 +1,20 @@
-"""Prometheus metrics of the most recent status. They contain no file names."""
+"""Prometheus metrics of the last status, and of this node's work. They contain no file names."""
 
 import time
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping
 
-from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.metrics_core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    Metric,
+    SummaryMetricFamily,
+)
 from prometheus_client.registry import Collector
 
-from fidsync.monitoring.model import AlertName, State, Status
+from fidsync.config import Config
+from fidsync.monitoring.model import AlertName, Resource, State, Status
+from fidsync.telemetry import Total, read_totals
 
 _AGE_GAUGES = {
     "point_age_seconds": "Time since the cut of the newest recovery point.",
@@ -39,6 +47,17 @@ _SYNC_GAUGES = {
     "copied_bytes": ("copied_bytes", "File data that the initial sync has copied."),
     "estimated_bytes": ("estimated_bytes", "Estimated file data of the source."),
     "estimated_seconds_left": ("time_left_seconds", "Estimated time until the sync ends."),
+}
+_TELEMETRY_FAMILIES: dict[str, tuple[str, str, list[str]]] = {
+    "step": ("step_seconds", "Steps of windows and backfill jobs.", ["step"]),
+    "frozen": ("frozen_seconds", "Barriers, for which the source is frozen.", []),
+    "upload": ("link_busy_seconds", "Uploads, and the time with at least one in progress.", []),
+    "call": ("call_seconds", "Calls to other nodes.", ["request", "server"]),
+    "request": ("request_seconds", "Requests that this receiver has executed.", ["request"]),
+    "store_request": ("store_request_seconds", "Requests to the repository.", ["operation"]),
+    "maintenance": ("maintenance_seconds", "Runs of maintenance tasks.", ["task"]),
+    "cache_read": ("cache_reads_total", "Ranges of runs, by where they were found.", ["result"]),
+    "cache_error": ("cache_errors_total", "Failed accesses to the cache.", ["error"]),
 }
 
 
@@ -73,6 +92,9 @@ class StatusCollector(Collector):
         active_names = {alert.name for alert in status.alerts}
         alerts = {name.value: name in active_names for name in AlertName}
         yield _build_family("alert", "1 while the alert is active.", "name", alerts)
+        resource = status.bottleneck and status.bottleneck.resource
+        resources = {item.value: item == resource for item in Resource}
+        yield _build_family("bottleneck", "1 for what limits replication.", "resource", resources)
         servers = dict.fromkeys(status.unreachable_servers, 1)
         yield _build_family(
             "server_unreachable", "1 for a source server that is down.", "server", servers
@@ -98,6 +120,35 @@ class StatusCollector(Collector):
                 yield GaugeMetricFamily("fidsync_coordinator", description, node.is_coordinator)
                 description = "Object bytes that this sender has uploaded."
                 yield CounterMetricFamily("fidsync_sent_bytes", description, node.sent_bytes)
+
+
+class TelemetryCollector(Collector):
+    """What this process has done since its start, with a receiver's maintenance process."""
+
+    def __init__(self, config: Config, get_maintenance_totals: Callable[[], list[Total]]) -> None:
+        self._get_maintenance_totals = get_maintenance_totals
+        self._names = {
+            address: node.name
+            for node in config.list_nodes()
+            for address in (node.address, node.listen_address)
+        }
+
+    def collect(self) -> Iterator[Metric]:
+        sums = defaultdict[tuple[str, str, str], tuple[int, float]](lambda: (0, 0.0))
+        for total in read_totals() + self._get_maintenance_totals():
+            key = total.kind, total.name, self._names.get(total.server, total.server)
+            seconds = total.busy_seconds if total.kind == "upload" else total.seconds
+            sums[key] = sums[key][0] + total.count, sums[key][1] + seconds
+        for kind, (name, description, labels) in _TELEMETRY_FAMILIES.items():
+            samples = [(key[1:], values) for key, values in sums.items() if key[0] == kind]
+            if name.endswith("_seconds"):
+                summary = SummaryMetricFamily(f"fidsync_{name}", description, labels=labels)
+                for label_values, (count, seconds) in samples:
+                    summary.add_metric(label_values, count, seconds)
+                yield summary
+            else:
+                counts = {label_values[0]: count for label_values, (count, _) in samples}
+                yield _build_family(name, description, labels[0], counts)
 
 
 def _build_family(

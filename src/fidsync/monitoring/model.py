@@ -35,6 +35,19 @@ class AlertName(enum.StrEnum):
     PAUSED = enum.auto()
 
 
+class Resource(enum.StrEnum):
+    SOURCE = enum.auto()
+    SENDER = enum.auto()
+    LINK = enum.auto()
+    RECEIVER = enum.auto()
+    STORE = enum.auto()
+
+
+class Bottleneck(msgspec.Struct, frozen=True):
+    resource: Resource
+    name: str | None = None  # Of a node, if it alone is the cause.
+
+
 class Alert(msgspec.Struct, frozen=True):
     name: AlertName
     message: str
@@ -45,6 +58,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     role: str
     is_reachable: bool = True
     is_coordinator: bool = False
+    is_leader: bool = False
     errors: list[str] = []
     activity: str | None = None
     sent_bytes: int | None = None
@@ -131,6 +145,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     resync_subtrees: list[bytes] | None
     flagged_subtrees: list[Subtree] | None  # `resync_subtrees` with their change counts.
     alerts: list[Alert]
+    bottleneck: Bottleneck | None  # None while replication keeps up.
     sync_progress: SyncProgress | None
     max_point_age_seconds: float
     backlog_cap_records: int

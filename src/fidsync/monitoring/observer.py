@@ -30,11 +30,13 @@ from fidsync.sender.state import Controls, Publication, SourceState, WalkProgres
 from fidsync.shards import format_shard_name
 from fidsync.source.factory import open_source
 from fidsync.source.interface import LogState, Shard, Source
+from fidsync.telemetry import Load
 
 T = TypeVar("T")
 
 # A server with a hung disk keeps sending heartbeats, so the inactivity timeout does not suffice.
 _PROBE_TIMEOUT_SECONDS = INACTIVITY_TIMEOUT_SECONDS + 1
+_LEADER_TIMEOUT_SECONDS = 2.5  # After it, every receiver reads the status from the store.
 
 
 class ShardObservation(NamedTuple):
@@ -58,6 +60,7 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     backup: BackupStatus | None
     certificate_seconds_left: dict[str, float] = {}  # By site.
+    loads: dict[str, Load] = {}  # By node name.
 
     @property
     def publication(self) -> Publication | None:
@@ -82,6 +85,7 @@ class _NodeReply(NamedTuple):
     node: NodeStatus
     backup: BackupStatus | None = None
     reply_time: float = 0.0
+    load: Load | None = None
 
 
 class Probe(Generic[T]):
@@ -130,6 +134,7 @@ class Observer:
             self._sites[config.primary_tls] = "primary"
         if local_node not in config.senders:
             self._sites[config.backup_tls] = "backup"
+        self._leader_replied = threading.Event()
         self._subtree_probes: dict[str, Probe[list[Subtree] | None]] = {}
         self._state_probes: list[Probe[SourceObservation]] = []
         self._shard_probes: dict[int, Probe[ShardObservation]] = {}
@@ -145,11 +150,12 @@ class Observer:
         for node in config.receivers:
             client, request = connect_node(node), GetBackupStatus(point_count, not local_node)
             self._subtree_probes[node.name] = Probe(partial(client.call, ListPendingSubtrees()))
-            query = partial(_query_receiver, client, node.name, request)
+            query = partial(_query_receiver, client, node.name, request, self._leader_replied)
             self._node_probes[node.name, "receiver"] = Probe(query)
 
     def observe_sites(self) -> Observation:
         probes: list[Probe[Any]] = [*self._state_probes, *self._shard_probes.values()]
+        self._leader_replied.clear()
         for probe in [*probes, *self._node_probes.values()]:
             probe.start_query()
         states = [probe.wait_for_result() for probe in self._state_probes]
@@ -167,6 +173,7 @@ class Observer:
             # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
             backup=max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None),
             certificate_seconds_left=self._check_certificates(),
+            loads={reply.node.name: reply.load for reply in replies if reply.load},
         )
 
     def list_pending_subtrees(self, observation: Observation) -> list[Subtree] | None:
@@ -220,12 +227,19 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
         activity=status.activity,
         sent_bytes=status.sent_bytes,
     )
-    return _NodeReply(node)
+    return _NodeReply(node, load=status.load)
 
 
-def _query_receiver(client: Client, name: str, request: GetBackupStatus) -> _NodeReply:
-    node = NodeStatus(name=name, role="receiver", errors=client.call(GetReceiverStatus()).errors)
+def _query_receiver(
+    client: Client, name: str, request: GetBackupStatus, leader_replied: threading.Event
+) -> _NodeReply:
+    status = client.call(GetReceiverStatus())
+    node = NodeStatus(name=name, role="receiver", is_leader=status.is_leader, errors=status.errors)
+    if not status.is_leader and leader_replied.wait(_LEADER_TIMEOUT_SECONDS):
+        return _NodeReply(node, load=status.load)
     try:
-        return _NodeReply(node, client.call(request), time.monotonic())
+        backup = client.call(request)
     except FidsyncError as error:
         return _NodeReply(replace(node, errors=list(dict.fromkeys([*node.errors, str(error)]))))
+    leader_replied.set()
+    return _NodeReply(node, backup, time.monotonic(), status.load)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from rich import filesize
 from rich.text import Text
 
+from fidsync.monitoring.bottleneck import format_bottleneck
 from fidsync.monitoring.model import (
     NodeStatus,
     State,
@@ -70,6 +71,8 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
         yield "Partial point", f"{format_duration(partial_age_seconds)} old"
     yield "Pending", _format_pending(status)
     yield "Backlog", _format_backlog(status)
+    if bottleneck := status.bottleneck:
+        yield "Bottleneck", format_bottleneck(bottleneck)
     if status.sync_progress:
         yield "Progress", _format_progress(status.sync_progress)
     if status.max_bytes_per_second:
@@ -122,4 +125,4 @@ def _format_node(node: NodeStatus) -> str:
         return f"{node.name} (unreachable)"
     if node.is_coordinator:
         return f"{node.name} (coordinator{f': {node.activity}' if node.activity else ''})"
-    return node.name
+    return f"{node.name} (leader)" if node.is_leader else node.name

@@ -3,13 +3,15 @@
 import logging
 import threading
 import time
+from collections.abc import Callable
 
 import msgspec
 from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
 
+from fidsync import telemetry
 from fidsync.config import Config, NodeConfig, parse_address
 from fidsync.errors import ConfigurationError
-from fidsync.monitoring.metrics import StatusCollector
+from fidsync.monitoring.metrics import StatusCollector, TelemetryCollector
 from fidsync.monitoring.model import AlertName, State, Status
 from fidsync.monitoring.observer import Observer
 from fidsync.monitoring.status import evaluate_status
@@ -46,12 +48,17 @@ class ChangeDetector:
         return build_event(status, previous_state, site, self._node_name)
 
 
-def start_monitoring(config: Config, node: NodeConfig) -> None:
+def start_monitoring(
+    config: Config,
+    node: NodeConfig,
+    get_maintenance_totals: Callable[[], list[telemetry.Total]] = list,
+) -> None:
     """Monitor from daemon threads until the process ends."""
     collector = StatusCollector(node.name)
     if node.metrics_address:
         registry = CollectorRegistry()
         registry.register(collector)
+        registry.register(TelemetryCollector(config, get_maintenance_totals))
         ProcessCollector(registry=registry)
         host, port = parse_address(node.metrics_address)
         try:
@@ -61,6 +68,7 @@ def start_monitoring(config: Config, node: NodeConfig) -> None:
             raise ConfigurationError(message) from error
     observer = Observer(config, point_count=1, local_node=node)
     arguments = config, node, observer, collector
+    threading.Thread(target=telemetry.sample_process, daemon=True).start()
     threading.Thread(target=_poll_status, args=arguments, daemon=True).start()
 
 

@@ -3,6 +3,7 @@
 from fidsync.config import Config, LustreConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
+from fidsync.monitoring.bottleneck import find_bottleneck
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
@@ -46,6 +47,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         resync_subtrees=None,
         flagged_subtrees=None,
         alerts=alerts,
+        bottleneck=find_bottleneck(observation, config) if is_running else None,
         sync_progress=estimate_progress(observation),
         max_point_age_seconds=config.monitoring.max_point_age_seconds,
         backlog_cap_records=cap,

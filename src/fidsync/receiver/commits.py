@@ -89,14 +89,18 @@ def open_plan(repository: Repository, request: messages.OpenPlan) -> Replication
 
 
 def publish_window(repository: Repository, request: messages.Publish) -> ReplicationState:
-    manifest, runs = repository.read_manifest(), list(request.runs)
-    if manifest.position == request.position:  # The request was repeated.
-        return summarize_manifest(manifest)
-    get_open_plan(manifest, request.plan_id)
-    for key, checksum in request.run_lists.items():
-        verify_checksum(key, data := repository.store.get(key), checksum)
-        runs += decode_msgpack(data, list[Run], f"object {key}")
-    _check_outputs(repository, request.plan_id, runs)
+    runs = list(request.runs)
+    try:
+        for key, checksum in request.run_lists.items():
+            verify_checksum(key, data := repository.store.get(key), checksum)
+            runs += decode_msgpack(data, list[Run], f"object {key}")
+        _check_outputs(repository, request.plan_id, runs)
+    except ObjectMissingError:  # The outputs of a closed plan are compacted or collected.
+        manifest = repository.read_manifest()
+        if manifest.position == request.position:  # The request was repeated.
+            return summarize_manifest(manifest)
+        get_open_plan(manifest, request.plan_id)
+        raise
     return summarize_manifest(
         repository.publish_window(
             request.plan_id, request.position, runs, request.stats, request.pending_changes
@@ -123,7 +127,7 @@ def commit_backfill(repository: Repository, request: messages.CommitBackfill) ->
     # A listing would include the outputs of all earlier batches.
     keys = _list_output_keys(repository, batch.job.job_id, batch.runs)
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        list(executor.map(lambda key: repository.store.get_range(key, 0, 1), keys))
+        list(executor.map(repository.store.require_object, keys))
         frames = executor.map(functools.partial(read_run, repository.store), batch.runs)
         fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in frames)
     # The primary site must not be able to alter what a published point has as exact.

@@ -18,12 +18,15 @@ from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.rpc.protocol import CrossSiteRequest, Request
+from fidsync.telemetry import Load
 
 EntryKey = tuple[int, bytes]  # Parent FID and name.
 
 
 class ReceiverStatus(msgspec.Struct, frozen=True):
     errors: list[str]
+    is_leader: bool
+    load: Load
 
 
 class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
@@ -101,6 +104,10 @@ class CommitBackfill(Request[ReplicationState]):
 class AddHold(CrossSiteRequest[int]):
     label: str
     point_id: int
+
+
+# Any receiver can execute these, but those of the leader share manifests instead of conflicting.
+LEADER_REQUEST_TYPES = GetManifest, OpenPlan, Publish, OpenBackfill, CommitBackfill
 
 
 class FindExactPoint(CrossSiteRequest[int | None]):

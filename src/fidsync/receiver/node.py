@@ -1,5 +1,6 @@
-"""A receiver process. It has no state outside the repository."""
+"""A receiver process. Its only state outside the repository is a cache."""
 
+import contextlib
 import functools
 import logging
 import math
@@ -8,19 +9,23 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+from fidsync import telemetry
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
 from fidsync.memory import retain_freed_buffers
 from fidsync.processes import ErrorReporter
 from fidsync.receiver import messages
+from fidsync.receiver.caching import clean_cache, create_cache_handlers, open_cached_store
 from fidsync.receiver.handlers import HANDLERS
+from fidsync.receiver.leadership import Leadership
+from fidsync.receiver.peers import Peers
+from fidsync.repository.batching import BatchingChain
 from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import (
     ObjectMissingError,
     StoreError,
-    open_store,
 )
 from fidsync.rpc.cancellation import check_cancellation
 from fidsync.rpc.router import Handlers
@@ -40,13 +45,20 @@ _PROBE_POLL_SECONDS = 0.01
 
 class Receiver:
     def __init__(self, config: Config, node: NodeConfig) -> None:
-        self.repository = Repository(open_store(config.repository))
+        self._peers = Peers(config, node)
+        store, self._cache = open_cached_store(config, self._peers)
+        self.repository = Repository(store, BatchingChain)
+        self.leadership = Leadership(
+            self.repository,
+            self._peers,
+            lambda: self._probe_storage(self.repository, messages.ProbeStorage()),
+        )
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
         self._config = config
         self._node = node
         self._maintenance_error: str | None = None
         self._request_error: str | None = None
-        self._request_error_time = 0.0
+        self._request_error_time = -math.inf
         self._passed_probe_time = self._running_probe_time = -math.inf  # When they started.
         self._probe_lock = threading.Lock()
 
@@ -61,15 +73,20 @@ class Receiver:
             for request_type, handler in HANDLERS.items()
         }
         handlers[messages.GetReceiverStatus] = lambda _: messages.ReceiverStatus(
-            self._list_errors()
+            self._list_errors(), self.leadership.is_leader, telemetry.summarize_load()
         )
         handlers[messages.ProbeStorage] = functools.partial(
             self._handle_request, self._probe_storage
         )
-        handlers.update(extra_handlers)
+        handlers |= {**extra_handlers, **self.leadership.handlers}
+        if self._cache:
+            handlers.update(create_cache_handlers(self._cache))
+            arguments = self._cache, self._peers, lambda: self.leadership.leader_index
+            threading.Thread(target=clean_cache, args=arguments, daemon=True).start()
         # Serve even if the repository is unusable, so that `status` can report the cause.
         is_initialized = self._initialize_repository()
         Server(node.listen_address or node.address, config.backup_tls, handlers)
+        threading.Thread(target=self.leadership.follow_leader, daemon=True).start()
         while not is_initialized:
             time.sleep(1)
             is_initialized = self._initialize_repository()
@@ -85,8 +102,14 @@ class Receiver:
         return True
 
     def _handle_request(self, handler: Callable[[Repository, Any], object], request: Any) -> object:
+        is_commit = isinstance(request, messages.LEADER_REQUEST_TYPES)
         try:
-            return handler(self.repository, request)
+            with (
+                telemetry.measure("request", type(request).__name__),
+                telemetry.measure("handler"),
+                self.leadership.watch_operation() if is_commit else contextlib.nullcontext(),
+            ):
+                return handler(self.repository, request)
         except (StoreError, CorruptDataError) as error:
             logger.error("request failed", extra={"error": str(error)})
             self._request_error, self._request_error_time = str(error), time.monotonic()
@@ -109,7 +132,8 @@ class Receiver:
 
     def _run_probe(self, repository: Repository, start_time: float) -> None:
         try:
-            repository.read_manifest()
+            if start_time - self._request_error_time < _ERROR_REPORT_SECONDS:
+                repository.read_manifest()
             repository.store.put(f"{_PROBE_PREFIX}{self._node.name}", b"probe")
             self._passed_probe_time = max(self._passed_probe_time, start_time)
         finally:

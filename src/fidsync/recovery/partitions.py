@@ -43,7 +43,8 @@ def split_table(
             if group.overlaps_range(start, None) and may_match(group):
                 yield group.first_row_key, group.row_count
 
-    runs = (run for run in view.list_runs(table) if run.overlaps_range(start, None))
+    runs = [run for run in view.list_runs(table) if run.overlaps_range(start, None)]
+    view.scanner.open_small_runs(filter(may_match, runs))
     row_count = 0
     for key, group_row_count in heapq.merge(*map(scan_groups, filter(may_match, runs))):
         if row_count >= row_limit and (start is None or key > start):

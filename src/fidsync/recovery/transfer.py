@@ -229,7 +229,7 @@ class _Transfer:
 
     def _copy_missing_pack(self, key: str) -> None:
         try:
-            self._backend.get_range(key, 0, 1)
+            self._backend.require_object(key)
         except ObjectMissingError:
             self._copy_object(key)
         except (CorruptDataError, MediaError):

@@ -11,7 +11,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, MutableMapping
 from typing import TypeVar
 
 import cachetools
@@ -50,8 +50,14 @@ class RepositoryMissingError(FidsyncError):
 
 
 class ManifestChain:
-    def __init__(self, store: Store) -> None:
+    """A manifest is not read again within `trusted_seconds` of an access to its second copy."""
+
+    def __init__(self, store: Store, trusted_seconds: float = 0.0) -> None:
         self.last_read_sequence = -1
+        self._trusted: MutableMapping[int, Manifest] = cachetools.TTLCache(
+            _CACHED_MANIFEST_COUNT, trusted_seconds
+        )
+        self._recent: tuple[Manifest, float] | None = None  # With the time of its read.
         self._store = store
         self._fid_sets = FidSetReader(store)
         self._decoded = cachetools.LRUCache[int, tuple[bytes, Manifest]](_CACHED_MANIFEST_COUNT)
@@ -98,6 +104,18 @@ class ManifestChain:
     def read_newest(self) -> Manifest:
         return self.apply_to_newest(lambda _: None)[0]
 
+    def read_recent(self, max_age_seconds: float) -> Manifest:
+        """Return a manifest that was the newest within this time. Nothing may depend on that."""
+        if self._recent and time.monotonic() - self._recent[1] < max_age_seconds:
+            return self._recent[0]
+        return self.read_newest()
+
+    def follow_clock(self, sequence: int, clock_ns: int) -> None:
+        """Take over the clock of a process that has read the manifest `sequence`."""
+        if sequence >= self.last_read_sequence:
+            self._clock_offset_ns = clock_ns - time.monotonic_ns()
+            self.last_read_sequence, self._recent = sequence, None
+
     def apply_to_newest(self, function: Callable[[Manifest], T]) -> tuple[Manifest, T]:
         """Return the newest manifest and the result of `function`, which may read its objects.
 
@@ -113,6 +131,7 @@ class ManifestChain:
                 with contextlib.suppress(StoreError):  # Failing storage must stay readable.
                     if not self._sync_copies(manifest, has_copy):
                         continue
+                self._recent = manifest, time.monotonic()
                 return manifest, function(manifest)
             except ObjectMissingError:
                 if sequence == failed_sequence:
@@ -127,13 +146,14 @@ class ManifestChain:
             raise StoreError(f"manifest {manifest.sequence} was replaced by a concurrent commit")
 
     def commit(
-        self, update: Callable[[Manifest], Manifest], *, allow_loss: bool = False
+        self, update: Callable[[Manifest], Manifest], *, allow_loss: bool = False, rank: int = 0
     ) -> Manifest:
         """Apply `update` to the newest manifest atomically, and return the durable result.
 
         `update` is called again after a conflict, possibly on a manifest that already includes
         its effect. If it changes nothing, nothing is written. With `allow_loss`, it can receive
         a manifest with `lost_keys`, and must then replace what they held and clear the field.
+        If updates share a manifest, those of a lower `rank` come first.
         """
 
         def apply_update(base: Manifest) -> Manifest | None:
@@ -217,18 +237,25 @@ class ManifestChain:
         return max(sequences, default=None)
 
     def _list_sequences(self, first_sequence: int) -> list[int]:
-        sequences = []
-        for prefix in ("", COPY_PREFIX):
+        def list_keys(prefix: str) -> list[str]:
             start_after = prefix + get_manifest_key(first_sequence).removesuffix(".json")
-            for stored_key in self._store.scan_keys(prefix + MANIFEST_PREFIX, start_after):
-                key = stored_key.removeprefix(prefix)
-                sequence = parse_sequence(key)
-                if sequence is not None and key == get_manifest_key(sequence):
-                    sequences.append(sequence)
-        return sequences
+            keys = self._store.scan_keys(prefix + MANIFEST_PREFIX, start_after)
+            return [key.removeprefix(prefix) for key in keys]
+
+        keys, copy_keys = self._store.call_concurrently(
+            lambda: list_keys(""), lambda: list_keys(COPY_PREFIX)
+        )
+        return [
+            sequence
+            for key in keys + copy_keys
+            if (sequence := parse_sequence(key)) is not None and key == get_manifest_key(sequence)
+        ]
 
     def _read_copies(self, sequence: int) -> tuple[Manifest, bool]:
         """Return the manifest, and whether its second copy is intact."""
+        with self._lock:
+            if manifest := self._trusted.get(sequence):
+                return manifest, True
         data, has_copy = self._fetch_manifest(sequence)
         manifest = self._get_cached(sequence, data)
         if manifest is None:
@@ -236,6 +263,9 @@ class ManifestChain:
             if not manifest.lost_keys:
                 with self._lock:
                     self._decoded[sequence] = data, manifest
+        if has_copy and not manifest.lost_keys:
+            with self._lock:
+                self._trusted[sequence] = manifest
         return manifest, has_copy
 
     def _fetch_manifest(self, sequence: int) -> tuple[bytes, bool]:
@@ -334,7 +364,13 @@ class ManifestChain:
         self._last_synced = manifest
         # A process that was paused can recreate a deleted manifest, which commits nothing.
         is_obsolete = self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
-        return None if is_obsolete else manifest
+        if is_obsolete:
+            return None
+        with self._lock:
+            self._trusted[manifest.sequence] = manifest
+        self._adjust_clock(manifest)
+        self._recent = manifest, time.monotonic()
+        return manifest
 
 
 def _upgrade_manifest(manifest: Manifest) -> Manifest:

@@ -35,9 +35,9 @@ from fidsync.repository.store.base import ObjectMissingError, Store, open_store
 class Repository:
     """Thread-safe. Any number of processes can use one repository at the same time."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, chain_class: type[ManifestChain] = ManifestChain) -> None:
         self.store = store
-        self.chain = ManifestChain(store)
+        self.chain = chain_class(store)
         self.catalog = Catalog(store)
         self.scanner = Scanner(store)
 
@@ -91,7 +91,7 @@ class Repository:
 
     def open_plan(self, plan: Plan) -> Manifest:
         """Make `plan` the only plan that can be published. Idempotent."""
-        return self.chain.commit(lambda manifest: publication.open_plan(manifest, plan))
+        return self.chain.commit(lambda manifest: publication.open_plan(manifest, plan), rank=1)
 
     def publish_window(
         self,
@@ -117,13 +117,14 @@ class Repository:
     ) -> Manifest:
         """Open a backfill job, which fences the previous one. Idempotent for one `request_id`."""
         return self.chain.commit(
-            lambda manifest: open_job(manifest, point_id, snapshot_name, request_id)
+            lambda manifest: open_job(manifest, point_id, snapshot_name, request_id), rank=1
         )
 
     def commit_backfill(self, batch: BackfillBatch) -> Manifest:
         """Commit `batch` if its job is still open. Idempotent."""
         return self.chain.commit(
-            lambda manifest: commit_batch(self.catalog, manifest, self.chain.read_clock(), batch)
+            lambda manifest: commit_batch(self.catalog, manifest, self.chain.read_clock(), batch),
+            rank=2,
         )
 
     def promote_backup(self) -> Manifest:

@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from typing import Generic
 from weakref import WeakKeyDictionary
 
+from fidsync import telemetry
 from fidsync.config import TlsConfig, parse_address
 from fidsync.errors import UnreachableError
 from fidsync.rpc.cancellation import check_cancellation, interrupt_on_cancellation
@@ -71,13 +72,14 @@ class Client:
         """Send without waiting, so that one thread can call many servers at once."""
         check_cancellation()
         body = encode_message(request, f"request {type(request).__name__}")
-        connection = self._acquire_connection()
-        with self._use_connection(connection):
-            frame = FrameKind.MESSAGE, body
-            if self._compresses_messages:
-                history = self._histories.setdefault(connection, MessageHistory())
-                frame = history.compress_frame(*frame)
-            send_frame(connection, *frame)
+        with telemetry.measure("call", type(request).__name__, self.address):
+            connection = self._acquire_connection()
+            with self._use_connection(connection):
+                frame = FrameKind.MESSAGE, body
+                if self._compresses_messages:
+                    history = self._histories.setdefault(connection, MessageHistory())
+                    frame = history.compress_frame(*frame)
+                send_frame(connection, *frame)
         return PendingCall(self, connection, type(request))
 
     def close(self) -> None:
@@ -156,7 +158,9 @@ class PendingCall(Generic[ReplyT]):
     def receive_reply(self, deadline_seconds: float | None = None) -> ReplyT:
         """The deadline counts from the end of `send_request`, and is checked at each heartbeat."""
         client, connection = self._client, self._connection
-        with client._use_connection(connection):
+        # Only the time for which the caller blocks counts, because it can read a reply late.
+        measurement = telemetry.measure("call", self._request_type.__name__, client.address, 0)
+        with measurement, client._use_connection(connection):
             kind, body = receive_frame(
                 connection, on_heartbeat=lambda: self._check_deadline(deadline_seconds)
             )

@@ -128,12 +128,12 @@ class ServerPool:
         with self._lock:
             return None if self.count_available_servers() else _select_cause(self._failures)
 
-    def call(self, request: Request[ReplyT]) -> ReplyT:
+    def call(self, request: Request[ReplyT], *, prefers_first: bool = False) -> ReplyT:
         """Try the available servers until each has failed once. `request` must be idempotent."""
         errors: dict[Client, FidsyncError] = {}
         min_seconds = 0.0
         check_cancellation()
-        while attempt := self._start_attempt(request, errors, min_seconds):
+        while attempt := self._start_attempt(request, errors, min_seconds, prefers_first):
             try:
                 with cancellation_scope(attempt.token):
                     reply = attempt.client.call(request)
@@ -170,12 +170,17 @@ class ServerPool:
         return {client for client, penalty in self._penalties.items() if now < penalty.end_time}
 
     def _start_attempt(
-        self, request: Request[Any], errors: dict[Client, FidsyncError], min_seconds: float
+        self,
+        request: Request[Any],
+        errors: dict[Client, FidsyncError],
+        min_seconds: float,
+        prefers_first: bool,
     ) -> _Attempt | None:
         with self._lock:
             if not (candidates := self._list_candidates(errors)):
                 errors.update(self._failures | errors)
                 return None
+            candidates = candidates[:1] if prefers_first else candidates
             client = min(candidates, key=lambda c: (len(self._attempts[c]), random.random()))
             self._attempts[client].add(attempt := _Attempt(client, request, min_seconds))
             if not self._has_watchdog and len(self._clients) > 1:

@@ -28,7 +28,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, U
 logger = logging.getLogger(__name__)
 
 # Decoders ignore unknown fields, so any change of a message requires a new version.
-PROTOCOL_NAME = "fidsync/2"
+PROTOCOL_NAME = "fidsync/3"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0
@@ -54,6 +54,10 @@ class Request(msgspec.Struct, Generic[ReplyT], tag=True):
 
 class CrossSiteRequest(Request[ReplyT]):
     """A request that the backup site may make too. It must not modify files, logs or controls."""
+
+
+class BackupSiteRequest(Request[ReplyT]):
+    """A request between receivers. The primary site must not make it: it can remove history."""
 
 
 class Ping(CrossSiteRequest[None]):

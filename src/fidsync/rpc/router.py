@@ -7,7 +7,7 @@ from typing import Any
 
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import ConfigurationError
-from fidsync.rpc.protocol import CrossSiteRequest, Ping, get_common_name
+from fidsync.rpc.protocol import BackupSiteRequest, CrossSiteRequest, Ping, get_common_name
 
 Handlers = Mapping[type, Callable[[Any], object]]
 
@@ -24,9 +24,10 @@ class RequestRouter:
 
     def call_handler(self, body: bytearray, is_from_primary: bool) -> object:
         request = decode_msgpack(body, self._request_type, "request")
-        if not is_from_primary and not isinstance(request, CrossSiteRequest):
+        site = "backup" if isinstance(request, BackupSiteRequest) else "primary"
+        if is_from_primary != (site == "primary") and not isinstance(request, CrossSiteRequest):
             raise ConfigurationError(
                 f"request {type(request).__name__} requires the certificate named "
-                f"{get_common_name('primary')!r}; use a host that has primary_tls.key_file"
+                f"{get_common_name(site)!r}; use a host that has {site}_tls.key_file"
             )
         return self._handlers[type(request)](request)

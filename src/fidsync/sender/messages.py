@@ -4,6 +4,7 @@ import msgspec
 
 from fidsync.errors import FidsyncError
 from fidsync.rpc.protocol import CrossSiteRequest, Request
+from fidsync.telemetry import Load
 
 
 class NotCoordinatorError(FidsyncError):
@@ -19,6 +20,7 @@ class SenderStatus(msgspec.Struct, frozen=True):
     errors: list[str]
     sent_bytes: int  # Since the sender started.
     activity: str | None  # The coordinator's current step.
+    load: Load
 
 
 class GetSenderStatus(CrossSiteRequest[SenderStatus]):

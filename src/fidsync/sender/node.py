@@ -10,6 +10,7 @@ from typing import Any, NoReturn
 
 from msgspec.structs import asdict
 
+from fidsync import telemetry
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.receiver.messages import AddHold, FindExactPoint
@@ -132,6 +133,7 @@ class Sender:
             errors=sorted(errors),
             sent_bytes=self._uplink.sent_bytes,
             activity=progress.activity or self._job_progress.activity,
+            load=telemetry.summarize_load(),
         )
 
     def _coordinate_once(self) -> None:
@@ -144,7 +146,8 @@ class Sender:
                 self._load_controls()
                 self._check_coordinator()
                 if is_cut_due:
-                    coordinator.run_cycle()
+                    with telemetry.measure("cycle"):
+                        coordinator.run_cycle()
                     self._cycle_count += 1
                 elif not coordinator.continue_work():
                     return  # The error of the last cycle remains.

@@ -6,9 +6,10 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from fidsync import telemetry
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
-from fidsync.receiver.messages import ProbeStorage, PutObject
+from fidsync.receiver.messages import LEADER_REQUEST_TYPES, ProbeStorage, PutObject
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import StoreError, compute_checksum
 from fidsync.rpc.cancellation import check_cancellation
@@ -78,7 +79,8 @@ class Uplink:
             self._check_pause()
             check_cancellation()
             try:
-                return self.receivers.call(request)
+                is_for_leader = isinstance(request, LEADER_REQUEST_TYPES)
+                return self.receivers.call(request, prefers_first=is_for_leader)
             except UnreachableError as error:
                 if time.monotonic() > deadline:
                     raise UnreachableError(f"the backup site is unreachable: {error}") from error
@@ -92,8 +94,10 @@ class Uplink:
     def put_object(self, key: str, data: bytes) -> None:
         start_time = time.monotonic()
         try:
-            self._wait_for_bandwidth(len(data))
-            self.call(PutObject(key, compute_checksum(data), memoryview(data)))
+            with telemetry.measure("upload"):
+                with telemetry.measure("bandwidth_limit"):
+                    self._wait_for_bandwidth(len(data))
+                self.call(PutObject(key, compute_checksum(data), memoryview(data)))
         finally:
             duration = time.monotonic() - start_time
             if duration > 2 * _TARGET_UPLOAD_SECONDS:

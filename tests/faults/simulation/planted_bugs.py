@@ -61,13 +61,21 @@ def give_job_rows_a_later_point_id():  # 3
         yield
 
 
+@contextlib.contextmanager
 def accept_batches_of_fenced_jobs():  # 4
     def commit_batch(original, catalog, manifest, clock_ns, batch):
         if manifest.backfill and manifest.backfill.job_id > batch.job.job_id:
             manifest = replace(manifest, backfill=batch.job)
         return original(catalog, manifest, clock_ns, batch)
 
-    return patch_function(repository_module, "commit_batch", commit_batch)
+    def commit_backfill(repository, request):  # The request handler checks the fence too.
+        return commits.summarize_manifest(repository.commit_backfill(request.batch))
+
+    with (
+        patch_function(repository_module, "commit_batch", commit_batch),
+        mock.patch.dict(HANDLERS, {messages.CommitBackfill: commit_backfill}),
+    ):
+        yield
 
 
 def drop_tombstones_during_a_job():  # 5

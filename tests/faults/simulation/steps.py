@@ -224,7 +224,7 @@ class Simulation:
     def scrub_repository(self):
         if not self.history.read_events(history.ObjectDamaged):
             return
-        scrub = Scrub(self._repository, 0, 1, threading.Event())  # A new one starts a whole pass.
+        scrub = Scrub(self._repository, 1, threading.Event())  # A new one starts a whole pass.
         with contextlib.suppress(FidsyncError):
             scrub.check_metadata()
             scrub.check_packs()

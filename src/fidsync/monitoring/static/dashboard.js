@@ -105,6 +105,10 @@ function renderSummary(status) {
     "Repository, before compression": formatKnown(status.repository_bytes, formatBytes),
     "Source servers down": status.unreachable_servers.join(", ") || "none",
   };
+  if (status.bottleneck) {
+    const { resource, name } = status.bottleneck;
+    fields.Bottleneck = name ? `${resource} (${name})` : resource;
+  }
   const progress = status.sync_progress;
   if (progress) {
     const amounts = progress.estimated_bytes
@@ -146,7 +150,7 @@ function renderStatus(status, samples) {
   ]);
   renderTable("nodes", status.nodes, (node) => [
     node.name,
-    node.is_coordinator ? "coordinator" : node.role,
+    node.is_coordinator ? "coordinator" : node.is_leader ? "leader" : node.role,
     node.is_reachable ? (node.errors.length ? "error" : "up") : "unreachable",
     node.activity ?? "",
   ]);

@@ -6,12 +6,14 @@ it can be the checkpoint of a scrub that takes weeks.
 
 import time
 from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
+from fidsync.errors import FidsyncError
 from fidsync.recovery.handle import open_cached_repository
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.verification.checkpoint import CheckpointWriter
@@ -120,11 +122,12 @@ class Scrubber:
 
 def check_object_batch(task: _ObjectTask) -> dict[str, str]:
     store = open_cached_repository(task.url).store
-    return {
-        copy_key: str(error)
-        for key, checksum in task.checksums.items()
-        for copy_key, error in read_copies(store, key, checksum).errors.items()
-    }
+
+    def check_object(key: str) -> dict[str, FidsyncError]:
+        return read_copies(store, key, task.checksums[key]).errors
+
+    results = store.call_concurrently(*(partial(check_object, key) for key in task.checksums))
+    return {key: str(error) for errors in results for key, error in errors.items()}
 
 
 def check_chunk_batch(task: _ChunkTask) -> pl.DataFrame:

@@ -1,8 +1,9 @@
 """The JSON of manifests and pages, in which each large bitmap is a reference to an object."""
 
 import dataclasses
+import functools
 import threading
-from collections.abc import Iterable, MutableMapping
+from collections.abc import Callable, Iterable, MutableMapping
 from typing import Any, Generic, TypeVar
 
 import cachetools
@@ -77,11 +78,15 @@ class FidSetWriter:
         self.fid_sets: set[Reference] = set()
         self._store = store
         self._plan_id = plan_id
+        self._writes: list[Callable[[], None]] = []
         self._references = {reference.checksum: reference for reference in base_sets}
         self._encoded_by_id: dict[int, tuple[BitMap64, Reference]] = {}
 
     def encode_json(self, value: object) -> bytes:
-        return msgspec.json.encode(value, enc_hook=self._encode_bitmap)
+        data = msgspec.json.encode(value, enc_hook=self._encode_bitmap)
+        self._store.call_concurrently(*self._writes)
+        self._writes.clear()
+        return data
 
     def _encode_bitmap(self, bitmap: BitMap64) -> bytes | Reference:
         if encoded := self._encoded_by_id.get(id(bitmap)):
@@ -92,7 +97,7 @@ class FidSetWriter:
         checksum = compute_checksum(data)
         if checksum not in self._references:
             key = generate_key(self._plan_id, "fids")
-            put_redundant(self._store, key, data)
+            self._writes.append(functools.partial(put_redundant, self._store, key, data))
             self._references[checksum] = Reference(key=key, checksum=checksum)
         reference = self._references[checksum]
         self.fid_sets.add(reference)

@@ -272,7 +272,7 @@ class RunReader:
                 verify_checksum(key, group_data, group.checksum)
             return data
 
-        return read_redundant(self.run.object_key, read_verified)
+        return read_redundant(self._store, self.run.object_key, read_verified)
 
     def decode_rows(self, groups: Sequence[RowGroup], data: bytes) -> pl.DataFrame:
         with translate_decoding_errors(self.run.object_key):

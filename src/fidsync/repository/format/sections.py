@@ -46,5 +46,7 @@ def read_verified_ranges(
         results = [b""] * len(ranges)
     for index, data in enumerate(results):
         if not (data and is_intact(index, data)):
-            results[index] = read_redundant(ranges[index][0], functools.partial(read_range, index))
+            results[index] = read_redundant(
+                store, ranges[index][0], functools.partial(read_range, index)
+            )
     return results

@@ -59,7 +59,6 @@ class Collector:
     """Not thread-safe."""
 
     def __init__(self, repository: Repository) -> None:
-        self.saved_generation: int | None = None  # The last that this collector wrote.
         self._repository = repository
         self._store = repository.store
         self._pins = PinMonitor(repository.store)
@@ -72,11 +71,13 @@ class Collector:
             return
         kept_sequences = pinned_sequences | newest.open_ids
         for prefix in (get_copy_key(MANIFEST_PREFIX), MANIFEST_PREFIX):
+            old_keys = []
             for key in self._store.scan_keys(prefix):
                 sequence = parse_sequence(key.removeprefix(COPY_PREFIX))
                 is_old = sequence is not None and sequence + KEPT_MANIFEST_COUNT <= newest.sequence
                 if is_old and sequence not in kept_sequences:
-                    self._store.delete(key)
+                    old_keys.append(key)
+            self._store.delete_objects(old_keys)
 
     def delete_unreferenced_data(
         self, stop: threading.Event, *, lists_all: bool = False
@@ -85,7 +86,6 @@ class Collector:
         stats = CollectionStats()
         while not stop.is_set():
             ledger = Ledger(self._store)
-            generation = ledger.generation
             _, roots = self._repository.chain.apply_to_newest(self._read_roots)
             if roots is None:
                 break
@@ -99,8 +99,6 @@ class Collector:
                     continue
                 break  # Another collector is doing the same work.
             self._deleted_run_keys = ledger.deletable_run_keys
-            if ledger.generation != generation:
-                self.saved_generation = ledger.generation
             break
         return stats
 
@@ -239,10 +237,11 @@ class _Pass:
                 return
 
     def _scan_keys(self, prefixes: list[str]) -> Iterator[str]:
-        for prefix in prefixes:
-            yield from self._store.scan_keys(prefix)
-            for key in self._store.scan_keys(get_copy_key(prefix)):
-                yield key.removeprefix(COPY_PREFIX)
+        if prefixes == [DATA_PREFIX]:
+            listings = map(self._store.scan_keys, [DATA_PREFIX, get_copy_key(DATA_PREFIX)])
+        else:
+            listings = map(self._store.scan_prefixes, [prefixes, list(map(get_copy_key, prefixes))])
+        return (key.removeprefix(COPY_PREFIX) for listing in listings for key in listing)
 
     def _sweep_packs(self, packs: pl.DataFrame) -> pl.DataFrame:
         # Until the source has replaced a lost run, its packs are the only copy of their data.

@@ -1,6 +1,7 @@
 """One compaction: claim input runs, merge them, and replace them in a single commit."""
 
 import contextlib
+import functools
 import itertools
 import logging
 import random
@@ -10,18 +11,20 @@ import time
 from collections.abc import Callable, Iterator, Set
 from typing import Self
 
+import msgspec
 import numpy as np
 import polars as pl
 from msgspec.structs import replace
 
 from fidsync.changelog.columns import to_bitmap
+from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key, get_plan_prefix
 from fidsync.repository.format.runs import Run, RunWriter
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance.coalesce import Coalescer
-from fidsync.repository.maintenance.levels import Merge
+from fidsync.repository.maintenance.levels import Merge, ReclaimGoal
 from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -40,9 +43,74 @@ MergeChooser = Callable[[Manifest, list[Run], Set[str]], Merge | None]
 ChunkMover = Callable[[pl.DataFrame, int], tuple[pl.DataFrame, int]]
 
 
+class MergeRequest(msgspec.Struct, frozen=True, kw_only=True):
+    """Asks for the most urgent merge."""
+
+    node_index: int | None = None
+    level_0_only: bool = False
+    repack_run_keys: frozenset[str] = frozenset()
+    deletion_run_keys: tuple[str, ...] = ()
+    # A `prune_clock_ns` and `prune_point_id` up to which to reclaim without a rate limit.
+    prune_position: tuple[int, int] | None = None
+
+    def choose_merge(
+        self, clock_ns: int, manifest: Manifest, runs: list[Run], claimed_keys: Set[str]
+    ) -> Merge | None:
+        position = self.prune_position or (manifest.prune_clock_ns, manifest.prune_point_id)
+        goal = ReclaimGoal(
+            *position,
+            self.repack_run_keys,
+            None if self.prune_position else clock_ns,
+            self.deletion_run_keys,
+        )
+        return levels.choose_merge(runs, claimed_keys, goal, level_0_only=self.level_0_only)
+
+
+class Claim(msgspec.Struct, frozen=True):
+    compaction_id: int
+    merge: Merge
+
+
+class CompactionResult(msgspec.Struct, frozen=True, kw_only=True):
+    compaction_id: int
+    input_keys: frozenset[str]
+    outputs: list[Run]
+    repacked_bytes: int
+    unmatched_delete_count: int
+
+
+class LocalCommitter:
+    """Makes the two commits of a compaction in this process."""
+
+    def __init__(self, repository: Repository) -> None:
+        self._repository = repository
+
+    def has_merge(self, request: MergeRequest, manifest: Manifest) -> bool:
+        runs, clock_ns = (
+            self._repository.catalog.list_runs(manifest),
+            self._repository.chain.read_clock(),
+        )
+        return (
+            request.choose_merge(clock_ns, manifest, runs, _get_claimed_keys(manifest)) is not None
+        )
+
+    def claim_merge(self, request: MergeRequest) -> Claim | None:
+        def choose_merge(manifest: Manifest, runs: list[Run], keys: Set[str]) -> Merge | None:
+            return request.choose_merge(self._repository.chain.read_clock(), manifest, runs, keys)
+
+        return _add_claim(self._repository, choose_merge, request.node_index)
+
+    def commit_compaction(self, result: CompactionResult) -> None:
+        """Idempotent."""
+        catalog = self._repository.catalog
+        self._repository.chain.commit(functools.partial(_replace_inputs, catalog, result))
+
+
 class CompactionJob:
-    def __init__(self, repository: Repository, base: Manifest, merge: Merge) -> None:
-        self.merge = merge
+    def __init__(self, repository: Repository, claim: Claim, committer: LocalCommitter) -> None:
+        self.merge = merge = claim.merge
+        base = repository.chain.read_manifest(claim.compaction_id)
+        self._committer = committer
         self.input_keys = frozenset(run.object_key for run in merge.inputs)
         self._repository = repository
         self._base = base
@@ -68,35 +136,26 @@ class CompactionJob:
         cls, repository: Repository, choose_merge: MergeChooser, node_index: int | None
     ) -> Self | None:
         """Claim the inputs of the merge that `choose_merge` returns, if any."""
-        merge = None
-
-        def add_claim(manifest: Manifest) -> Manifest:
-            nonlocal merge
-            claimed_keys = {key for claim in manifest.compactions for key in claim.input_keys}
-            merge = choose_merge(manifest, repository.catalog.list_runs(manifest), claimed_keys)
-            if merge is None:
-                return manifest
-            claim = Compaction(
-                compaction_id=manifest.sequence + 1,
-                node_index=node_index,
-                input_keys=frozenset(run.object_key for run in merge.inputs),
-            )
-            return replace(manifest, compactions=[*manifest.compactions, claim])
-
-        manifest = repository.chain.commit(add_claim)
-        return None if merge is None else cls(repository, manifest, merge)
+        claim = _add_claim(repository, choose_merge, node_index)
+        return cls(repository, claim, LocalCommitter(repository)) if claim else None
 
     def execute(
-        self, move_chunks: ChunkMover, stop: threading.Event, *, coalesces: bool = False
+        self,
+        move_chunks: ChunkMover,
+        stop: threading.Event,
+        *,
+        coalesces: bool = False,
+        applies_resets: bool = False,
     ) -> list[Run]:
         """Merge, commit and return the outputs, unless `stop` is set or the claim expires first.
 
+        With `applies_resets`, the rows of files that other runs delete are dropped too.
         After an error the claim remains until it expires, which delays the next attempt.
         """
         start_time = time.monotonic()
         batches = itertools.takewhile(
             lambda _: self._is_claimed and not stop.is_set(),
-            self._merge_inputs(move_chunks, coalesces),
+            self._merge_inputs(move_chunks, coalesces, applies_resets),
         )
         try:
             with renew_periodically(CLAIM_RENEWAL_SECONDS, self._renew_claim):
@@ -110,7 +169,14 @@ class CompactionJob:
             self.cancel_claim()
             return []
         self._repacked_bytes += self._coalescer.written_bytes
-        result = self._repository.chain.commit(lambda base: self._replace_inputs(base, outputs))
+        result = CompactionResult(
+            compaction_id=self._id,
+            input_keys=self.input_keys,
+            outputs=list(map(self._assign_level, outputs)),
+            repacked_bytes=self._repacked_bytes,
+            unmatched_delete_count=self._filter.unmatched_delete_count,
+        )
+        self._committer.commit_compaction(result)
         logger.info(
             "runs compacted",
             extra={
@@ -120,7 +186,7 @@ class CompactionJob:
                 "input_row_count": sum(run.row_count for run in self.merge.inputs),
                 "output_row_count": sum(run.row_count for run in outputs),
                 "repacked_bytes": self._repacked_bytes,
-                "write_amplification": round(result.totals.write_amplification, 2),
+                "write_amplification": round(self._base.totals.write_amplification, 2),
                 "seconds": round(time.monotonic() - start_time, 3),
             },
         )
@@ -129,7 +195,9 @@ class CompactionJob:
     def cancel_claim(self) -> None:
         self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._id}))
 
-    def _merge_inputs(self, move_chunks: ChunkMover, coalesces: bool) -> Iterator[pl.DataFrame]:
+    def _merge_inputs(
+        self, move_chunks: ChunkMover, coalesces: bool, applies_resets: bool
+    ) -> Iterator[pl.DataFrame]:
         scanner = self._repository.scanner
         batches = scanner.scan_versions(self._table, self.merge.inputs, use_cache=False)
         rows = next(batches, None)
@@ -139,6 +207,8 @@ class CompactionJob:
             kept_rows = self._filter.filter_batch(rows, self._find_earlier_resets(rows), next_fid)
             if self._table is CONTENTS and self.merge.output_level >= levels.FIRST_SORTED_LEVEL:
                 kept_rows = self._drop_stale_hints(kept_rows)
+            if applies_resets and kept_rows.height:
+                kept_rows = self._filter.drop_reset_rows(kept_rows, self._read_other_resets(rows))
             if self._table is CHUNKS and kept_rows.height:
                 if coalesces:
                     kept_rows = self._coalesce_extents(kept_rows, next_fid)
@@ -162,6 +232,16 @@ class CompactionJob:
             deleted_fids = fids.filter(~fids.is_in(live_fids.implode()))
             return rows.remove(pl.col("fid").is_in(deleted_fids.implode()))
         return rows
+
+    def _read_other_resets(self, rows: pl.DataFrame) -> pl.DataFrame:
+        start, end = (rows["fid"][0],), (rows["fid"][-1], 1)
+        batches = self._repository.scanner.scan_versions(
+            self._table,
+            [run for run in self._other_runs if run.level < self.merge.output_level],
+            lambda bounds: bounds.overlaps_range(start, end),
+            lambda versions: self._table.slice_range(versions, start, end).filter("resets_file"),
+        )
+        return self._table.concat_rows(list(batches))
 
     def _find_earlier_resets(self, rows: pl.DataFrame) -> list[int]:
         if not self._table.has_resets:
@@ -203,24 +283,6 @@ class CompactionJob:
     def _renew_claim(self) -> None:
         self._is_claimed = renew_claim(self._repository, self._id)
 
-    def _replace_inputs(self, manifest: Manifest, outputs: list[Run]) -> Manifest:
-        claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
-        if claims.get(self._id) != self.input_keys:
-            return manifest
-        catalog, manifest = self._repository.catalog, cancel_claims(manifest, {self._id})
-        if not self.input_keys <= {run.object_key for run in catalog.list_runs(manifest)}:
-            return manifest  # An input was recorded as lost. Windows rely on its rows being absent.
-        written_bytes = sum(run.size for run in outputs if run.object_key not in self.input_keys)
-        totals = replace(
-            manifest.totals,
-            compacted_run_bytes=manifest.totals.compacted_run_bytes + written_bytes,
-            repacked_bytes=manifest.totals.repacked_bytes + self._repacked_bytes,
-        )
-        unmatched_count = manifest.unmatched_delete_count + self._filter.unmatched_delete_count
-        manifest = replace(manifest, totals=totals, unmatched_delete_count=unmatched_count)
-        manifest = catalog.remove_runs(manifest, self.input_keys)
-        return catalog.add_runs(manifest, [self._assign_level(run) for run in outputs], self._id)
-
     def _assign_level(self, output: Run) -> Run:
         level, clocks_ns = self.merge.output_level, [self._base.clock_ns]
         lower_runs = (run for run in self._other_runs if run.level > level)
@@ -228,6 +290,50 @@ class CompactionJob:
             # Frequent merges into this level must not postpone the descent of its tombstones.
             clocks_ns += [run.clock_ns for run in self.merge.inputs if run.level == level]
         return replace(output, epoch=self._epoch, level=level, clock_ns=min(clocks_ns))
+
+
+def _add_claim(
+    repository: Repository, choose_merge: MergeChooser, node_index: int | None
+) -> Claim | None:
+    merge = None
+
+    def add_claim(manifest: Manifest) -> Manifest:
+        nonlocal merge
+        runs = repository.catalog.list_runs(manifest)
+        if (merge := choose_merge(manifest, runs, _get_claimed_keys(manifest))) is None:
+            return manifest
+        claim = Compaction(
+            compaction_id=manifest.sequence + 1,
+            node_index=node_index,
+            input_keys=frozenset(run.object_key for run in merge.inputs),
+        )
+        return replace(manifest, compactions=[*manifest.compactions, claim])
+
+    manifest = repository.chain.commit(add_claim, rank=3)
+    return None if merge is None else Claim(manifest.sequence, merge)
+
+
+def _get_claimed_keys(manifest: Manifest) -> set[str]:
+    return {key for claim in manifest.compactions for key in claim.input_keys}
+
+
+def _replace_inputs(catalog: Catalog, result: CompactionResult, manifest: Manifest) -> Manifest:
+    claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
+    if claims.get(result.compaction_id) != (input_keys := result.input_keys):
+        return manifest
+    manifest = cancel_claims(manifest, {result.compaction_id})
+    if not input_keys <= {run.object_key for run in catalog.list_runs(manifest)}:
+        return manifest  # An input was recorded as lost. Windows rely on its rows being absent.
+    written_bytes = sum(run.size for run in result.outputs if run.object_key not in input_keys)
+    totals = replace(
+        manifest.totals,
+        compacted_run_bytes=manifest.totals.compacted_run_bytes + written_bytes,
+        repacked_bytes=manifest.totals.repacked_bytes + result.repacked_bytes,
+    )
+    unmatched_count = manifest.unmatched_delete_count + result.unmatched_delete_count
+    manifest = replace(manifest, totals=totals, unmatched_delete_count=unmatched_count)
+    manifest = catalog.remove_runs(manifest, input_keys)
+    return catalog.add_runs(manifest, result.outputs, result.compaction_id)
 
 
 def renew_claim(repository: Repository, compaction_id: int) -> bool:

@@ -48,6 +48,7 @@ class ReclaimGoal:
     prune_point_id: int
     repack_run_keys: Set[str]
     clock_ns: int | None  # The current time, or None to reclaim without a rate limit.
+    deletion_run_keys: Sequence[str] = ()  # With much data of deleted files, the most first.
 
 
 def choose_merge(
@@ -57,10 +58,15 @@ def choose_merge(
     tables: dict[tuple[int, str], list[Run]] = defaultdict(list)
     for run in runs:
         tables[run.epoch, run.table].append(run)
+    runs_by_key = {run.object_key: run for run in itertools.chain(*tables.values())}
     trees = [_Tree(table_runs, claimed_keys, goal) for table_runs in tables.values()]
     trees.sort(key=lambda tree: len(tree.unsorted_runs), reverse=True)
     steps: list[Callable[[_Tree], Iterator[Merge]]] = [_Tree.merge_windows]
     if not level_0_only:
+        for key in goal.deletion_run_keys:
+            due = runs_by_key.get(key)
+            if due and due.level >= FIRST_SORTED_LEVEL and key not in claimed_keys:
+                return Merge([due], due.level)
         steps += [_Tree.drain_full_levels, _Tree.flush_unsorted_runs, _Tree.reclaim_sorted_runs]
     for step, tree in itertools.product(steps, trees):
         for merge in step(tree):
@@ -173,7 +179,7 @@ class _Tree:
 
     def _is_due(self, run: Run) -> bool:
         goal = self._goal
-        if run.object_key in goal.repack_run_keys:
+        if run.object_key in goal.repack_run_keys or run.object_key in goal.deletion_run_keys:
             return True
         if goal.clock_ns is not None and goal.clock_ns - run.clock_ns < self._reclaim_interval_ns:
             return False

@@ -1,7 +1,7 @@
 """The background work of a receiver: retention, compaction, repacking and garbage collection.
 
-Every receiver runs every task. They coordinate only through the manifest chain, so any one of them
-can do all the work.
+Every receiver compacts and scrubs packs, and the leader runs the other tasks. Each task is safe
+beside any number of others, so two leaders only waste work.
 """
 
 import contextlib
@@ -14,24 +14,24 @@ from collections.abc import Callable, Set
 import polars as pl
 from msgspec.structs import replace
 
+from fidsync import telemetry
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.repository.format.manifest import Manifest, close_writers
-from fidsync.repository.format.runs import Run
 from fidsync.repository.liveness import AgeTracker
 from fidsync.repository.maintenance.collector import CollectionStats, Collector
 from fidsync.repository.maintenance.compaction import (
     CLAIM_TIMEOUT_SECONDS,
     CompactionJob,
+    LocalCommitter,
+    MergeRequest,
     cancel_claims,
     read_heartbeat,
 )
-from fidsync.repository.maintenance.ledger import LedgerInvalidError, find_newest_generation
+from fidsync.repository.maintenance.deletions import DeletedFiles
+from fidsync.repository.maintenance.ledger import LedgerInvalidError
 from fidsync.repository.maintenance.levels import (
     FIRST_SORTED_LEVEL,
-    Merge,
-    ReclaimGoal,
-    choose_merge,
 )
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
@@ -44,42 +44,45 @@ from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError
 
 POLL_INTERVAL_SECONDS = 1.0
-COLLECTION_TIME_FRACTION = 0.2  # Of one thread.
+# A task of the leader waits until it has used only this share of the time, up to a limit.
+TASK_TIME_FRACTION = 0.03
+MAX_TASK_INTERVALS = 10  # In poll intervals,
+FULL_DISK_INTERVALS = 30  # as is the time for which a full disk stops the moving of data.
+MAX_DELETION_RUN_COUNT = 256
 MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
-POLLING_NODE_COUNT = 4  # If there are more receivers, each looks for shared work less often.
-# In poll intervals:
-MAX_IDLE_INTERVALS = 30  # Between the runs of a task while nothing is committed.
-COLLECTOR_TIMEOUT_INTERVALS = 5  # After which another receiver takes over collection.
-FULL_DISK_INTERVALS = 30  # For which compactions move no data after one has run out of space.
 
 logger = logging.getLogger(__name__)
-
-_Step = Callable[[bool], object]
 
 
 class Maintenance:
     """The tasks of one process. `node_index` is None for a command."""
 
     def __init__(
-        self, repository: Repository, node_index: int | None, stop: threading.Event
+        self,
+        repository: Repository,
+        node_index: int | None,
+        stop: threading.Event,
+        committer: LocalCommitter | None = None,
     ) -> None:
+        self._committer = committer or LocalCommitter(repository)
         self._repository = repository
         self._node_index = node_index
         self._stop = stop
         self._repacker = Repacker(repository.store)
+        self._deleted_files = DeletedFiles(repository)
+        self._deletion_run_keys: tuple[str, ...] = ()
         self._manifest_collector = Collector(repository)
         self._data_collector = Collector(repository)
         self._claim_ages = AgeTracker[tuple[int, bytes]]()
-        self._ledger_ages = AgeTracker[int]()
-        self._collection_interval_seconds = 0.0
-        self._next_collection_time = 0.0
+        self._collected_sequence: int | None = None
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
         self._detector_failure_count = 0
-        self._has_recorded_retention = False
+        self._has_recorded_retention = self._has_valid_settings = False
         self._start_sequence = repository.chain.last_read_sequence
         self._damaged_inputs: tuple[Set[str], FidsyncError] | None = None
 
@@ -88,19 +91,16 @@ class Maintenance:
 
         The points that were pruned up to the manifest `pruned` are reclaimed without a rate limit.
         """
-
-        def choose(manifest: Manifest, runs: list[Run], claimed_keys: Set[str]) -> Merge | None:
-            goal = ReclaimGoal(
-                prune_clock_ns=(pruned or manifest).prune_clock_ns,
-                prune_point_id=(pruned or manifest).prune_point_id,
-                repack_run_keys=self._repacker.goal.run_keys,
-                clock_ns=None if pruned else self._repository.chain.read_clock(),
-            )
-            return choose_merge(runs, claimed_keys, goal, level_0_only=level_0_only)
-
-        job = CompactionJob.claim(self._repository, choose, self._node_index)
-        if job is None:
+        request = MergeRequest(
+            node_index=self._node_index,
+            level_0_only=level_0_only,
+            repack_run_keys=self._repacker.goal.run_keys,
+            deletion_run_keys=self._deletion_run_keys,
+            prune_position=(pruned.prune_clock_ns, pruned.prune_point_id) if pruned else None,
+        )
+        if not (claim := self._committer.claim_merge(request)):
             return False
+        job = CompactionJob(self._repository, claim, self._committer)
         # Lookups slow down while level 0 waits, so its merges copy no file data.
         moves_data = (
             job.merge.output_level >= FIRST_SORTED_LEVEL
@@ -109,7 +109,10 @@ class Maintenance:
         repack_rows = functools.partial(self._repacker.repack_rows, job.base_runs)
         try:
             job.execute(
-                repack_rows if moves_data else _keep_locations, self._stop, coalesces=moves_data
+                repack_rows if moves_data else _keep_locations,
+                self._stop,
+                coalesces=moves_data,
+                applies_resets=not job.input_keys.isdisjoint(self._deletion_run_keys),
             )
         except (CorruptDataError, ObjectMissingError) as error:
             self._damaged_inputs = job.input_keys, error
@@ -119,6 +122,9 @@ class Maintenance:
             job.cancel_claim()  # Its outputs become garbage.
             raise
         self._repacker.discard_runs(job.input_keys)
+        self._deletion_run_keys = tuple(
+            k for k in self._deletion_run_keys if k not in job.input_keys
+        )
         return True
 
     def collect_garbage(self, *, lists_all: bool = False, is_idle: bool = True) -> CollectionStats:
@@ -138,25 +144,11 @@ class Maintenance:
                     stats.ledger.save_state()
         return stats
 
-    def collect_if_due(self, is_idle: bool) -> None:
-        """Collect at a limited rate, unless another process is doing so."""
-        start_time, store = time.monotonic(), self._repository.store
-        if start_time < self._next_collection_time:
-            return
-        [(generation, age)] = self._ledger_ages.measure_ages(
-            [find_newest_generation(store)]
-        ).items()
-        timeout_seconds = (COLLECTOR_TIMEOUT_INTERVALS + (self._node_index or 0)) * max(
-            POLL_INTERVAL_SECONDS, self._collection_interval_seconds / 2
-        )
-        if generation not in (0, self._data_collector.saved_generation) and age < timeout_seconds:
-            self._repacker.goal = RepackGoal()
-            return
-        stats = self.collect_garbage(is_idle=is_idle)
-        # Deletion is not rate-limited, or garbage could accumulate faster than it is deleted.
-        search_seconds = time.monotonic() - start_time - stats.deletion_seconds
-        self._collection_interval_seconds = search_seconds / COLLECTION_TIME_FRACTION
-        self._next_collection_time = start_time + self._collection_interval_seconds
+    def maintain_space(self) -> None:
+        """Collect garbage, and keep the reserve of a directory repository."""
+        store, sequence = self._repository.store, self._repository.chain.last_read_sequence
+        stats = self.collect_garbage(is_idle=sequence == self._collected_sequence)
+        self._collected_sequence = sequence
         if stats.ledger:
             store.reserve_space(sum(segment.live_bytes for segment in stats.ledger.state.segments))
             # If the same bytes are still held after a fence, a reader holds them.
@@ -170,12 +162,7 @@ class Maintenance:
         A point stays until its successors have been examined for mass changes.
         """
         repository = self._repository
-        if not self._has_recorded_retention:
-            repository.chain.commit(
-                lambda base: replace(base, retention=extend_retention(base.retention, configured))
-            )
-            self._has_recorded_retention = True
-        retention = repository.chain.read_newest().retention or configured
+        retention = self._record_retention(configured)
         try:
             may_prune = detect_mass_changes(repository)
         except Exception:
@@ -185,13 +172,34 @@ class Maintenance:
                 prune_points(repository, retention, may_prune=protect_examined_points(repository))
             raise
         self._detector_failure_count = 0
+        with contextlib.suppress(*LOSS_ERRORS):  # The scrub reports it.
+            self._deleted_files.sample_new_points()
         prune_points(repository, retention, may_prune=may_prune)
+        with contextlib.suppress(*LOSS_ERRORS):
+            keys = [*self._deleted_files.take_reclaimable_runs(), *self._deletion_run_keys]
+            runs = repository.catalog.list_runs(repository.chain.read_newest()) if keys else ()
+            live_keys = {run.object_key for run in runs}
+            keys = [key for key in dict.fromkeys(keys) if key in live_keys]
+            self._deletion_run_keys = tuple(keys[:MAX_DELETION_RUN_COUNT])
 
-    def check_retention(self, configured: RetentionConfig) -> None:
+    def check_settings(self, configured: RetentionConfig) -> None:
         """Raise an error for as long as the recorded policy overrides `configured`."""
-        recorded = self._repository.chain.read_newest().retention
-        if message := describe_shorter_retention(recorded, configured):
-            raise ConfigurationError(message)
+        if not self._has_valid_settings:
+            if message := describe_shorter_retention(
+                self._record_retention(configured), configured
+            ):
+                raise ConfigurationError(message)
+            self._has_valid_settings = True
+
+    def _record_retention(self, configured: RetentionConfig) -> RetentionConfig:
+        """Extend the policy only once, because `prune --save-retention` can shorten it later."""
+        chain = self._repository.chain
+        if not self._has_recorded_retention:
+            chain.commit(
+                lambda base: replace(base, retention=extend_retention(base.retention, configured))
+            )
+            self._has_recorded_retention = True
+        return chain.read_newest().retention or configured
 
     def clean_chain(self) -> None:
         """Cancel abandoned compactions and delete old manifests."""
@@ -212,13 +220,17 @@ class Maintenance:
         self._manifest_collector.delete_old_manifests()
         self._repository.chain.commit(update)
 
-    def check_integrity(self) -> None:
+    def check_integrity(self, is_leader: bool = True) -> None:
         """Raise an error for as long as damage that compaction found remains."""
         repository = self._repository
-        manifest, runs = repository.chain.apply_to_newest(repository.catalog.list_runs)
-        if self._damaged_inputs and self._damaged_inputs[0] <= {run.object_key for run in runs}:
-            raise CorruptDataError(f"{self._damaged_inputs[1]}; run `fidsync verify`")
-        if manifest.unmatched_delete_count:
+        max_age_seconds = MAX_TASK_INTERVALS * POLL_INTERVAL_SECONDS
+        manifest = repository.chain.read_recent(max_age_seconds) if is_leader else None
+        if self._damaged_inputs:
+            _, runs = repository.chain.apply_to_newest(repository.catalog.list_runs)
+            if self._damaged_inputs[0] <= {run.object_key for run in runs}:
+                raise CorruptDataError(f"{self._damaged_inputs[1]}; run `fidsync verify`")
+            self._damaged_inputs = None
+        if manifest and manifest.unmatched_delete_count:
             raise CorruptDataError(
                 f"{manifest.unmatched_delete_count} deleted directory entries were absent from "
                 "the backup, so its tree may be wrong; run `fidsync resync /`"
@@ -268,18 +280,19 @@ def run_maintenance(
     node_count: int,
     stop: threading.Event,
     report_error: Callable[[str | None], None],
+    poll_leadership: Callable[[], bool] = lambda: True,
+    committer: LocalCommitter | None = None,
 ) -> None:
     """Run until `stop` is set. `report_error` receives the current error, or None once it ends."""
-    maintenance = Maintenance(repository, node_index, stop)
+    maintenance = Maintenance(repository, node_index, stop, committer)
     errors: dict[str, str] = {}
-    errors_lock = threading.Lock()
-    chain, has_claims = repository.chain, False
+    errors_lock, is_leader = threading.Lock(), False
 
-    def run_step(name: str, step: Callable[[], object]) -> bool:
-        """Return whether `step` has failed."""
+    def run_step(name: str, step: Callable[[], object]) -> None:
         message = None
         try:
-            step()
+            with telemetry.measure("maintenance", name):
+                step()
         except Exception as error:  # A thread that ended would let the repository grow unnoticed.
             message = f"{name} failed: {error}"
             if errors.get(name) != message:
@@ -290,57 +303,51 @@ def run_maintenance(
             if message:
                 errors[name] = message
             report_error(min(errors.values(), default=None))
-        return message is not None
 
-    def run_task(
-        name: str, step: _Step, min_intervals: int, max_intervals: int = MAX_IDLE_INTERVALS
-    ) -> None:
-        """Repeat `step`, at growing intervals while nothing is committed. It receives `is_idle`."""
-        intervals, sequence = min_intervals, None
-        while not stop.is_set():
-            is_idle, sequence = sequence == chain.last_read_sequence, chain.last_read_sequence
-            has_failed = run_step(name, functools.partial(step, is_idle))
-            backs_off = is_idle and not has_failed and not has_claims
-            intervals = min(intervals + 1, max_intervals) if backs_off else min_intervals
-            for count in range(1, intervals + 1):
-                stop.wait(POLL_INTERVAL_SECONDS)
-                if count >= min_intervals and sequence != chain.last_read_sequence:
-                    break
+    def run_task(name: str, step: Callable[[], object], is_shared: bool, is_paced: bool) -> None:
+        while not stop.wait(POLL_INTERVAL_SECONDS):
+            start_time = time.monotonic()
+            run_step(name, step if is_leader or not is_shared else lambda: None)
+            seconds = (time.monotonic() - start_time) / TASK_TIME_FRACTION * is_paced
+            seconds = min(seconds, MAX_TASK_INTERVALS * POLL_INTERVAL_SECONDS)
+            stop.wait(start_time + seconds - POLL_INTERVAL_SECONDS - time.monotonic())
 
-    def compact_runs(name: str, level_0_only: bool) -> None:
-        while not stop.is_set() and maintenance.compact_once(level_0_only=level_0_only):
-            if name in errors:
-                return  # So that an earlier error of this task is cleared.
+    def repeat_step(name: str, step: Callable[[], bool]) -> Callable[[], None]:
+        def run_steps() -> None:
+            while not stop.is_set() and step():
+                if name in errors:
+                    return  # So that an earlier error of this task is cleared.
 
-    def build_parent_index(_is_idle: bool) -> None:
-        while not stop.is_set() and extend_parent_index(repository, node_index):
-            if "parent index" in errors:
-                return
+        return run_steps
 
-    def poll_manifest() -> None:
-        nonlocal has_claims
-        has_claims = bool(chain.read_newest().compactions)
-
-    scrub = Scrub(repository, node_index, node_count, stop)
-    period = -(-node_count // POLLING_NODE_COUNT)
-    tasks: list[tuple[str, _Step, int] | tuple[str, _Step, int, int]] = [
-        ("metadata scrub", lambda _: scrub.check_metadata(), 1, 1),  # The scrub paces itself.
-        ("data scrub", lambda _: scrub.check_packs(), 1, 1),
-        ("level 0 compaction", lambda _: compact_runs("level 0 compaction", True), period),
-        ("compaction", lambda _: compact_runs("compaction", False), period),
-        ("garbage collection", maintenance.collect_if_due, 1),
-        ("manifest cleanup", lambda _: maintenance.clean_chain(), 2 * period),
-        ("retention", lambda _: maintenance.apply_retention(retention), 2 * period),
-        ("parent index", build_parent_index, 2 * period),
-        ("integrity check", lambda _: maintenance.check_integrity(), 2 * period),
-        ("settings check", lambda _: maintenance.check_retention(retention), 2 * period),
+    scrub = Scrub(repository, node_count, stop)
+    repeated_steps: dict[str, Callable[[], bool]] = {
+        "level 0 compaction": functools.partial(maintenance.compact_once, level_0_only=True),
+        "compaction": maintenance.compact_once,
+        "parent index": functools.partial(extend_parent_index, repository, node_index),
+    }
+    steps = {name: repeat_step(name, step) for name, step in repeated_steps.items()}
+    # The name, the step, whether only the leader runs it, and whether its duration paces it.
+    tasks: list[tuple[str, Callable[[], object], bool, bool]] = [
+        ("level 0 compaction", steps["level 0 compaction"], False, False),
+        ("compaction", steps["compaction"], False, False),
+        ("data scrub", lambda: scrub.check_packs(repairs_points=is_leader), False, False),
+        ("settings check", lambda: maintenance.check_settings(retention), False, True),
+        ("metadata scrub", scrub.check_metadata, True, False),
+        ("garbage collection", maintenance.maintain_space, True, True),
+        ("manifest cleanup", maintenance.clean_chain, True, True),
+        ("retention", lambda: maintenance.apply_retention(retention), True, True),
+        ("parent index", steps["parent index"], True, True),
+        ("integrity check", lambda: maintenance.check_integrity(is_leader), False, True),
     ]
     # Every task is safe to abandon at any time.
     threads = [threading.Thread(target=run_task, args=task, daemon=True) for task in tasks]
     for thread in threads:
         thread.start()
-    while not stop.wait(POLL_INTERVAL_SECONDS):
-        run_step("reading the manifest", poll_manifest)
+    while True:
+        is_leader = poll_leadership()
+        if stop.wait(POLL_INTERVAL_SECONDS):
+            break
     for thread in threads:
         thread.join()
 

@@ -1,6 +1,6 @@
 """The background scrub: it reads every stored object back, and repairs or records any damage.
 
-Receivers share each pass through a cursor object, which one advances before it checks a batch.
+Receivers share each pass over the packs through a cursor, which one advances before a batch.
 """
 
 import bisect
@@ -9,7 +9,6 @@ import contextlib
 import itertools
 import threading
 import time
-import zlib
 from collections.abc import Iterable, Iterator
 from typing import Generic, TypeVar
 
@@ -34,9 +33,9 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 __all__ = ["Scrub", "report_damage"]
 
-# Of one thread: for each kind of pass over all receivers, and for a receiver's new objects.
+# Of one thread: for each kind of pass over all receivers, and for new objects.
 PASS_TIME_FRACTION = 0.02
-NEW_OBJECT_TIME_FRACTION = 0.1
+NEW_OBJECT_TIME_FRACTION = 0.03
 MAX_PASS_SECONDS = 30 * 86400  # Packs are read faster if a pass would otherwise take longer.
 MIN_PASS_SECONDS = 4.0
 MIN_MEDIA_ERROR_SECONDS = 60.0  # Before it counts as damage. NFS also reports a timeout as EIO.
@@ -82,22 +81,22 @@ class _RateLimit:
         start_time = time.monotonic()
         yield
         interval_seconds = (time.monotonic() - start_time) / self._time_fraction
-        self.due_time = start_time + max(min(interval_seconds, 60), min_interval_seconds)
+        self.due_time = start_time + max(min(interval_seconds, 600), min_interval_seconds)
 
 
 class Scrub:
-    """One thread calls `check_metadata` every second, and another one `check_packs`."""
+    """Every second, one thread of the leader calls `check_metadata`, and one of each receiver
+    calls `check_packs`.
+    """
 
-    def __init__(
-        self, repository: Repository, node_index: int, node_count: int, stop: threading.Event
-    ) -> None:
+    def __init__(self, repository: Repository, node_count: int, stop: threading.Event) -> None:
         self._repository, self._store = repository, repository.store
-        self._node_index, self._node_count = node_index, node_count
+        self._node_count = node_count
         self._stop = stop
         self._object_cursor = _Cursor(self._store, "metadata", str, "")
         self._chunk_cursor = _Cursor(self._store, "packs", tuple[int, int, int], (0, 0, 0))
         self._new_object_limit = _RateLimit(NEW_OBJECT_TIME_FRACTION)
-        self._object_limit = _RateLimit(PASS_TIME_FRACTION / node_count)
+        self._object_limit = _RateLimit(PASS_TIME_FRACTION)
         self._chunk_limit = _RateLimit(PASS_TIME_FRACTION / node_count)
         self._checked_keys: set[str] = set()
         self._checked_sequence: int | None = None  # Its new objects have all been checked.
@@ -134,20 +133,22 @@ class Scrub:
                 repair_batch(batch)
         if checks_new:
             with self._new_object_limit.measure_task():
-                keys = sorted(filter(self._is_assigned, checksums.keys() - self._checked_keys))
+                keys = sorted(checksums.keys() - self._checked_keys)
                 batch = _take_batch(keys[::-1], sizes)
                 repair_batch(batch)
                 self._checked_sequence = manifest.sequence if len(batch) == len(keys) else None
 
-    def check_packs(self) -> None:
+    def check_packs(self, *, repairs_points: bool = True) -> None:
         """Examine the reported packs, repair older points, and continue the pass.
 
         A step that keeps failing does not prevent the others.
         """
         while self._reported_packs:
             self._add_suspect_packs([self._reported_packs.popleft()])
-        errors = []
-        for step in (self._examine_suspect_packs, self._repair_points, self._continue_pass):
+        if not repairs_points:
+            report_damage(self._repository)  # What the compactions of this process failed to read.
+        errors, repair_steps = [], [self._repair_points] * repairs_points
+        for step in (self._examine_suspect_packs, *repair_steps, self._continue_pass):
             try:
                 step()
             except FidsyncError as error:
@@ -178,7 +179,7 @@ class Scrub:
             raise errors[min(errors)]
 
     def _repair_points(self) -> None:
-        manifest = self._repository.read_manifest()
+        manifest = self._repository.chain.read_recent(MIN_PASS_SECONDS)
         complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
         for damage in manifest.damage:
             is_repaired = damage.repaired_point_id and damage.repaired_point_id <= complete_id
@@ -198,12 +199,11 @@ class Scrub:
             with limit.measure_task():
                 chunk_count = self._check_next_chunks()
             if self._ends_pass and not self._batches:
-                limit.due_time = max(limit.due_time, start_time + MIN_PASS_SECONDS)
+                limit.due_time = max(
+                    limit.due_time, start_time + MIN_PASS_SECONDS * self._node_count
+                )
                 return
             limit.due_time = min(limit.due_time, start_time + chunk_count * self._seconds_per_chunk)
-
-    def _is_assigned(self, key: str) -> bool:
-        return zlib.crc32(key.encode()) % self._node_count == self._node_index
 
     def _list_objects(self, newest: Manifest) -> tuple[dict[str, str], dict[str, int]]:
         """Return the checksums of what `newest` and its open writers need, and the runs' sizes."""

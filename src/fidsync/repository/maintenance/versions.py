@@ -62,6 +62,16 @@ class VersionFilter:
         rows = rows.filter(~is_superseded)
         return self.drop_tombstones(rows, next_fid)
 
+    def drop_reset_rows(self, rows: pl.DataFrame, resets: pl.DataFrame) -> pl.DataFrame:
+        """Remove the `rows` whose file one of `resets` resets later in the same interval."""
+        last_resets = resets.group_by("fid").agg(reset_id=pl.max("point_id"))
+        joined = rows["fid", "point_id"].join(last_resets, "fid", "left", maintain_order="left")
+        point_ids, reset_ids = (
+            joined[n].fill_null(-1).to_numpy() for n in ("point_id", "reset_id")
+        )
+        intervals, reset_intervals = map(self.retained_ids.searchsorted, (point_ids, reset_ids))
+        return rows.filter((point_ids >= reset_ids) | (intervals != reset_intervals))
+
     def find_merge_intervals(self, rows: pl.DataFrame) -> NDArray[np.intp]:
         """Return equal numbers for rows of one file that neither a point nor another run separates.
 

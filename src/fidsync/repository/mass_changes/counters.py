@@ -116,17 +116,26 @@ class ChangeCounters:
 
 def read_counters(store: Store) -> ChangeCounters:
     """Return empty counters if the object is lost. The caller then counts recent windows again."""
-    try:
-        checksum, data = decode_msgpack(store.get(COUNTERS_KEY), tuple[str, bytes], COUNTERS_KEY)
-        verify_checksum(COUNTERS_KEY, data, checksum)
-        point_id, rows = decode_msgpack(data, tuple[int, bytes], COUNTERS_KEY)
-    except (ObjectMissingError, CorruptDataError):
-        return ChangeCounters()
-    return ChangeCounters(point_id, pl.read_ipc_stream(rows))
+    return ChangeCounters(*read_state_object(store, COUNTERS_KEY, _SCHEMA))
 
 
 def write_counters(store: Store, counters: ChangeCounters) -> None:
-    rows = counters.rows.rechunk().write_ipc_stream(None, compression="zstd").getvalue()
-    data = encode_msgpack((counters.point_id, rows))
+    write_state_object(store, COUNTERS_KEY, counters.point_id, counters.rows)
+
+
+def read_state_object(store: Store, key: str, schema: pl.Schema) -> tuple[int, pl.DataFrame]:
+    """Return a point ID and rows. They are 0 and empty if the object is lost."""
+    try:
+        checksum, data = decode_msgpack(store.get(key), tuple[str, bytes], key)
+        verify_checksum(key, data, checksum)
+        point_id, rows = decode_msgpack(data, tuple[int, bytes], key)
+    except (ObjectMissingError, CorruptDataError):
+        return 0, schema.to_frame()
+    return point_id, pl.read_ipc_stream(rows)
+
+
+def write_state_object(store: Store, key: str, point_id: int, rows: pl.DataFrame) -> None:
+    stream = rows.rechunk().write_ipc_stream(None, compression="zstd")
+    data = encode_msgpack((point_id, stream.getvalue()))
     with contextlib.suppress(StoreError):  # Retention must continue on a full disk.
-        store.put(COUNTERS_KEY, encode_msgpack((compute_checksum(data), data)))
+        store.put(key, encode_msgpack((compute_checksum(data), data)))

@@ -10,7 +10,7 @@ from fidsync.repository.format.tables import Table
 from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.small_runs import MAX_MERGED_BYTES
 
-_LAST_UNSORTED_LEVEL = 1
+LAST_UNSORTED_LEVEL = 1
 
 
 def is_small(run: Run) -> bool:
@@ -47,7 +47,7 @@ class TableRuns:
         """Usually newest first. Only the speed of a lookup depends on that."""
         runs_by_age = collections.defaultdict(list)
         for run in self.runs:
-            is_unsorted = run.level <= _LAST_UNSORTED_LEVEL
+            is_unsorted = run.level <= LAST_UNSORTED_LEVEL
             runs_by_age[run.level, -run.max_point_id * is_unsorted].append(run)
         return [Tier(runs_by_age[age]) for age in sorted(runs_by_age)]
 

@@ -1,5 +1,6 @@
 """Reading many runs of one table as a single sorted sequence of row versions."""
 
+import contextlib
 import functools
 import heapq
 import itertools
@@ -12,12 +13,13 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
+from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import PENDING, Key, Table
 from fidsync.repository.query.block_reader import BlockReader
 from fidsync.repository.query.cache import RunCache, estimate_cached_bytes
-from fidsync.repository.query.run_set import RunSet
+from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, RunSet
 from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
 
@@ -31,6 +33,7 @@ _FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times 
 _ROW_CACHE_BYTES = 256 << 20
 _CHILD_FID_CACHE_BYTES = 256 << 20
 _CACHED_RUN_SET_COUNT = 4
+_MAX_OPENED_RUN_COUNT = 512
 
 BoundsFilter = Callable[[Bounds], bool]
 RowFilter = Callable[[pl.DataFrame], pl.DataFrame]
@@ -87,6 +90,19 @@ class Scanner:
     def open_run(self, run: Run) -> RunReader:
         return self._readers.get(run) or self._readers.put(run, RunReader(self._store, run))
 
+    def open_small_runs(self, runs: Iterable[Run]) -> None:
+        """Read their footers at once. A scan otherwise waits for hundreds of them in turn."""
+
+        def open_run(run: Run) -> None:
+            with contextlib.suppress(FidsyncError):  # The scan may end before it needs this run.
+                self.open_run(run)
+
+        runs = (
+            run for run in runs if run.level <= LAST_UNSORTED_LEVEL and not self._readers.get(run)
+        )
+        calls = (functools.partial(open_run, run) for run in runs)
+        self._store.call_concurrently(*itertools.islice(calls, _MAX_OPENED_RUN_COUNT))
+
     def read_group(self, run: Run, group: RowGroup) -> CachedGroup:
         return self._groups.get(run, group.index) or self._groups.put(
             run, CachedGroup(lambda: self.open_run(run), group), group.index
@@ -115,8 +131,11 @@ class Scanner:
         """
         frames: list[pl.DataFrame] = []
         for groups_by_run, end in self._plan_batches(filter(may_match, runs), may_match):
-            for run, groups in groups_by_run.items():
-                frames += map(filter_rows, self._read_groups(run, groups, use_cache))
+            reads = (
+                functools.partial(self._read_groups, *item, use_cache)
+                for item in groups_by_run.items()
+            )
+            frames += map(filter_rows, itertools.chain(*self._store.call_concurrently(*reads)))
             heads = [table.slice_range(frame, None, end) for frame in frames]
             frames = [
                 frame.slice(head.height)
@@ -134,6 +153,7 @@ class Scanner:
         tiebreakers = itertools.count()
         heap: list[tuple[Key, int, Run, RowGroup | None]]
         heap = sorted((run.first_row_key, next(tiebreakers), run, None) for run in runs)
+        self.open_small_runs(run for _, _, run, _ in heap)
         batch: dict[Run, list[RowGroup]] = {}
         memory_bytes = 0
         while heap:

@@ -3,8 +3,9 @@
 import abc
 import itertools
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from blake3 import blake3
 
@@ -16,6 +17,8 @@ from fidsync.files import TEMPORARY_SUFFIX
 HASH_BYTES = 16
 ENCRYPTION_MAGIC = b"FIDSENC1"  # The start of every encrypted object.
 PROBE_KEY = "create-if-absent-probe"
+
+T = TypeVar("T")
 
 ObjectRange = tuple[str, int, int]  # Key, offset and length.
 
@@ -60,13 +63,24 @@ class Store(abc.ABC):
     @abc.abstractmethod
     def get(self, key: str) -> bytes: ...
 
-    @abc.abstractmethod
+    def get_immutable(self, key: str) -> bytes:
+        """Like `get`, but a cache may answer. The caller must verify the result."""
+        return self.get(key)
+
+    def require_object(self, key: str) -> None:
+        """Raise an error unless the storage itself has a non-empty object with this `key`."""
+        self.get_range(key, 0, 1)
+
     def get_range(self, key: str, offset: int, length: int) -> bytes:
         """Return exactly `length` bytes. Raises `CorruptDataError` if the object is too short."""
+        return self.get_ranges([(key, offset, length)])[0]
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         """Like `get_range` for many small ranges, at a lower cost for each."""
-        return list(itertools.starmap(self.get_range, ranges))
+        results = self.get_clipped_ranges(ranges)
+        for (key, offset, length), data in zip(ranges, results, strict=True):
+            validate_range(key, offset, length, offset + len(data))
+        return results
 
     def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         """Like `get_ranges`, but a range that starts within its object may pass the end."""
@@ -79,6 +93,10 @@ class Store(abc.ABC):
         They are usually in order, which only the speed of garbage collection depends on.
         """
 
+    def scan_prefixes(self, prefixes: Sequence[str]) -> Iterator[str]:
+        """Like `scan_keys` for each of the sorted `prefixes`, which have a common parent."""
+        return itertools.chain.from_iterable(map(self.scan_keys, prefixes))
+
     @abc.abstractmethod
     def delete(self, key: str) -> None:
         """Delete an object if it exists. A power loss can undo the deletion."""
@@ -87,6 +105,14 @@ class Store(abc.ABC):
         """Like `delete` for many objects, in any order. After an error, any of them can remain."""
         for key in keys:
             self.delete(key)
+
+    def call_concurrently(self, *functions: Callable[[], T]) -> list[T]:
+        """Return their results. They overlap only if that hides the latency of the storage."""
+        return [function() for function in functions]
+
+    def discard_cached(self, key: str) -> bool:
+        """Make the next read of `key` reach the storage. Return False if every read does."""
+        return False
 
     def reserve_space(self, stored_bytes: int) -> None:  # noqa: B027
         """Set space aside for pruning a repository of `stored_bytes`, if the storage can fill."""
@@ -98,11 +124,12 @@ class Store(abc.ABC):
 
 
 def open_store(url: str) -> Store:
-    """Open a directory path or an `s3://bucket/prefix` URL, without accessing it.
+    """Open a directory path or an `s3://bucket/prefix` URL, without accessing it."""
+    return add_encryption(open_backend(url))
 
-    Like the S3 credentials, the key file is named in the environment, which workers inherit.
-    """
-    store = open_backend(url)
+
+def add_encryption(store: Store) -> Store:
+    """Like the S3 credentials, the key file is named in the environment, which workers inherit."""
     if key_path := os.environ.get(KEY_FILE_VARIABLE):
         from fidsync.repository.store.encrypted import EncryptedStore
 

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from operator import itemgetter
 from pathlib import Path
 
+from fidsync import telemetry
 from fidsync.encoding import Buffer
 from fidsync.files import sync_directory, write_file_atomically
 from fidsync.repository.store import reserve
@@ -78,9 +79,6 @@ class DirectoryStore(Store):
     def get(self, key: str) -> bytes:
         with self._translate_errors("read", key):
             return self._get_path(key).read_bytes()
-
-    def get_range(self, key: str, offset: int, length: int) -> bytes:
-        return self.get_ranges([(key, offset, length)])[0]
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         return self._read_ranges(ranges, is_clipped=False)
@@ -169,7 +167,8 @@ class DirectoryStore(Store):
     @contextlib.contextmanager
     def _translate_errors(self, operation: str, key: str) -> Iterator[None]:
         try:
-            yield
+            with telemetry.measure("store_request", operation), telemetry.measure("store"):
+                yield
         except OSError as error:
             message = f"cannot {operation} {key} in repository {self.url}: {error.strerror}"
             # A replaced file is stale too. A renewed pin must not appear to be missing.

@@ -12,7 +12,7 @@ An object is `ENCRYPTION_MAGIC` and a sequence of AES-256-GCM segments: salt, ci
 import hmac
 import io
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from cryptography.exceptions import InvalidTag
@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
-from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectRange, Store, validate_range
+from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectRange, Store, T, validate_range
 from fidsync.repository.store.keyring import Keyring
 from fidsync.repository.store.redundancy import COPY_PREFIX
 from fidsync.repository.store.reserve import RESERVE_PREFIX
@@ -57,7 +57,12 @@ class EncryptedStore(Store):
         self._store.fsync_object(key)
 
     def get(self, key: str) -> bytes:
-        stored = self._store.get(key)
+        return self._decrypt_object(key, self._store.get(key))
+
+    def get_immutable(self, key: str) -> bytes:
+        return self._decrypt_object(key, self._store.get_immutable(key))
+
+    def _decrypt_object(self, key: str, stored: bytes) -> bytes:
         if key.startswith(RESERVE_PREFIX):  # The directory store writes these itself.
             return stored
         segments = memoryview(stored)[len(ENCRYPTION_MAGIC) :]
@@ -67,8 +72,8 @@ class EncryptedStore(Store):
             raise CorruptDataError(f"object {key} is corrupt: it is truncated or not encrypted")
         return data
 
-    def get_range(self, key: str, offset: int, length: int) -> bytes:
-        return self.get_ranges([(key, offset, length)])[0]
+    def require_object(self, key: str) -> None:
+        self._store.require_object(key)
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         stored_ranges = [_locate_segments(*object_range) for object_range in ranges]
@@ -82,11 +87,20 @@ class EncryptedStore(Store):
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
         return self._store.scan_keys(prefix, start_after)
 
+    def scan_prefixes(self, prefixes: Sequence[str]) -> Iterator[str]:
+        return self._store.scan_prefixes(prefixes)
+
     def delete(self, key: str) -> None:
         self._store.delete(key)
 
     def delete_objects(self, keys: Sequence[str]) -> None:
         self._store.delete_objects(keys)
+
+    def call_concurrently(self, *functions: Callable[[], T]) -> list[T]:
+        return self._store.call_concurrently(*functions)
+
+    def discard_cached(self, key: str) -> bool:
+        return self._store.discard_cached(key)
 
     def reserve_space(self, stored_bytes: int) -> None:
         self._store.reserve_space(stored_bytes)

@@ -31,13 +31,18 @@ def put_redundant(store: Store, key: str, data: Buffer) -> None:
         future.result()
 
 
-def read_redundant(key: str, read_verified: Callable[[str], T]) -> T:
+def read_redundant(store: Store, key: str, read_verified: Callable[[str], T]) -> T:
     """Return the result of `read_verified` for the key of the first copy that is intact.
 
     Raises one of `LOSS_ERRORS` only if both copies are lost.
     """
     try:
-        return read_verified(key)
+        try:
+            return read_verified(key)
+        except CorruptDataError:
+            if not store.discard_cached(key):
+                raise
+            return read_verified(key)
     except (CorruptDataError, StoreError) as error:
         failed_keys.append(key)
         try:
@@ -53,4 +58,8 @@ def read_verified_object(store: Store, key: str, checksum: str) -> bytes:
 
 
 def get_redundant(store: Store, key: str, checksum: str) -> bytes:
-    return read_redundant(key, lambda copy_key: read_verified_object(store, copy_key, checksum))
+    def read_copy(copy_key: str) -> bytes:
+        verify_checksum(copy_key, data := store.get_immutable(copy_key), checksum)
+        return data
+
+    return read_redundant(store, key, read_copy)

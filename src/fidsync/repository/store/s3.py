@@ -1,10 +1,13 @@
 """A store in an S3 bucket, configured by the AWS environment variables."""
 
+import collections
 import contextlib
 import functools
+import operator
 import random
 import re
 import secrets
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +17,7 @@ from typing import TypeVar
 import obstore.store
 from obstore.exceptions import AlreadyExistsError, BaseError, GenericError
 
+from fidsync import telemetry
 from fidsync.encoding import Buffer
 from fidsync.repository.store.base import (
     PROBE_KEY,
@@ -28,6 +32,10 @@ from fidsync.repository.store.minio import refuse_erasure_coded_server
 
 _WRITE_ID_ATTRIBUTE = "fidsync-write-id"
 _CONCURRENT_READ_COUNT = 32
+_THREAD_NAME = "s3-request"
+_MAX_GAP_BYTES = 128 << 10
+_MAX_MERGED_BYTES = 8 << 20
+_PAGE_KEY_COUNT = 1000
 _RETRY_SECONDS = 100.0  # From the first failure. A restore or a mount has no other retries.
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.1, 5.0
 _IDLE_TIMEOUT_SECONDS = 30
@@ -51,7 +59,7 @@ class S3Store(Store):
 
     def __init__(self, url: str) -> None:
         self.url = url
-        self._executor = ThreadPoolExecutor(_CONCURRENT_READ_COUNT)
+        self._executor = ThreadPoolExecutor(_CONCURRENT_READ_COUNT, _THREAD_NAME)
         self._get_client = functools.cache(self._create_client)
         self._client = self._get_client(_IDLE_TIMEOUT_SECONDS)
 
@@ -93,19 +101,33 @@ class S3Store(Store):
     def get(self, key: str) -> bytes:
         return bytes(self._send("read", validate_key(key), lambda: self._client.get(key).bytes()))
 
-    def get_range(self, key: str, offset: int, length: int) -> bytes:
-        return self.get_ranges([(key, offset, length)])[0]
-
-    def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
-        results = self.get_clipped_ranges(ranges)
-        for (key, offset, length), data in zip(ranges, results, strict=True):
-            validate_range(key, offset, length, offset + len(data))
+    def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
+        """Ranges that are close to each other share a request."""
+        requests: list[ObjectRange] = []
+        request_indexes = {}
+        for item in sorted(ranges):
+            key, offset, length = item
+            last_key, start, last_length = requests[-1] if requests else ("", 0, 0)
+            is_close = key == last_key and offset <= start + last_length + _MAX_GAP_BYTES
+            if is_close and 0 < length <= start + _MAX_MERGED_BYTES - offset:
+                requests[-1] = key, start, max(last_length, offset + length - start)
+            else:
+                requests.append(item)
+            request_indexes[item] = len(requests) - 1
+        calls = (functools.partial(self._get_clipped_range, request) for request in requests)
+        replies, results = self.call_concurrently(*calls), []
+        for item in ranges:
+            (key, offset, length), index = item, request_indexes[item]
+            start, data = requests[index][1], replies[index]
+            validate_range(key, offset, 1, start + len(data))
+            results.append(data[offset - start : offset - start + length])
         return results
 
-    def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
-        if len(ranges) == 1:
-            return [self._get_clipped_range(ranges[0])]
-        return list(self._executor.map(self._get_clipped_range, ranges))
+    def call_concurrently(self, *functions: Callable[[], T]) -> list[T]:
+        # A nested call could wait for the threads that wait for it.
+        if len(functions) == 1 or threading.current_thread().name.startswith(_THREAD_NAME):
+            return super().call_concurrently(*functions)
+        return list(self._executor.map(operator.call, functions))
 
     def _get_clipped_range(self, object_range: ObjectRange) -> bytes:
         key, offset, length = object_range
@@ -128,7 +150,9 @@ class S3Store(Store):
             if open_listings:
                 pages = open_listings.pop()
             else:
-                pages = self._client.list(directory, offset=start_after or None, chunk_size=1000)
+                pages = self._client.list(
+                    directory, offset=start_after or None, chunk_size=_PAGE_KEY_COUNT
+                )
             keys = [item["path"] for item in next(pages, [])]
             open_listings.append(pages)
             return keys
@@ -136,6 +160,24 @@ class S3Store(Store):
         while keys := self._send("list", prefix, read_page):
             start_after = keys[-1]
             yield from (key for key in keys if key.startswith(prefix))
+
+    def scan_prefixes(self, prefixes: Sequence[str]) -> Iterator[str]:
+        """One listing covers neighboring prefixes. It restarts after a page of other keys."""
+        remaining = collections.deque(prefixes)
+        while remaining:
+            parent, skipped_count = remaining[0][:-1].rpartition("/")[0], 0
+            for key in self.scan_keys(f"{parent}/", remaining[0]):
+                while remaining and key > remaining[0] and not key.startswith(remaining[0]):
+                    remaining.popleft()
+                if not remaining:
+                    return
+                if key.startswith(remaining[0]):
+                    skipped_count = 0
+                    yield key
+                elif (skipped_count := skipped_count + 1) == _PAGE_KEY_COUNT:
+                    break
+            else:
+                return
 
     def delete(self, key: str) -> None:
         with contextlib.suppress(ObjectMissingError):
@@ -172,7 +214,8 @@ class S3Store(Store):
         with self._translate_errors(operation, key):
             while True:
                 try:
-                    return request()
+                    with telemetry.measure("store_request", operation), telemetry.measure("store"):
+                        return request()
                 except (AlreadyExistsError, GenericError) as error:  # The first is status 409.
                     deadline = deadline or time.monotonic() + _RETRY_SECONDS
                     if time.monotonic() >= deadline or not _is_transient(str(error)):

@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar
 
 from pyroaring import BitMap64
 
+from fidsync import telemetry
 from fidsync.config import ReplicationConfig
 from fidsync.repository.format.position import Cut
 from fidsync.sender.backlog.segments import require_consumer
@@ -102,6 +103,7 @@ class SourceController:
         self._slots = [*(other for other in self._slots if other != slot), slot]
         return f"{self._snapshot_prefix}{uuid.uuid4().hex[-16:]}_{slot}"
 
+    @telemetry.measure("step", "cut")
     def take_cut(
         self, snapshot_name: str, previous: Cut | None, accepts_rollback: bool = False
     ) -> CutResult:
@@ -177,6 +179,7 @@ class SourceController:
             cut, [point.consumer.position for point in recheck_marks], unlogged_fids, rolled_back
         )
 
+    @telemetry.measure("step", "clear")
     def clear_logs(self, published: Cut, end_indexes: dict[str, int]) -> None:
         """Clear the records up to `end_indexes`, and what else a published cut makes obsolete."""
         published_indexes = published.indexes_by_shard
@@ -236,6 +239,7 @@ class SourceController:
                 )
             finally:
                 self._budget.charge_barrier(start_time, charged_seconds)
+                telemetry.add_count("frozen", seconds=charged_seconds)
                 retry_time = start_time + _FAILED_BARRIER_BACKOFF_FACTOR * duration
                 self.next_cut_time = max(retry_time, self._budget.due_time)
         if frozen_seconds is None:

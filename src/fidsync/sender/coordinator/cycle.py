@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import asdict, replace
 
+from fidsync import telemetry
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
 from fidsync.encoding import encode_msgpack
@@ -165,7 +166,8 @@ class Coordinator:
         if plan.walk_reason and previous_cut:
             message = "full comparison required" if plan.starts_full_walk else "records were lost"
             logger.warning(message, extra={"reason": plan.walk_reason})
-        opened = self._uplink.call(OpenPlan(plan))
+        with telemetry.measure("step", "open"):
+            opened = self._uplink.call(OpenPlan(plan))
         logger.info("plan opened", extra={"plan_id": opened.plan_id, "point_id": plan.point_id})
         return replace(opened, plan=plan, position=state.position)
 
@@ -182,7 +184,8 @@ class Coordinator:
         )
         request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()
-        state = self._uplink.call(self._bound_request(request))
+        with telemetry.measure("step", "publish"):
+            state = self._uplink.call(self._bound_request(request))
         self.jobs.count_window_bytes(request.stats.sent_bytes)
         self._needs_job = state.pending_file_count > failed_file_count
         logger.info(

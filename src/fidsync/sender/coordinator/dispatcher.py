@@ -1,11 +1,13 @@
 """Runs the tasks of one plan on the senders and receivers, and saves results for a successor."""
 
+import contextlib
 import dataclasses
 import logging
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sized
 
+from fidsync import telemetry
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.receiver.messages import GetObject, ListKeys, ReduceTask
 from fidsync.receiver.tasks import TaskResult
@@ -94,12 +96,15 @@ class Dispatcher:
                 if index == 0:
                     fields = {"task_type": type(task).__name__, "count": task_count}
                     logger.info("tasks started", extra=fields)
+                    step = type(task).__name__.removesuffix("Task").lower()
+                    stack.enter_context(telemetry.measure("step", step))
                 share = f" ({index / task_count:.0%})" if task_count else ""
                 self._progress.activity = f"{_ACTIVITIES.get(type(task))}{share}"
                 yield task
 
         try:
-            yield from run_tasks(announce_tasks(), self._load_or_execute, self)
+            with contextlib.ExitStack() as stack:
+                yield from run_tasks(announce_tasks(), self._load_or_execute, self)
         finally:
             self._progress.activity = None
 

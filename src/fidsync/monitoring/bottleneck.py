@@ -1,0 +1,84 @@
+"""Names the resource that limits replication, from where the nodes spend their time. No I/O."""
+
+import statistics
+from collections import defaultdict
+from typing import TypeVar
+
+from fidsync.config import Config
+from fidsync.monitoring.model import Bottleneck, Resource
+from fidsync.monitoring.observer import Observation
+from fidsync.telemetry import Load
+
+NameT = TypeVar("NameT", bound=str)
+
+_SATURATED_SHARE = 0.9
+_MIN_WAKEUP_DELAY_SECONDS = 0.005  # Of a process that lacks CPU time.
+_OUTLIER_FACTOR = 3
+
+_ADVICE = {
+    Resource.SOURCE: "the source file system",
+    Resource.SENDER: "the senders; add one",
+    Resource.LINK: "the link, or its bandwidth limit",
+    Resource.RECEIVER: "the receivers; add one",
+    Resource.STORE: "the storage of the repository",
+}
+
+
+def format_bottleneck(bottleneck: Bottleneck) -> str:
+    resource, name = bottleneck.resource, bottleneck.name
+    return f"{resource} ({name})" if name else _ADVICE[resource]
+
+
+def find_bottleneck(observation: Observation, config: Config) -> Bottleneck | None:
+    """There is one if windows follow each other without a pause, or leave data pending."""
+    loads, backup = observation.loads, observation.backup
+    senders = {node.name: loads[node.name] for node in config.senders if node.name in loads}
+    receivers = {node.name: loads[node.name] for node in config.receivers if node.name in loads}
+    has_pending_data = backup and backup.pending.byte_count and backup.pending.bytes_per_second
+    is_saturated = sum(load.cycle_share for load in senders.values()) >= _SATURATED_SHARE
+    if not (senders and receivers and (is_saturated or has_pending_data)):
+        return None
+
+    # A process without CPU time overstates the duration of its own calls.
+    delays = {name: load.wakeup_delay_seconds for name, load in loads.items()}
+    if (name := _find_outlier(delays)) and delays[name] >= _MIN_WAKEUP_DELAY_SECONDS:
+        return Bottleneck(Resource.SENDER if name in senders else Resource.RECEIVER, name)
+    roles = {Resource.SENDER: senders, Resource.RECEIVER: receivers}
+    role_delays = {role: min(delays[name] for name in nodes) for role, nodes in roles.items()}
+    if (role := _find_outlier(role_delays)) and role_delays[role] >= _MIN_WAKEUP_DELAY_SECONDS:
+        return Bottleneck(role)
+    for role, nodes in roles.items():
+        if statistics.fmean(load.cpu_share for load in nodes.values()) >= _SATURATED_SHARE:
+            return Bottleneck(role)
+
+    shares = _attribute_time(config, senders, receivers)
+    resource = max(shares, key=lambda resource: sum(shares[resource].values()))
+    is_shared = resource in (Resource.LINK, Resource.STORE)
+    return Bottleneck(resource, None if is_shared else _find_outlier(shares[resource]))
+
+
+def _attribute_time(
+    config: Config, senders: dict[str, Load], receivers: dict[str, Load]
+) -> dict[Resource, dict[str, float]]:
+    """Divide the time of the senders' threads among the resources, and among their nodes."""
+    calls = defaultdict[str, float](float)
+    for load in senders.values():
+        for address, share in load.call_shares.items():
+            calls[address] += share
+    store = {name: load.handler_share * load.store_fraction for name, load in receivers.items()}
+    link_share = sum(calls[node.address] for node in config.receivers if node.name in receivers)
+    link_share -= sum(load.handler_share for load in receivers.values())
+    link_share += sum(load.bandwidth_limit_share for load in senders.values())
+    return {
+        Resource.SOURCE: {node.name: calls[node.address] for node in config.list_source_nodes()},
+        Resource.SENDER: {name: load.cpu_share for name, load in senders.items()},
+        Resource.LINK: {"": link_share},
+        Resource.RECEIVER: {n: load.handler_share - store[n] for n, load in receivers.items()},
+        Resource.STORE: store,
+    }
+
+
+def _find_outlier(values: dict[NameT, float]) -> NameT | None:
+    name, *other_names = sorted(values, key=values.__getitem__, reverse=True)
+    is_outlier = other_names and values[name] > _OUTLIER_FACTOR * values[other_names[0]]
+    return name if is_outlier else None

@@ -1,0 +1,45 @@
+"""A receiver's cache of runs: where it is, and what it serves to other hosts."""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn
+
+from fidsync.config import Config
+from fidsync.errors import FidsyncError
+from fidsync.receiver.peers import DiscardCachedObject, ListLiveObjects, Peers, ReadCachedRanges
+from fidsync.repository.store.base import Store, add_encryption, compute_checksum, open_backend
+from fidsync.repository.store.cache import CachedStore
+from fidsync.rpc.router import Handlers
+
+_CLEANUP_INTERVAL_SECONDS = 30.0
+
+
+def open_cached_store(config: Config, peers: Peers) -> tuple[Store, CachedStore | None]:
+    """Return the store, and its cache. The kernel already caches a repository in a directory."""
+    backend = open_backend(config.repository)
+    if not config.repository.startswith("s3://"):
+        return add_encryption(backend), None
+    default_directory = Path(os.getenv("XDG_CACHE_HOME") or Path.home() / ".cache", "fidsync")
+    name = compute_checksum(f"{config.repository} {peers.host}".encode())
+    cache = CachedStore(backend, Path(config.cache.directory or default_directory, name), peers)
+    return add_encryption(cache), cache
+
+
+def create_cache_handlers(cache: CachedStore) -> Handlers:
+    return {
+        ReadCachedRanges: lambda request: cache.read_ranges(request.ranges, peers=None),
+        DiscardCachedObject: lambda request: cache.discard_file(request.key),
+    }
+
+
+def clean_cache(cache: CachedStore, peers: Peers, get_leader_index: Callable[[], int]) -> NoReturn:
+    """Keep only the live runs for which this host is preferred."""
+    while True:
+        time.sleep(_CLEANUP_INTERVAL_SECONDS)
+        with contextlib.suppress(FidsyncError):
+            keys = peers.call(get_leader_index(), ListLiveObjects(), _CLEANUP_INTERVAL_SECONDS)
+            own_keys = {key for key in keys if peers.select_host(key) == peers.host}
+            cache.delete_unused_objects(own_keys.__contains__)

@@ -1,0 +1,168 @@
+"""A receiver's part in leading the backup site, in its main process and in its maintenance process.
+
+The leader is the first healthy receiver of the configuration. It alone polls the store and runs
+the shared maintenance, and it commits the compactions of all receivers.
+"""
+
+import contextlib
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import NoReturn
+
+import cachetools
+from msgspec.structs import replace
+
+from fidsync import telemetry
+from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.receiver.peers import (
+    ClaimMerge,
+    CommitCompaction,
+    GetLeaderStatus,
+    LeaderStatus,
+    ListLiveObjects,
+    Peers,
+)
+from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
+from fidsync.repository.maintenance.compaction import (
+    Claim,
+    CompactionResult,
+    LocalCommitter,
+    MergeRequest,
+)
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import StoreError
+from fidsync.rpc.router import Handlers
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = MAX_CLOCK_LEAD_NS / 2e9
+_MAX_OPERATION_SECONDS = 5.0  # A leader whose store access takes longer is replaced.
+_MAX_MAINTENANCE_SILENCE_SECONDS = 10.0
+
+
+class Leadership:
+    """`probe_storage` raises an error unless this receiver can write to the repository."""
+
+    def __init__(
+        self, repository: Repository, peers: Peers, probe_storage: Callable[[], None]
+    ) -> None:
+        self.leader_index = 0
+        self.maintenance_totals: list[telemetry.Total] = []
+        self.handlers: Handlers = {
+            GetLeaderStatus: self._get_status,
+            ClaimMerge: self._claim_merge,
+            CommitCompaction: self._commit_compaction,
+            ListLiveObjects: self._list_live_objects,
+        }
+        self._repository = repository
+        self._peers = peers
+        self._probe_storage = probe_storage
+        self._committer = LocalCommitter(repository)
+        self._has_failed = False
+        self._start_times: list[float] = []  # Of the operations in progress.
+        self._maintenance_time = time.monotonic()
+        # Every receiver asks every second, and the answer rarely differs.
+        self._has_merge = cachetools.cached(
+            cachetools.TTLCache(16, _POLL_SECONDS), lock=threading.Lock()
+        )(self._find_merge)
+
+    @property
+    def is_leader(self) -> bool:
+        return self.leader_index == self._peers.own_index
+
+    def follow_leader(self) -> NoReturn:
+        """Keeps the repository clock too, which loses the time for which a manifest is unread."""
+        chain = self._repository.chain
+        while True:
+            leader = self._peers.find_leader()
+            leader_index = leader.leader_index if leader else self._peers.own_index
+            if leader_index != self.leader_index:
+                logger.info("leader changed", extra={"leader_index": leader_index})
+            self.leader_index = leader_index
+            if leader:
+                chain.follow_clock(leader.sequence, leader.clock_ns)
+            with contextlib.suppress(FidsyncError), self.watch_operation():
+                if self._has_failed:
+                    self._probe_storage()
+                    self._has_failed = False
+                if not leader:
+                    chain.read_recent(_POLL_SECONDS)
+            time.sleep(_POLL_SECONDS)
+
+    @contextlib.contextmanager
+    def watch_operation(self) -> Iterator[None]:
+        """This receiver is unhealthy while the block is overdue, and after a store error in it."""
+        self._start_times.append(start_time := time.monotonic())
+        try:
+            yield
+        except StoreError as error:
+            self._has_failed |= not error.is_request_specific
+            raise
+        finally:
+            self._start_times.remove(start_time)
+
+    def _get_status(self, request: GetLeaderStatus) -> LeaderStatus:
+        now, chain = time.monotonic(), self._repository.chain
+        if request.maintenance_totals is not None:
+            self.maintenance_totals, self._maintenance_time = request.maintenance_totals, now
+        is_healthy = (
+            not self._has_failed
+            and now - min(self._start_times, default=math.inf) < _MAX_OPERATION_SECONDS
+            and now - self._maintenance_time < _MAX_MAINTENANCE_SILENCE_SECONDS
+        )
+        clock = chain.last_read_sequence, chain.read_clock()
+        return LeaderStatus(self.leader_index, is_healthy, *clock)
+
+    def _claim_merge(self, message: ClaimMerge) -> Claim | None:
+        with self.watch_operation():
+            request, sequence = message.request, self._repository.chain.last_read_sequence
+            if not self._has_merge(sequence, replace(request, node_index=None)):
+                return None
+            return self._committer.claim_merge(request)
+
+    def _find_merge(self, _sequence: int, request: MergeRequest) -> bool:
+        manifest = self._repository.chain.read_recent(2 * _POLL_SECONDS)
+        return self._committer.has_merge(request, manifest)
+
+    def _commit_compaction(self, message: CommitCompaction) -> None:
+        with self.watch_operation():
+            self._committer.commit_compaction(message.result)
+
+    def _list_live_objects(self, _request: ListLiveObjects) -> set[str]:
+        manifest = self._repository.chain.read_recent(2 * _POLL_SECONDS)
+        return self._repository.catalog.list_object_keys(manifest)
+
+
+class LeaderClient(LocalCommitter):
+    """The maintenance process's view. It commits by itself if the leader does not answer."""
+
+    def __init__(self, repository: Repository, peers: Peers) -> None:
+        super().__init__(repository)
+        self._peers = peers
+        self._leader_index: int | None = None
+
+    def poll_leadership(self) -> bool:
+        """Return whether this receiver leads. The call also shows that this process is alive."""
+        own_index, request = self._peers.own_index, GetLeaderStatus(telemetry.read_totals())
+        try:
+            self._leader_index = self._peers.call(own_index, request, _POLL_SECONDS).leader_index
+        except UnreachableError:
+            self._leader_index = None
+        return self._leader_index == own_index
+
+    def claim_merge(self, request: MergeRequest) -> Claim | None:
+        if self._leader_index is not None:
+            with contextlib.suppress(UnreachableError):  # A claim whose reply is lost expires.
+                message = ClaimMerge(request)
+                return self._peers.call(self._leader_index, message, _MAX_OPERATION_SECONDS)
+        return None
+
+    def commit_compaction(self, result: CompactionResult) -> None:
+        if self._leader_index is not None:
+            with contextlib.suppress(UnreachableError, StoreError):
+                message = CommitCompaction(result)
+                return self._peers.call(self._leader_index, message, _MAX_OPERATION_SECONDS)
+        return super().commit_compaction(result)

@@ -1,0 +1,126 @@
+"""The other receivers: which one leads, and which host caches a run.
+
+Both choices serve efficiency only. They need no agreement, and no request to the store.
+"""
+
+import contextlib
+import ipaddress
+import itertools
+import random
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+from blake3 import blake3
+
+from fidsync.config import Config, NodeConfig, parse_address
+from fidsync.errors import FidsyncError
+from fidsync.repository.maintenance.compaction import Claim, CompactionResult, MergeRequest
+from fidsync.repository.store.base import ObjectRange
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import BackupSiteRequest, ReplyT, Request
+from fidsync.telemetry import Total
+
+_TIMEOUT_SECONDS = 1.5  # Within one site.
+_FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads.
+
+
+class LeaderStatus(msgspec.Struct, frozen=True):
+    leader_index: int
+    is_healthy: bool
+    sequence: int
+    clock_ns: int
+
+
+class GetLeaderStatus(BackupSiteRequest[LeaderStatus]):
+    maintenance_totals: list[Total] | None = None  # From the receiver's own child process.
+
+
+class ClaimMerge(BackupSiteRequest[Claim | None]):
+    request: MergeRequest
+
+
+class CommitCompaction(BackupSiteRequest[None]):
+    result: CompactionResult
+
+
+class ListLiveObjects(BackupSiteRequest[set[str]]):
+    pass
+
+
+class ReadCachedRanges(BackupSiteRequest[list[bytes]]):
+    ranges: list[ObjectRange]
+
+
+class DiscardCachedObject(BackupSiteRequest[None]):
+    key: str
+
+
+def get_peer_address(node: NodeConfig) -> str:
+    """Prefer `listen_address`, because `address` can be that of a proxy for the primary site."""
+    if node.listen_address:
+        with contextlib.suppress(ValueError):
+            host = ipaddress.ip_address(parse_address(node.listen_address)[0])
+            is_same_host = str(host) == parse_address(node.address)[0]
+            if host.is_unspecified or (host.is_loopback and not is_same_host):
+                return node.address
+    return node.listen_address or node.address
+
+
+class Peers:
+    """Thread-safe."""
+
+    def __init__(self, config: Config, node: NodeConfig) -> None:
+        self.own_index = config.receivers.index(node)
+        addresses = list(map(get_peer_address, config.receivers))
+        self._hosts = [parse_address(address)[0] for address in addresses]
+        self.host = self._hosts[self.own_index]
+        addresses[self.own_index] = node.listen_address or node.address
+        self._clients = [Client(item, config.backup_tls, _TIMEOUT_SECONDS) for item in addresses]
+        self._retry_times = [0.0] * len(addresses)
+        self._threads = ThreadPoolExecutor(64)
+
+    def call(self, index: int, request: Request[ReplyT], deadline_seconds: float) -> ReplyT:
+        return self._clients[index].call(request, deadline_seconds)
+
+    def find_leader(self) -> LeaderStatus | None:
+        """Return the status of the first healthy receiver before this one, if there is one."""
+        for index in range(self.own_index):
+            with contextlib.suppress(FidsyncError):
+                status = self.call(index, GetLeaderStatus(), _TIMEOUT_SECONDS)
+                if status.is_healthy:
+                    return msgspec.structs.replace(status, leader_index=index)
+        return None
+
+    def select_host(self, key: str) -> str:
+        """Rendezvous hashing: adding or removing a host moves only the runs of that host."""
+        return max(set(self._hosts), key=lambda host: blake3(f"{host} {key}".encode()).digest())
+
+    def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
+        ranges_by_host: dict[str, list[ObjectRange]] = {}
+        for key, items in itertools.groupby(ranges, lambda item: item[0]):
+            ranges_by_host.setdefault(self.select_host(key), []).extend(items)
+        ranges_by_host.pop(self.host, None)
+        requests = map(ReadCachedRanges, ranges_by_host.values())
+        replies = self._threads.map(self._call_host, ranges_by_host, requests)
+        return {
+            item: data
+            for items, reply in zip(ranges_by_host.values(), replies, strict=True)
+            for item, data in zip(items, reply or [], strict=False)
+        }
+
+    def discard_object(self, key: str) -> None:
+        if (host := self.select_host(key)) != self.host:
+            self._call_host(host, DiscardCachedObject(key))
+
+    def _call_host(self, host: str, request: Request[ReplyT]) -> ReplyT | None:
+        now = time.monotonic()
+        indexes = [i for i, h in enumerate(self._hosts) if h == host and self._retry_times[i] < now]
+        if indexes:
+            try:
+                return self.call(index := random.choice(indexes), request, _TIMEOUT_SECONDS)
+            except FidsyncError as error:
+                if not error.is_request_specific:
+                    self._retry_times[index] = time.monotonic() + _FAILURE_DELAY_SECONDS
+        return None

@@ -1,0 +1,127 @@
+"""Counts and durations of what this process does, for its metrics and for finding a bottleneck."""
+
+import collections
+import contextlib
+import dataclasses
+import threading
+import time
+from collections.abc import Iterator
+
+import msgspec
+
+_DELAY_INTERVAL_SECONDS = 0.2
+_DELAYS_PER_SAMPLE = 5
+_RECENT_SAMPLE_COUNT = 10
+_TEST_SLEEP_SECONDS = 0.003
+
+_Key = tuple[str, str, str]
+
+
+class Total(msgspec.Struct, frozen=True, array_like=True):
+    """It includes the operations in progress, so a hung one is visible."""
+
+    kind: str
+    name: str
+    server: str
+    count: int
+    seconds: float  # The sum over concurrent operations.
+    busy_seconds: float  # With at least one operation in progress.
+
+
+class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Of the last 10 s. A share is in seconds per second, summed over threads."""
+
+    cpu_share: float = 0.0
+    wakeup_delay_seconds: float = 0.0
+    cycle_share: float = 0.0  # The coordinator does not wait for its next cut.
+    call_shares: dict[str, float] = {}  # By the address of the server.
+    bandwidth_limit_share: float = 0.0
+    handler_share: float = 0.0
+    store_fraction: float = 0.0  # Of the time for which a handler runs.
+
+
+@dataclasses.dataclass(slots=True)
+class _Timer:
+    count: int = 0
+    seconds: float = 0.0
+    busy_seconds: float = 0.0
+    active_count: int = 0
+    update_time: float = 0.0
+
+    def advance(self, added_count: int) -> None:
+        now = time.monotonic()
+        self.seconds += self.active_count * (now - self.update_time)
+        self.busy_seconds += bool(self.active_count) * (now - self.update_time)
+        self.active_count, self.update_time = self.active_count + added_count, now
+
+
+_timers = collections.defaultdict[_Key, _Timer](_Timer)
+_lock = threading.Lock()
+_samples = collections.deque[tuple[float, list[Total]]](maxlen=_RECENT_SAMPLE_COUNT)
+
+
+@contextlib.contextmanager
+def measure(kind: str, name: str = "", server: str = "", count: int = 1) -> Iterator[None]:
+    with _lock:
+        timer = _timers[kind, name, server]
+        timer.count += count
+        timer.advance(1)
+    try:
+        yield
+    finally:
+        with _lock:
+            timer.advance(-1)
+
+
+def add_count(kind: str, name: str = "", count: int = 1, seconds: float = 0.0) -> None:
+    with _lock:
+        timer = _timers[kind, name, ""]
+        timer.count += count
+        timer.seconds += seconds
+
+
+def read_totals() -> list[Total]:
+    with _lock:
+        for timer in _timers.values():
+            timer.advance(0)
+        return [Total(*key, t.count, t.seconds, t.busy_seconds) for key, t in _timers.items()]
+
+
+def summarize_load() -> Load:
+    if not _samples:
+        return Load()
+    (start_time, old_totals), totals = _samples[0], read_totals()
+    interval_seconds = time.monotonic() - start_time
+    seconds, busy_seconds, wait_seconds = (
+        collections.defaultdict[str, float](float) for _ in range(3)
+    )
+    delay_count = 0
+    for sign, total in [*((1, item) for item in totals), *((-1, item) for item in old_totals)]:
+        seconds[total.kind] += sign * total.seconds
+        busy_seconds[total.kind] += sign * total.busy_seconds
+        delay_count += sign * total.count * (total.kind == "wakeup_delay")
+        if total.kind == "call" and not total.name.endswith("Status"):
+            wait_seconds[total.server] += sign * total.seconds
+    return Load(
+        cpu_share=seconds["cpu"] / interval_seconds,
+        wakeup_delay_seconds=seconds["wakeup_delay"] / max(delay_count, 1),
+        cycle_share=seconds["cycle"] / interval_seconds,
+        call_shares={server: value / interval_seconds for server, value in wait_seconds.items()},
+        bandwidth_limit_share=seconds["bandwidth_limit"] / interval_seconds,
+        handler_share=seconds["handler"] / interval_seconds,
+        store_fraction=min(busy_seconds["store"] / max(busy_seconds["handler"], 1e-3), 1),
+    )
+
+
+def sample_process() -> None:
+    """Never returns. A process that lacks CPU time, or the GIL, wakes up late."""
+    cpu_seconds = time.process_time()
+    while True:
+        _samples.append((time.monotonic(), read_totals()))
+        for _ in range(_DELAYS_PER_SAMPLE):
+            time.sleep(_DELAY_INTERVAL_SECONDS)
+            due_time = time.monotonic() + _TEST_SLEEP_SECONDS
+            time.sleep(_TEST_SLEEP_SECONDS)
+            add_count("wakeup_delay", seconds=time.monotonic() - due_time)
+        previous_seconds, cpu_seconds = cpu_seconds, time.process_time()
+        add_count("cpu", seconds=cpu_seconds - previous_seconds)

@@ -1,0 +1,119 @@
+"""A cache that is empty, corrupt, full or hung costs only time, and proves nothing."""
+
+import os
+import random
+import stat
+import threading
+from unittest import mock
+
+import pytest
+
+from fidsync.repository.repository import Repository
+from fidsync.repository.store import cache as cache_module
+from fidsync.repository.store.base import ObjectMissingError, open_backend
+from fidsync.repository.store.cache import CachedStore
+from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.keyring import create_key_file
+from tests.faults.damage import damage_cached_file
+from tests.repository.model import History, Window, create_maintenance, list_runs
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def backend(store_url):
+    return mock.Mock(wraps=open_backend(store_url), url=store_url, writer_timeout_seconds=60)
+
+
+@pytest.fixture
+def directory(tmp_path, monkeypatch):
+    monkeypatch.setattr(cache_module, "_MIN_FREE_FRACTION", 0)
+    return tmp_path / "cache"
+
+
+def publish_history(store):
+    repository = Repository(store)
+    repository.chain.initialize()
+    history = History(repository)
+    history.publish_windows(4)
+    return history
+
+
+def count_run_reads(backend, history, store):
+    """Check all points in a new process, which has no rows in memory."""
+    backend.reset_mock()
+    history.check_points(Repository(store))
+    return sum(".parquet" in str(call) for call in backend.method_calls if call[0][:3] == "get")
+
+
+def test_written_runs_are_never_read_from_the_store(backend, directory):
+    history = publish_history(store := CachedStore(backend, directory))
+    assert count_run_reads(backend, history, store) == 0
+    assert count_run_reads(backend, history, backend) > 0
+    assert {stat.S_IMODE(path.stat().st_mode) for path in directory.iterdir()} == {0o600}
+
+
+def test_empty_cache_reads_each_small_run_once(backend, directory):
+    history, store = publish_history(backend), CachedStore(backend, directory)
+    assert 0 < count_run_reads(backend, history, store) <= len(list_runs(history.repository))
+    assert count_run_reads(backend, history, store) == 0
+
+
+def test_large_run_is_fetched_after_a_few_misses(backend, directory, monkeypatch):
+    monkeypatch.setattr(cache_module, "_REQUEST_COST_BYTES", 10)
+    history, store = publish_history(backend), CachedStore(backend, directory)
+    wait_until(lambda: count_run_reads(backend, history, store) == 0)
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_damaged_files_are_replaced(backend, directory, tmp_path, is_encrypted):
+    store, generator = CachedStore(backend, directory), random.Random(1)
+    if is_encrypted:
+        create_key_file(tmp_path / "key")
+        store = EncryptedStore(store, tmp_path / "key")
+    history = publish_history(store)
+    assert any(b"PAR1" in path.read_bytes() for path in directory.iterdir()) != is_encrypted
+    for index in range(3):
+        paths = sorted(directory.iterdir())
+        for path in paths[:-1]:
+            damage_cached_file(path, paths[-1], generator)
+        if index == 2:
+            create_maintenance(Repository(store)).reclaim_space()
+        history.check_points(Repository(store))
+    assert count_run_reads(backend, history, store) == 0
+
+
+def test_cache_does_not_hide_a_lost_object(backend, directory):
+    history = publish_history(store := CachedStore(backend, directory))
+    backend.delete(key := list_runs(history.repository)[0].object_key)
+    for read_object in (store.get, store.require_object):
+        with pytest.raises(ObjectMissingError):
+            read_object(key)
+
+
+def test_hung_disk_delays_one_read(backend, directory, monkeypatch):
+    history, resume = publish_history(store := CachedStore(backend, directory)), threading.Event()
+    monkeypatch.setattr(cache_module, "_DISK_TIMEOUT_SECONDS", 0.05)
+    with mock.patch.object(store, "_read_files", side_effect=lambda _: resume.wait()) as read_files:
+        try:
+            assert count_run_reads(backend, history, store) > 0
+            call_count = read_files.call_count
+            Window(history.repository, history.states[4]).publish()
+            assert read_files.call_count == call_count
+        finally:
+            resume.set()
+
+
+def test_unusable_directory_is_bypassed(backend, directory):
+    directory.touch()
+    history = publish_history(store := CachedStore(backend, directory / "child"))
+    assert count_run_reads(backend, history, store) > 0
+
+
+def test_only_old_unused_files_are_deleted(backend, directory):
+    history = publish_history(store := CachedStore(backend, directory))
+    used_key, new_path = list_runs(history.repository)[0].object_key, directory / "new"
+    for path in directory.iterdir():
+        os.utime(path, (0, 0))
+    new_path.touch()
+    store.delete_unused_objects(used_key.__eq__)
+    assert set(directory.iterdir()) == {new_path, directory / used_key.replace("/", "+")}
