@@ -357,16 +357,18 @@ class ManifestChain:
         _require_fid_sets(manifest)
         key = get_manifest_key(manifest.sequence)
         manifest, data = encode_manifest(self._store, manifest)
-        if not (self._store.create(key, data) and self._create_copy(key, data)):
+        if not self._store.create(key, data):
             return None
+        # A process that was paused can recreate a deleted manifest, which commits nothing.
+        has_copy, is_obsolete = self._store.call_concurrently(
+            lambda: self._create_copy(key, data),
+            lambda: bool(self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)),
+        )
+        if is_obsolete or not has_copy:
+            return None
+        self._last_synced = manifest
         with self._lock:
             self._decoded[manifest.sequence] = data, manifest
-        self._last_synced = manifest
-        # A process that was paused can recreate a deleted manifest, which commits nothing.
-        is_obsolete = self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
-        if is_obsolete:
-            return None
-        with self._lock:
             self._trusted[manifest.sequence] = manifest
         self._adjust_clock(manifest)
         self._recent = manifest, time.monotonic()

@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import functools
-import operator
 import random
 import re
 import secrets
@@ -127,7 +126,10 @@ class S3Store(Store):
         # A nested call could wait for the threads that wait for it.
         if len(functions) == 1 or threading.current_thread().name.startswith(_THREAD_NAME):
             return super().call_concurrently(*functions)
-        return list(self._executor.map(operator.call, functions))
+        # The caller runs the last one, which can then make concurrent calls itself.
+        futures = list(map(self._executor.submit, functions[:-1]))
+        last_results = [function() for function in functions[-1:]]
+        return [future.result() for future in futures] + last_results
 
     def _get_clipped_range(self, object_range: ObjectRange) -> bytes:
         key, offset, length = object_range
