@@ -16,13 +16,12 @@ from fidsync.rpc.cancellation import check_cancellation
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import Ping, ReplyT, Request
+from fidsync.sender.pack_size import MAX_PACK_BYTES, compute_pack_bytes
 from fidsync.sender.tasks.context import T, call_inline
 
 _OUTAGE_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.05
 _ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
-_MAX_PACK_BYTES = 12 << 20  # malloc maps larger buffers afresh, which costs a fifth of the rate.
-_TARGET_UPLOAD_SECONDS = 0.5
 _MAX_UNPAID_SECONDS = 0.2
 _MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for others.
 
@@ -57,7 +56,7 @@ class Uplink:
 
     @property
     def is_fast(self) -> bool:
-        return self.pack_bytes == _MAX_PACK_BYTES and not self.max_bytes_per_second
+        return self.pack_bytes == MAX_PACK_BYTES and not self.max_bytes_per_second
 
     def read_clock(self) -> float:
         return time.monotonic()
@@ -99,12 +98,11 @@ class Uplink:
                     self._wait_for_bandwidth(len(data))
                 self.call(PutObject(key, compute_checksum(data), memoryview(data)))
         finally:
-            duration = time.monotonic() - start_time
-            if duration > 2 * _TARGET_UPLOAD_SECONDS:
-                pack_bytes = int(self.pack_bytes * _TARGET_UPLOAD_SECONDS / duration)
-                self.pack_bytes = max(pack_bytes, BLOCK_BYTES)
-        if duration < _TARGET_UPLOAD_SECONDS / 2 and len(data) > self.pack_bytes // 4:
-            self.pack_bytes = min(self.pack_bytes * 2, _MAX_PACK_BYTES)
+            pack_bytes = compute_pack_bytes(
+                self.pack_bytes, len(data), time.monotonic() - start_time
+            )
+            self.pack_bytes = min(pack_bytes, self.pack_bytes)  # A failure can be fast.
+        self.pack_bytes = pack_bytes
 
     def _wait_for_bandwidth(self, byte_count: int) -> None:
         with self._counter_lock:

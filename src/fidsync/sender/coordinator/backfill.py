@@ -21,7 +21,7 @@ from fidsync.repository.backfill import BackfillBatch
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
 from fidsync.repository.publication import StalePlanError
-from fidsync.sender.coordinator.data import MAX_TASK_BYTES, create_chunk_task, select_searched_files
+from fidsync.sender.coordinator.data import create_chunk_task, select_searched_files
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
 from fidsync.sender.coordinator.pending import (
     SpanQueue,
@@ -40,7 +40,7 @@ _COMMIT_INTERVAL_SECONDS = 1.0
 _MAX_COMMIT_INTERVAL_SECONDS = 5.0
 _COMMIT_TIME_FRACTION = 0.1
 _LAST_BATCH_FACTOR = 4
-_TASK_SECONDS = 2.0  # A failure loses the running tasks, so their size follows the link's speed.
+_PACKS_PER_TASK = 10  # Fewer on a slow link, because a failure loses the running tasks.
 
 
 class BackfillJob:
@@ -56,8 +56,7 @@ class BackfillJob:
             job.job_id, job.point_id, job.snapshot_name, job.unavailable_servers, state.is_adopting
         )
         self._rows = PENDING.schema.to_frame()  # Read, and still live.
-        self._task_bytes = 2 * BLOCK_BYTES
-        self._start_times: dict[int, tuple[float, int]] = {}  # With the size, by `id` of the task.
+        self._running_count = 0
 
     def run_batches(self) -> Iterator[ReplicationState]:
         """Yield the state after each commit. The last one ends the job."""
@@ -66,15 +65,14 @@ class BackfillJob:
         commit_seconds = 0.0
         for task, result in self._executor.run_tasks(self._create_tasks()):
             completed.append((cast(ChunkTask, task), result))
-            now, (start_time, size) = self._executor.read_clock(), self._start_times.pop(id(task))
-            size = int(size * min(_TASK_SECONDS / max(now - start_time, 1e-9), 16))
-            self._task_bytes = min(max(size, BLOCK_BYTES), MAX_TASK_BYTES)
+            now = self._executor.read_clock()
+            self._running_count -= 1
             # No task starts during a commit, and the last tasks are too short to outlast one.
             batch_bytes += result.stats.data_bytes
             is_ending = self.remaining_bytes < _LAST_BATCH_FACTOR * batch_bytes
             seconds = math.inf if is_ending else commit_seconds / _COMMIT_TIME_FRACTION
             seconds = min(max(seconds, _COMMIT_INTERVAL_SECONDS), _MAX_COMMIT_INTERVAL_SECONDS)
-            if now - commit_time >= seconds and self._start_times:
+            if now - commit_time >= seconds and self._running_count:
                 state = self._commit_batch(completed, is_last=False)
                 commit_seconds = self._executor.read_clock() - now
                 completed, commit_time, batch_bytes = [], now, 0
@@ -93,13 +91,14 @@ class BackfillJob:
             while len(queue.spans):
                 # The last tasks shrink, so that all senders finish together. Below one pack, their
                 # fixed cost would leave the link idle.
-                share = max(queued_bytes // self._slot_count, self._executor.pack_bytes)
-                size = min(self._task_bytes, max(share, BLOCK_BYTES))
+                pack_bytes = max(self._executor.pack_bytes, BLOCK_BYTES)
+                max_bytes = pack_bytes + _PACKS_PER_TASK * (pack_bytes - BLOCK_BYTES)
+                size = min(max(queued_bytes // self._slot_count, pack_bytes), max_bytes)
                 queued_bytes -= size
                 task = create_chunk_task(
                     self._window, queue.take_spans(size), {}, searched_fids, math.inf
                 )
-                self._start_times[id(task)] = self._executor.read_clock(), size
+                self._running_count += 1
                 yield task
 
     def _read_pages(self, is_priority: bool) -> Iterator[PendingPage]:

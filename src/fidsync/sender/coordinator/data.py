@@ -27,7 +27,7 @@ from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, count_data_bytes
 
-MAX_TASK_BYTES = 128 * BLOCK_BYTES
+_MAX_TASK_BYTES = 128 * BLOCK_BYTES
 _MIN_TASK_BYTES = 8 * BLOCK_BYTES
 _MAX_PREDECESSOR_SEARCHES = 32
 
@@ -123,7 +123,9 @@ def _create_tasks(
     budget: Budget,
 ) -> Iterator[ChunkTask]:
     slot_count = steps.plan.task_slot_count * TASKS_PER_SERVER
-    task_bytes = min(max(queue.estimate_bytes() // slot_count + 1, _MIN_TASK_BYTES), MAX_TASK_BYTES)
+    task_bytes = min(
+        max(queue.estimate_bytes() // slot_count + 1, _MIN_TASK_BYTES), _MAX_TASK_BYTES
+    )
     deadline = steps.executor.read_clock() + (seconds := budget.data_seconds)
 
     def take_task() -> ChunkTask:
