@@ -14,7 +14,7 @@ from tests.faults.simulation.steps import FAULTS
 PLANTED_BUGS = {
     scenarios.change_files_during_a_job: {
         bugs.write_files_of_the_job: "consistency",
-        bugs.resolve_later_ranges: "pending_records",
+        bugs.resolve_later_ranges: "consistency",
         bugs.give_job_rows_a_later_point_id: "consistency",
         bugs.drop_tombstones_during_a_job: "consistency",
         bugs.prune_the_point_of_a_job: "retention",

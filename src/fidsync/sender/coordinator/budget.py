@@ -10,6 +10,7 @@ from fidsync.config import ReplicationConfig
 _INTERVAL_SHARE = 0.5
 _MAX_WINDOW_BYTES_PER_JOB_BYTE = 1 / 3  # Beside a job that can end within the objective.
 _INITIAL_LINK_SECONDS = 2.0  # Pays for the window that runs before the rate is known.
+_MAX_CATCH_UP_SECONDS = 60.0
 _JOB_BYTES_MARGIN = 1.25
 _SHORT_JOB_SHARE = 1 / 8  # Of the objective.
 _MIN_LINK_SECONDS = 0.05  # Per window, so that no job delays the smallest changes.
@@ -27,6 +28,7 @@ class Budget(NamedTuple):
     cut_interval_seconds: float
     has_job: bool
     link_share: LinkShare = LinkShare()
+    elapsed_seconds: float = 0.0  # Between the previous cut and this one.
 
     @property
     def small_file_seconds(self) -> float:
@@ -37,6 +39,13 @@ class Budget(NamedTuple):
         """Without an open job, a new one copies the rest sooner than a longer window would."""
         seconds = self.cut_interval_seconds * _INTERVAL_SHARE * self.has_job
         return max(seconds, self.settings.window_budget_seconds)
+
+    @property
+    def catch_up_seconds(self) -> float:
+        """A late window has more data. It may go on for this long if that makes it complete."""
+        delay_seconds = self.elapsed_seconds - self.cut_interval_seconds
+        seconds = min(delay_seconds * _INTERVAL_SHARE, _MAX_CATCH_UP_SECONDS) - self.data_seconds
+        return 0 if self.has_job else seconds
 
     def get_walk_seconds(self, is_background: bool) -> float:
         """A comparison in the background must not delay complete points by much."""

@@ -176,11 +176,13 @@ class Coordinator:
     ) -> ReplicationState:
         assert base.plan_id is not None
         steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
+        previous_cut = base.position.cut if base.position else plan.cut
         budget = Budget(
             self._config.replication,
             self.controller.cut_interval_seconds,
             has_job=base.backfill is not None,
             link_share=self.jobs.get_link_share(),
+            elapsed_seconds=(plan.cut.time_ns - previous_cut.time_ns) / 1e9,
         )
         request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()

@@ -77,11 +77,24 @@ def copy_data(
     searched_fids = select_searched_files(
         queue.spans, inodes.searched_fids | BitMap64(predecessors)
     )
-    tasks = _create_tasks(steps, queue, predecessors, searched_fids, budget)
-    result = ChunkResult().merge_results(result for _, result in executor.run_tasks(tasks))
 
-    unstarted = (frame[RANGE_SCHEMA.names()] for frame in (queue.spans, spans.filter(is_deferred)))
-    remaining = select_spans(spans, pl.concat([list_remaining_ranges(result), *unstarted]))
+    def copy_spans(queue: SpanQueue, seconds: float) -> tuple[ChunkResult, pl.DataFrame]:
+        """Also return the spans that were not copied."""
+        tasks = _create_tasks(steps, queue, predecessors, searched_fids, seconds)
+        result = ChunkResult().merge_results(result for _, result in executor.run_tasks(tasks))
+        ranges = pl.concat([list_remaining_ranges(result), queue.spans[RANGE_SCHEMA.names()]])
+        return result, select_spans(spans, ranges)
+
+    start_time, queued_bytes = executor.read_clock(), count_data_bytes(queue.spans)
+    result, remaining = copy_spans(queue, budget.data_seconds)
+    remaining_bytes = count_data_bytes(remaining)
+    byte_seconds = (executor.read_clock() - start_time) / max(queued_bytes - remaining_bytes, 1)
+    # A job would cost a publication and two commits, and then share the link with windows.
+    if 0 < remaining_bytes * byte_seconds < budget.catch_up_seconds:
+        rest, remaining = copy_spans(SpanQueue(remaining, priority_fids), budget.catch_up_seconds)
+        result = rest.merge_results([ChunkResult(result.runs, result.stats)])
+
+    remaining = select_spans(spans, pl.concat([remaining, spans.filter(is_deferred)]))
     versions = rows
     if len(rows) or len(remaining):
         _, versions = replace_rows(rows, remaining, result, steps.plan_id, steps.plan.point_id)
@@ -120,13 +133,13 @@ def _create_tasks(
     queue: SpanQueue,
     predecessors: dict[int, Predecessor],
     searched_fids: BitMap64,
-    budget: Budget,
+    seconds: float,
 ) -> Iterator[ChunkTask]:
     slot_count = steps.plan.task_slot_count * TASKS_PER_SERVER
     task_bytes = min(
         max(queue.estimate_bytes() // slot_count + 1, _MIN_TASK_BYTES), _MAX_TASK_BYTES
     )
-    deadline = steps.executor.read_clock() + (seconds := budget.data_seconds)
+    deadline = steps.executor.read_clock() + seconds
 
     def take_task() -> ChunkTask:
         spans = queue.take_spans(task_bytes)
