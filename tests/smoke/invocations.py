@@ -27,6 +27,7 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
+    Invocation("benchmarks/cached_lookups.py", "--files 20000 --hosts 2", "WARM_BATCH_COUNT = 1"),
     Invocation(
         "benchmarks/backup_site.py",
         "steady idle restore --scale 0.002 --files 100000 --duration 1 --receivers 2 "
