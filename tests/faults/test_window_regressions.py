@@ -1,13 +1,9 @@
 """Scripts for defects that windows once had. The history checker judges each."""
 
-from unittest import mock
-
 import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.sender.tasks.handlers import HANDLERS
-from fidsync.sender.tasks.messages import ChunkTask
 from tests.faults.model import STRIPE_BYTES, Operation
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks
@@ -184,16 +180,6 @@ def test_loss_of_the_row_of_a_file_that_remains_excluded(simulation):
         if run.table == "inodes" and run.min_point_id == manifest.last_point_id:
             simulation.damager.destroy_object(run.object_key, has_idle_files=False)
     simulation.finish_replication()
-    assert not simulation.find_violations()
-
-
-def test_small_change_of_a_stored_file_needs_no_chunk_task(simulation):
-    write_blocks(simulation, "file", data_seed=1, block_count=1)
-    simulation.finish_replication()
-    write_blocks(simulation, "file", data_seed=2, block_count=1)
-    with mock.patch.dict(HANDLERS, {ChunkTask: mock.Mock(side_effect=AssertionError)}):
-        manifest = simulation.run_cycle()
-    assert manifest.last_point.is_complete
     assert not simulation.find_violations()
 
 

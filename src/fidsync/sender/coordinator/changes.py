@@ -115,8 +115,6 @@ def find_changes(
         walk_point_id=walk.start_point_id,
         has_skipped_files=bool(base and base.skipped_file_counts),
         max_data_seconds=budget.small_file_seconds,
-        # Beside a job, only the coordinator knows which changes fit the window's share of the link.
-        copies_small_changes=not budget.has_job,
     )
     return Changes(
         scan=scan,

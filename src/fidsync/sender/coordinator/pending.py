@@ -16,14 +16,11 @@ from fidsync.changelog.ranges import (
 from fidsync.receiver.tasks import decode_frame
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING, PendingReason
 from fidsync.sender.tasks.messages import ChunkResult
-from fidsync.sender.tasks.spans import (
-    DATA_BYTES,
-    HOLE_BYTES_PER_COST_BYTE,
-    SPAN_SCHEMA,
-    clip_to_sizes,
-)
+from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes
 
-_SPAN_COST_BYTES = 32 << 10  # The fixed work for a span, as bytes of data.
+# The work of a task, as bytes of data: that of a span itself, and of the tombstones for a hole.
+_SPAN_COST_BYTES = 32 << 10
+_HOLE_BYTES_PER_COST_BYTE = 16 << 10
 _MAX_TASKS_PER_HOLE = 64
 
 
@@ -113,7 +110,7 @@ class SpanQueue:
         # Few of the blocks in a very large hole can have had data.
         longest_hole = int(self._measure_holes(spans).max(initial=0))
         self._hole_divisor = max(
-            HOLE_BYTES_PER_COST_BYTE, longest_hole // (_MAX_TASKS_PER_HOLE * (128 << 20))
+            _HOLE_BYTES_PER_COST_BYTE, longest_hole // (_MAX_TASKS_PER_HOLE * (128 << 20))
         )
 
     def estimate_bytes(self) -> int:

@@ -189,8 +189,8 @@ def _write_chunks(
         context.write_rows(CHUNKS, chunks)
         return
     encoded = encode_frame(merge_ranges(cleared)), encode_frame(chunks)
-    context.runs.extend(context.backup.call(messages.ReplaceChunks(context.window, *encoded)).runs)
-    context.add_count("sent_bytes", sum(map(len, encoded)))
+    context.runs += context.backup.call(messages.ReplaceChunks(context.window, *encoded)).runs
+    context.counters["sent_bytes"] += sum(map(len, encoded))
 
 
 def _group_successors(

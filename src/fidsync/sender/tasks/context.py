@@ -169,16 +169,14 @@ class TaskContext(TaskOutput):
             raise UploadTimeoutError(f"pack {key} was not stored within {seconds:.1f} s") from None
         finally:
             timer.cancel()
-        self.add_count("data_bytes", len(data))
-        return chunks.hstack(locations)
-
-    def add_count(self, name: str, count: int) -> None:
         with self._counter_lock:
-            self.counters[name] += count
+            self.counters["data_bytes"] += len(data)
+        return chunks.hstack(locations)
 
     def _upload_object(self, key: str, data: bytes) -> None:
         self.backup.put_object(key, data)
-        self.add_count("sent_bytes", len(data))
+        with self._counter_lock:
+            self.counters["sent_bytes"] += len(data)
 
 
 def call_inline(function: Callable[[], T]) -> Future[T]:

@@ -16,7 +16,6 @@ from fidsync.changelog.columns import (
     to_series,
 )
 from fidsync.changelog.matching import LinkedPaths
-from fidsync.changelog.ranges import clip_ranges
 from fidsync.receiver.messages import LookupInodes
 from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.packs import hash_chunks
@@ -30,19 +29,17 @@ from fidsync.sender.tasks.actions import (
     has_action,
     select_lookup_fids,
 )
-from fidsync.sender.tasks.chunks import copy_chunks
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
 from fidsync.sender.tasks.digests import list_tails
 from fidsync.sender.tasks.large_files import inspect_files
-from fidsync.sender.tasks.messages import ChunkTask, InodeResult, InodeTask
-from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES
+from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.sender.tasks.skipped import (
     count_skipped_changes,
     mark_skipped_files,
     select_unverified_copies,
 )
-from fidsync.sender.tasks.spans import DATA_BYTES, HOLE_BYTES_PER_COST_BYTE, SPAN_SCHEMA, list_spans
+from fidsync.sender.tasks.spans import list_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
 _MIN_SLOW_LOOKUP_COUNT = 100
@@ -127,7 +124,6 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     emptied_fids = deleted_fids | select_fids(changed, has_action(Action.DROP_DATA))
     emptied_fids -= new_fids - task.damaged_fids
     small_files = changed.filter(has_action(Action.REPLACE_DATA))
-    deadline = context.backup.read_clock() + task.max_data_seconds
     replacement = context.start_call(
         _replace_files, context, small_files, emptied_fids, task.max_data_seconds
     )
@@ -137,16 +133,9 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
     others = changed.filter(~copies_ranges).with_columns(
         tail_hash=pl.when(keeps_data).then("tail_hash_base"), fingerprint="fingerprint_base"
     )
-    inode_write = context.start_call(
-        context.write_rows, INODES, others, large.files, _create_tombstones(deleted_fids)
-    )
-    spans = large.spans.result()
-    if spans and task.copies_small_changes:
-        # The reduce step may name a new file's predecessor. A pending file needs all its ranges.
-        waiting_fids = new_fids | reply.pending_fids | task.damaged_fids | task.unverified_fids
-        spans = [_copy_small_changes(context, task, pl.concat(spans), waiting_fids, deadline)]
-    inode_write.result()
+    context.write_rows(INODES, others, large.files, _create_tombstones(deleted_fids))
     context.counters["inode_count"] += len(changed) + len(deleted_fids)
+    spans = large.spans.result()
     if len(deferred_files := small_files[replacement.result() :]):
         # They have not been looked up, so their old sizes are unknown.
         unsized_fids = to_bitmap(deferred_files["fid"]) - new_fids
@@ -169,26 +158,6 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         predecessors=list(large.predecessors.result().items()),
         skipped_count_changes=count_skipped_changes(inodes, base),
     )
-
-
-def _copy_small_changes(
-    context: TaskContext,
-    task: InodeTask,
-    spans: pl.DataFrame,
-    waiting_fids: BitMap64,
-    deadline: float,
-) -> pl.DataFrame:
-    """Return the spans that remain. A window without any has no chunk step."""
-    file_bytes = (DATA_BYTES + pl.col("length") // HOLE_BYTES_PER_COST_BYTE).sum().over("fid")
-    is_small = (file_bytes < MIN_SEARCHED_BYTES) & ~is_in_bitmap(waiting_fids)
-    if (small := spans.filter(is_small)).is_empty():
-        return spans
-    seconds = deadline - context.backup.read_clock()
-    result = copy_chunks(
-        context, ChunkTask(task.window, encode_frame(small), {}, BitMap64(), seconds)
-    )
-    remaining = [clip_ranges(small, decode_frame(frame)) for frame in result.remaining]
-    return pl.concat([rows[SPAN_SCHEMA.names()] for rows in (spans.remove(is_small), *remaining)])
 
 
 def _prefetch_data(

@@ -66,7 +66,7 @@ class InodeResult(TaskResult, frozen=True):
 
 
 class InodeTask(Request[InodeResult], kw_only=True):
-    """Copy inodes, small files and small changes, and report other spans. All sets are subsets."""
+    """Copy inodes and small files, and report the spans of other files. All sets are subsets."""
 
     window: WindowId
     fids: BitMap64
@@ -86,7 +86,6 @@ class InodeTask(Request[InodeResult], kw_only=True):
     walk_point_id: int | None  # The `start_point_id` of a full walk.
     has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
-    copies_small_changes: bool  # Otherwise they are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
 
 

@@ -28,7 +28,6 @@ SPAN_SCHEMA = pl.Schema(
 )
 
 DATA_BYTES = pl.col("length") * pl.col("has_data")
-HOLE_BYTES_PER_COST_BYTE = 16 << 10  # The work for the tombstones of a hole, as bytes of data.
 
 
 def list_spans(
