@@ -23,9 +23,9 @@ from fidsync.repository.repository import Repository
 from fidsync.sender.tasks.spans import clip_to_sizes
 
 _SENT_INTERVAL_NS = 300 * 10**9
-_MAX_SENT_ROW_COUNT = 500_000  # Shortens the interval under a high load.
+_MAX_SENT_ROW_COUNT = 100_000  # Shortens the interval under a high load.
 _MAX_RUN_COUNT = 128
-_MAX_GROUP_COUNT = 256
+_MAX_GROUP_COUNT = 64
 _MAX_PENDING_FILE_COUNT = 100_000
 _RESOLVED_FILE_COUNT = 2000
 _MAX_RESOLVING_POINT_COUNT = 16

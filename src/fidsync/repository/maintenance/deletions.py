@@ -8,14 +8,14 @@ import polars as pl
 from fidsync.changelog.columns import to_bitmap
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.mass_changes.changes import scan_inode_versions
 from fidsync.repository.mass_changes.counters import read_state_object, write_state_object
 from fidsync.repository.repository import Repository
 
 DELETIONS_KEY = "detection/deletions"
 
-_SAMPLED_FILE_COUNT = 4096  # In one step.
+_SAMPLED_FILE_COUNT, _SAMPLED_ROW_COUNT = 4096, 1_000_000  # At most, in one step.
 _MAX_FILE_COUNT = 20_000  # The largest are kept.
 _MIN_FILE_BYTES = 64 << 10
 _MIN_FREED_BYTES_PER_RUN_BYTE = 4
@@ -66,21 +66,24 @@ class DeletedFiles:
 
     def _sample_files(self, manifest: Manifest, cursor: int) -> pl.DataFrame:
         points = self._repository.catalog.scan_points(manifest)
-        base, deleted_count = None, 0
+        base, deleted_count, row_count = None, 0, 0
         for base in (point for point in points if point.epoch == manifest.epoch):
             if base.point_id <= cursor or not cursor:
                 break
             deleted_count += base.stats.deleted_entry_count
+            row_count += base.stats.inode_count
         if not (base and deleted_count):
             return _SCHEMA.to_frame()
-        interval = deleted_count // _SAMPLED_FILE_COUNT + 1
+        interval = max(deleted_count // _SAMPLED_FILE_COUNT, row_count // _SAMPLED_ROW_COUNT) + 1
         view, base_view = (
             self._repository.open_view(manifest, point_id)
             for point_id in (manifest.last_point_id, base.point_id)
         )
-        versions = INODES.concat_rows([*scan_inode_versions(view, base.point_id, None, interval)])
-        deleted = versions.filter("deleted")
-        rows = pl.concat([base_view.read_inodes(to_bitmap(deleted["fid"])), versions])
+        if not (frames := list(scan_inode_versions(view, base.point_id, None, interval))):
+            return _SCHEMA.to_frame()
+        deleted = (versions := pl.concat(frames)).filter("deleted")
+        base_rows = base_view.read_inodes(to_bitmap(deleted["fid"]))
+        rows = pl.concat([base_rows[versions.columns], versions])
         files = (
             rows.filter(pl.col("size") * interval >= _MIN_FILE_BYTES)
             .group_by("fid")

@@ -1,5 +1,6 @@
 """What happened to files between two points."""
 
+import itertools
 import stat
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -13,6 +14,7 @@ from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap,
 from fidsync.changelog.ranges import clip_ranges, merge_ranges
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.runs import Bounds
 from fidsync.repository.format.tables import INODES, PENDING
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
@@ -21,6 +23,7 @@ OLD_FILE_AGE_NS = 86400 * 10**9
 
 FID_HASH = pl.col("fid").hash()  # Selects samples. Consecutive FIDs are correlated.
 
+_VERSION_COLUMNS = ["fid", "point_id", "deleted", "size"]
 _HEAD_BYTES = 4096
 _COMPARED_FILE_COUNT = 32
 _BATCH_FILE_COUNT = 100_000
@@ -29,20 +32,22 @@ _BATCH_FILE_COUNT = 100_000
 def scan_inode_versions(
     view: View, base_point_id: int, fids: BitMap64 | None = None, sampling_interval: int = 1
 ) -> Iterator[pl.DataFrame]:
-    """Yield the `inodes` rows after the base, of all or of the given `fids`, with tombstones."""
+    """Yield the versions after the base, of all or of the given `fids`, in any order.
+
+    They have only `_VERSION_COLUMNS`, because decoding is most of the cost.
+    """
+
+    def may_match(bounds: Bounds) -> bool:
+        return bounds.max_point_id > base_point_id and (fids is None or bounds.overlaps_fids(fids))
+
     predicates = [
         pl.col("point_id").is_between(base_point_id + 1, view.point_id),
         FID_HASH % sampling_interval == 0 if fids is None else is_in_bitmap(fids),
     ]
-    return view.scanner.scan_versions(
-        INODES,
-        view.list_runs(INODES),
-        lambda bounds: (
-            bounds.max_point_id > base_point_id and (fids is None or bounds.overlaps_fids(fids))
-        ),
-        lambda rows: rows.filter(predicates),
-        use_cache=False,
-    )
+    for reader in map(view.scanner.open_run, filter(may_match, view.list_runs(INODES))):
+        for is_match, groups in itertools.groupby(reader.groups, may_match):
+            if is_match:
+                yield reader.read_columns(list(groups), _VERSION_COLUMNS).filter(predicates)
 
 
 def list_changed_fids(

@@ -143,7 +143,7 @@ class SubtreeComparison:
     def _find_start_point_id(self, affected: pl.DataFrame) -> int:
         """Return the first point of the burst of changes, ignoring isolated ones before it."""
         pages = scan_inode_versions(self._view, self._base.point_id, to_bitmap(affected["fid"]))
-        last_changes = pl.concat(page.group_by("fid").agg(pl.max("point_id")) for page in pages)
+        last_changes = pl.concat(pages).group_by("fid").agg(pl.max("point_id"))
         point_ids = np.sort(last_changes["point_id"].to_numpy())
         lower_id, upper_id = np.quantile(point_ids, [0.25, 0.75])
         max_gap = max(1, _MAX_GAP_FACTOR * 2 * (upper_id - lower_id) / len(point_ids))

@@ -141,7 +141,8 @@ class WindowSteps:
         template = replace(hints.template, fids=fids)
         if hints.has_lost_inodes:
             template = replace(template, damaged_fids=fids - template.created_fids)
-        open_fids = fids & template.open_fids
+        # Logs have tails to read. The other open files are mostly being written once.
+        open_fids = (fids & template.open_fids) - template.created_fids - template.truncated_fids
         if len(open_fids) < _OPEN_FILES_PER_TASK[0]:
             open_fids = BitMap64()
         partitions = self._partition_fids(open_fids, _OPEN_FILES_PER_TASK)
