@@ -5,6 +5,7 @@ import shutil
 import polars as pl
 import pytest
 
+from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -103,6 +104,27 @@ def test_released_file_is_neither_unreplicated_nor_patched(trees):
     assert not [path for path in new if b"/files/released" in path]
     assert new[b"released"]["content"] == old[b"released"]["content"]
     assert new[b"released-rewritten"]["fid"] != old[b"released-rewritten"]["fid"]
+
+
+def test_copy_without_a_data_version_stays_replaceable(create_cluster, tmp_path, monkeypatch):
+    def omit_versions(snapshot, fids, read_inodes=SimulatorSnapshot.read_inodes):
+        return read_inodes(snapshot, fids).with_columns(data_version=pl.lit(None, pl.UInt64))
+
+    def record_without_versions(state, record_versions=SourceState.record_data_versions):
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatorSnapshot, "read_inodes", omit_versions)
+            record_versions(state)
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.setattr(SourceState, "record_data_versions", record_without_versions)
+    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
+    request_sync(cluster.config, 120)
+    (repository := Repository.open(cluster.config.repository)).promote_backup()
+    restore_point(repository, live, worker_count=1)
+    (live / "output").write_bytes(b"backup site")
+    run_failback(cluster, "--from", live, "--pre-copy")
+    assert not run_failback(cluster, "--from", live)["unreplicated_changes"]
+    assert_trees_equal(read_source_tree(cluster.config), live)
 
 
 def test_excluded_names_that_the_tree_had_are_removed(create_cluster, tmp_path, monkeypatch):

@@ -131,6 +131,7 @@ class SourceState:
             copies = [
                 copy._replace(data_version=str(inode.data_version))
                 for inode in self.read_inodes(fids).values()
+                if inode.data_version is not None  # The snapshot cannot read its objects.
                 if (copy := self._index.get_copy(inode.fid)) and _is_intact_copy(copy, inode)
             ]
             self._index.commit_copies(copies)
