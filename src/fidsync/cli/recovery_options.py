@@ -150,6 +150,7 @@ def warn_of_paths(reason: str, paths: list[bytes]) -> None:
 
 def warn_of_omissions(report: Report) -> None:
     warn_of_paths("excluded from replication, so empty and with mode 000", report.excluded_files)
+    warn_of_paths("an unverified copy of a released file", report.unverified_files)
     warn_of_paths("not in the backup, so removed", report.unexpected_files)
     rejected_paths, omitted_paths = defaultdict(list), defaultdict(list)
     for problem in report.rejected_attributes:

@@ -33,6 +33,8 @@ from fidsync.recovery.destination.directories import (
 from fidsync.recovery.destination.index import (
     DestinationIndex,
     Origin,
+    Problem,
+    ProblemKind,
     compute_signature,
     summarize_status,
 )
@@ -54,6 +56,7 @@ from fidsync.recovery.handle import open_cached_repository, open_cached_tree, op
 from fidsync.recovery.point import IS_AVAILABLE, Omission
 from fidsync.recovery.reader import read_file_rows
 from fidsync.recovery.tree import Inode, Link, iterate_inodes
+from fidsync.source.interface import SkipReason
 
 
 def write_files(task: EntryTask) -> TaskResult:
@@ -102,6 +105,11 @@ def write_links(
     for fid, omission in inodes.filter(~IS_AVAILABLE)["fid", "omission"].iter_rows():
         writer.discard_links(added_links[fid] + kept_links[fid], omission)
     inodes = inodes.filter(IS_AVAILABLE)
+    writer.result.problems.extend(
+        Problem(ProblemKind.UNVERIFIED, *link, "")
+        for fid in inodes.filter(skip_reason=SkipReason.UNVERIFIED.value)["fid"]
+        for link in added_links[fid] + kept_links[fid]
+    )
     small_files = inodes.filter(has_file_type(stat.S_IFREG) & (pl.col("size") <= TASK_BYTES))
     contents = load_contents(
         open_cached_repository(update.view.url).store,

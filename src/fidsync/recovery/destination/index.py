@@ -100,6 +100,7 @@ class ProblemKind(enum.IntEnum):
     ATTRIBUTE = 3  # The destination rejected only an attribute, or a special file.
     UNEXPECTED = 4  # Another program created the entry in a mirror, which removed it.
     MOUNTPOINT = 5  # With --skip-existing: the directory needs a restore of its own.
+    UNVERIFIED = 6  # The file's data was not compared with the version that HSM has archived.
 
 
 class Problem(NamedTuple):

@@ -32,6 +32,7 @@ class Report(msgspec.Struct, kw_only=True):
     written_entry_count: int = 0
     removed_entry_count: int = 0
     open_files: list[bytes] = []
+    unverified_files: list[bytes] = []
     excluded_files: list[bytes] = []  # By `fidsync exclude`.
     excluded_entry_count: int = 0  # By the path rules. A directory counts once.
     unmatched_patterns: list[bytes] = []
@@ -68,6 +69,7 @@ class Report(msgspec.Struct, kw_only=True):
             pattern for pattern in self.unmatched_patterns if pattern in other.unmatched_patterns
         ]
         self.open_files += map(join_path, other.open_files)
+        self.unverified_files += map(join_path, other.unverified_files)
         self.excluded_files += map(join_path, other.excluded_files)
         for name in ("pending_files", "lost_files", "rejected_attributes"):
             items = getattr(other, name)
@@ -98,6 +100,7 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
             "removed WHERE (parent_fid, name) NOT IN (SELECT parent_fid, name FROM pending)"
         ),
         open_files=list_paths(point.open_fids),
+        unverified_files=[problem.path for problem in list_problems(ProblemKind.UNVERIFIED)],
         excluded_files=list_paths(point.excluded_fids),
         excluded_entry_count=state.excluded_entry_count,
         unmatched_patterns=state.unmatched_patterns,
