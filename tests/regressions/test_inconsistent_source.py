@@ -3,7 +3,9 @@
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
+from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from tests.regressions.test_source_rollback import lose_changes, write_files
 from tests.support.backup import MANUAL_CUTS, sync_cluster
@@ -40,6 +42,20 @@ def test_status_names_a_directory_with_two_parents(cluster):
     for _ in range(2):
         [message] = list_inconsistencies(cluster)
         assert "at /old, /other/new;" in message
+
+
+def test_restart_is_assumed_after_a_cut_of_release_0_1(cluster):
+    def remove_boot_ids(manifest):
+        cut = replace(manifest.position.cut, boot_ids=[])
+        return replace(manifest, position=replace(manifest.position, cut=cut))
+
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/old", shard_index=0)
+    with lose_unpublished_changes(cluster) as client:
+        client.rename("/old", "/other/new")
+        Repository.open(cluster.config.repository).chain.commit(remove_boot_ids)
+    [message] = list_inconsistencies(cluster)
+    assert "at /old, /other/new;" in message
 
 
 def test_status_names_an_uncounted_link_until_it_is_removed(cluster, tmp_path):

@@ -72,6 +72,10 @@ def find_changes(
     unrecorded_fids |= migration.directories
     if base and base.dangling_fids.intersect(dirty.fids):  # Their records do not match the base.
         unrecorded_fids |= dirty.directories
+    # Release 0.1 stored no boot IDs, so a shard can have lost its half of a recorded operation.
+    may_have_restarted = base is not None and not base.cut.boot_ids
+    if may_have_restarted:
+        unrecorded_fids |= dirty.directories
 
     compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
     compared_fids |= plan.excluded_fids
@@ -116,6 +120,7 @@ def find_changes(
         has_skipped_files=bool(base and base.skipped_file_counts),
         max_data_seconds=budget.small_file_seconds,
     )
+    miscounted_fids = base.miscounted_fids | base.relinked_fids if base else BitMap64()
     return Changes(
         scan=scan,
         dirty=dirty,
@@ -131,7 +136,7 @@ def find_changes(
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,
-        miscounted_fids=base.miscounted_fids | base.relinked_fids if base else BitMap64(),
+        miscounted_fids=miscounted_fids | dirty.fids if may_have_restarted else miscounted_fids,
     )
 
 
