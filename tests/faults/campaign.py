@@ -19,6 +19,7 @@ from pathlib import Path
 
 from tests.faults.checker import check_history
 from tests.faults.disks import can_mount_volumes
+from tests.faults.features import FEATURE_NAMES, draw_feature_names
 from tests.faults.injector import FAULTS
 from tests.faults.procedure import SCENARIO_NAMES, raise_timeout, run_procedure
 from tests.faults.report import Report, create_report, print_diagnosis, print_violations
@@ -41,6 +42,9 @@ def parse_arguments():
         "--procedures", nargs="+", choices=SCENARIO_NAMES, help="run these instead of trials"
     )
     add_argument("--runs", type=int, default=1, help="of each procedure, with consecutive seeds")
+    add_argument(
+        "--features", nargs="+", choices=FEATURE_NAMES, default=(), help="use these with any seed"
+    )
     add_argument("--focus", nargs="+", choices=FAULTS, default=(), help="a third of all faults")
     add_argument("--load-rate", type=int, default=0, help="background changes/s on each cluster")
     add_argument("--load-profile", help="of the background load, such as `lab`")
@@ -105,6 +109,10 @@ def run_campaign(arguments, directory, stack):
         print("Power loss at the primary site is omitted: it needs root and loop devices.")
     context = multiprocessing.get_context("spawn")
     pool = stack.enter_context(concurrent.futures.ProcessPoolExecutor(arguments.clusters, context))
+
+    def is_encrypted(seed):
+        return "encryption" in draw_feature_names(seed, arguments.features)
+
     fault_count, seeds = -(-arguments.faults // arguments.clusters), {}
     for seed in range(arguments.seed, arguments.seed + arguments.clusters):
         options = TrialOptions(
@@ -122,6 +130,7 @@ def run_campaign(arguments, directory, stack):
             behaves_like_lustre=arguments.lustre,
             focused_faults=tuple(arguments.focus),
             forces_rare_paths=arguments.rare_paths,
+            is_encrypted=is_encrypted(seed),
         )
         seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed
     if arguments.s3_nodes and concurrent.futures.wait(seeds, S3_NODE_LIFETIME_SECONDS).not_done:
@@ -136,7 +145,8 @@ def run_campaign(arguments, directory, stack):
         trial_directory = directory / f"seed{seeds[future]}"
         rate = f", {load_report['changes_per_second']:,.0f} changes/s" if load_report else ""
         result = "FAILED" if violations else "passed"
-        print(f"seed {seeds[future]} {result}: {report.totals['faults']} faults{rate}")
+        features = "; encryption" if is_encrypted(seeds[future]) else ""
+        print(f"seed {seeds[future]} {result}: {report.totals['faults']} faults{rate}{features}")
         if violations:
             print_violations(violations)
             print_diagnosis(trial_directory)
@@ -158,11 +168,14 @@ def run_procedures(arguments, directory):
         for seed in range(arguments.seed, arguments.seed + arguments.runs):
             for name in arguments.procedures:
                 path = directory / f"{name}-seed{seed}"
-                run_directories[pool.submit(run_procedure, name, path, seed)] = path
+                future = pool.submit(run_procedure, name, path, seed, arguments.features)
+                run_directories[future] = path
         for future in concurrent.futures.as_completed(run_directories):
-            (kills, failure), path = future.result(), run_directories[future]
+            (features, kills, failure), path = future.result(), run_directories[future]
             all_kills += kills
-            print(f"{path.name} {'FAILED' if failure else 'passed'}: {len(kills)} kills")
+            print(
+                f"{path.name} {'FAILED' if failure else 'passed'}: {len(kills)} kills; {features}"
+            )
             if failure:
                 failure_count += 1
                 print(*(f"  killed {name} before {step}" for name, step in kills), sep="\n")

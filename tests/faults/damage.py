@@ -3,8 +3,9 @@
 import contextlib
 import functools
 
+from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import get_manifest_key
-from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.base import ObjectMissingError, open_backend
 from tests.faults.history import ObjectDamaged
 from tests.faults.tables import list_copy_keys, read_run_rows
 
@@ -86,7 +87,7 @@ class ObjectDamager:
     def _has_equal_copies(self, key):
         try:
             return len({self._store.get(copy) for copy in list_copy_keys(key)}) == 1
-        except ObjectMissingError:
+        except (ObjectMissingError, CorruptDataError):
             return False
 
     def destroy_object(self, key, has_idle_files, idle_fids=None):
@@ -95,13 +96,14 @@ class ObjectDamager:
             self._damage_file(copy_key)
 
     def _damage_file(self, key):
-        data, method = bytearray(self._store.get(key)), self._random.randrange(3)
+        store = open_backend(self._store.url)  # Damage affects the ciphertext.
+        data, method = bytearray(store.get(key)), self._random.randrange(3)
         offset = int(self._random.random() * len(data))
         data[offset] ^= 1
         if method:
-            self._store.put(key, data if method == 1 else data[:offset])
+            store.put(key, data if method == 1 else data[:offset])
         else:
-            self._store.delete(key)
+            store.delete(key)
 
 
 def damage_cached_file(path, other_path, generator):

@@ -330,7 +330,15 @@ class Probes:
 
     def _probe_store(self):
         from fidsync.repository.store.directory import DirectoryStore
+        from fidsync.repository.store.encrypted import EncryptedStore
         from fidsync.repository.store.s3 import S3Store
+
+        created_object = threading.local()
+
+        @wrap_function(EncryptedStore, "create")
+        def create_encrypted_object(original, store, key, data):
+            created_object.plaintext = data
+            return original(store, key, data)
 
         def record_submission(data):
             if fields := events.parse_manifest(data):
@@ -340,7 +348,7 @@ class Probes:
             step = f"{original.__name__} {key.partition('/')[0]}"
             self._reach_step(f"before {step}")
             if original.__name__ == "create" and key.startswith("manifests/"):
-                record_submission(arguments[0])
+                record_submission(getattr(created_object, "plaintext", arguments[0]))
             result = original(store, key, *arguments, **options)
             if original.__name__ != "delete":
                 self._confirm_objects([key])

@@ -1,6 +1,7 @@
 """Runs a scenario of `procedures/`, whose commands are killed at random steps and repeated.
 
 A scenario is a module with a function `run_scenario(procedure)`, which raises on a violation.
+It must use each of the `procedure.features` that the seed has drawn.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ import msgspec
 from fidsync.cluster.topology import ClusterOptions
 from tests.faults.cluster import KILL_WITH_PARENT, PROJECT_DIRECTORY
 from tests.faults.command import PLAN_VARIABLE, KillPlan
+from tests.faults.features import Features, draw_feature_names
 from tests.support.cli import check_result
 from tests.support.cluster import SMALL_CLUSTER, Cluster
 
@@ -29,10 +31,11 @@ KILL_PROBABILITY_DECAY = 0.7  # Each attempt gets further than the last, on aver
 
 
 class Procedure(contextlib.ExitStack):
-    def __init__(self, directory, seed):
+    def __init__(self, directory, seed, feature_names):
         super().__init__()
         self.directory = directory
         self.random = random.Random(seed)
+        self.features = self.enter_context(Features(feature_names, directory, seed))
         self.kills = []  # Pairs of a command name and a step.
 
     def create_cluster(self, name="cluster", settings=None, start=True, **options):
@@ -41,6 +44,7 @@ class Procedure(contextlib.ExitStack):
         cluster.configure(ClusterOptions(**SMALL_CLUSTER | options))
         self.callback(cluster.stop)
         cluster.update_settings(settings or {})
+        self.features.configure_cluster(cluster)
         if start:
             cluster.start()
         return cluster
@@ -79,17 +83,18 @@ def raise_timeout(_signal_number, _frame):
     raise TimeoutError("the trial did not end")
 
 
-def run_procedure(name, directory, seed):
-    """Return the kills, and the traceback of a failure or None."""
+def run_procedure(name, directory, seed, forced_features=()):
+    """Return a description of the features, the kills, and the traceback of a failure or None."""
     directory.mkdir(parents=True)
-    procedure = Procedure(directory, seed)
+    procedure = Procedure(directory, seed, draw_feature_names(f"{name} {seed}", forced_features))
     signal.signal(signal.SIGALRM, raise_timeout)
     signal.alarm(TIMEOUT_SECONDS)
     try:
         with procedure:
             importlib.import_module(f"tests.faults.procedures.{name}").run_scenario(procedure)
+            procedure.features.check_coverage()
     except Exception:
-        return procedure.kills, traceback.format_exc()
+        return str(procedure.features), procedure.kills, traceback.format_exc()
     finally:
         signal.alarm(0)
-    return procedure.kills, None
+    return str(procedure.features), procedure.kills, None

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import CHUNKS, TABLES
 from fidsync.repository.store.base import ObjectMissingError
@@ -103,7 +104,7 @@ def read_intact_copy(store, run):
     for key in list_copy_keys(run.object_key):
         try:
             data = store.get(key)
-        except ObjectMissingError:
+        except (ObjectMissingError, CorruptDataError):  # Decryption detects corruption.
             continue
         if blake3(data).hexdigest().startswith(run.checksum):
             return data

@@ -1,12 +1,20 @@
-"""Seeded modifications of a mounted tree."""
+"""Seeded modifications of a mounted tree, and of a source through its client."""
 
 import contextlib
 import errno
 import os
 import shutil
+import time
 
+from fidsync.sim.client import SimulatorClient
+from tests.faults.source_faults import FAULT_DIRECTORY
+
+# The first pattern of each list matches many names.
+TREE_PATTERNS = ["[fg]", "/e", "new?line"]
+SOURCE_PATTERNS = ["[st]", "/a/b", "/b/*/[uv]", "d"]
 _NAMES = ["a", "b", "c", "d", "e", "f", "g", "new\nline", "\udcff"]
 _SIZES = [0, 10, 10, 10, 5000, 70_000, 300_000, 1_500_000]
+_SOURCE_SIZES = [0, 100, 5000, 70_000, 1_200_000, 4_500_000]
 _EXPECTED_ERRORS = {errno.EEXIST, errno.EINVAL, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY}
 _OPERATION_WEIGHTS = {
     "create": 8,
@@ -25,11 +33,38 @@ _OPERATION_WEIGHTS = {
 }
 
 
+def modify_source(cluster, generator, operation_count, interval_seconds=0):
+    def choose_path(names):
+        directories = generator.choices("abc", k=generator.randrange(3))
+        return "/" + "/".join([*directories, generator.choice(names)])
+
+    with SimulatorClient(cluster.config) as client:
+        for _ in range(operation_count):
+            path, size = choose_path("stuvwxyz"), generator.choice(_SOURCE_SIZES)
+            function, *arguments = generator.choice(
+                [
+                    *3 * [(client.write_file, path, generator.randbytes(size))],
+                    *2 * [(client.write_file, path, generator.randbytes(7), size)],
+                    *2 * [(client.mkdir, choose_path("abc"))],
+                    (client.truncate, path, size),
+                    (client.chmod, path, generator.choice([0o600, 0o644])),
+                    (client.unlink, path),
+                    (client.link, path, choose_path("stuvwxyz")),
+                    (client.rename, path, choose_path("stuvwxyz")),
+                    (client.rename, choose_path("abc"), choose_path("abcd")),
+                    (client.rmdir, choose_path("abc")),
+                ]
+            )
+            with contextlib.suppress(OSError):
+                function(*arguments)
+            time.sleep(interval_seconds)
+
+
 def modify_tree(root, random, operation_count):
     for _ in range(operation_count):
         directories, files, symlinks = [root], [], []
         for directory in directories:
-            for path in sorted(directory.iterdir()):
+            for path in sorted(set(directory.iterdir()) - {root / os.fsdecode(FAULT_DIRECTORY)}):
                 (symlinks if path.is_symlink() else directories if path.is_dir() else files).append(
                     path
                 )

@@ -24,6 +24,7 @@ from tests.faults import history, workload
 from tests.faults.checker import check_history, group_events, list_missing_observations, list_points
 from tests.faults.cluster import FaultCluster
 from tests.faults.consistency import list_windows
+from tests.faults.features import enable_encryption, list_plaintext_keys
 from tests.faults.injector import CLIENT_FAULTS, Injector
 from tests.faults.model import CHECKED_ROOT, encode_path
 from tests.faults.reader import PointReader, compare_restored_tree
@@ -55,6 +56,7 @@ class TrialOptions:
     uses_volumes: bool = False
     behaves_like_lustre: bool = False
     forces_rare_paths: bool = False
+    is_encrypted: bool = False
     focused_faults: tuple[str, ...] = ()
     planted_bug: str | None = None
     replication_settings: dict = dataclasses.field(default_factory=dict)
@@ -118,6 +120,9 @@ class Trial(contextlib.ExitStack):
         )
         proxied_roles = ("sender",) if options.spares_source else ("sender", "mds")
         settings = choose_settings(options, self.random)
+        if options.is_encrypted:
+            directory.mkdir(exist_ok=True)
+            settings |= self.enter_context(enable_encryption(directory / "key"))
         self.cluster = FaultCluster(directory, topology, settings, proxied_roles)
         self._skew_clocks()
         self.config = self.cluster.config
@@ -226,6 +231,8 @@ class Trial(contextlib.ExitStack):
             self.resync_idle_subtree()
             self.reader.read_all_points()
             self._verify_against_source()
+            if self.options.is_encrypted:
+                self._check_encryption()
             self._restore_without_nodes()
             events = self.history.read_events()
             for message in list_missing_observations(
@@ -409,6 +416,11 @@ class Trial(contextlib.ExitStack):
             self.history.record_event(
                 history.PromiseViolated("restorability", message + result.stderr)
             )
+
+    def _check_encryption(self):
+        damaged_keys = {event.key for event in self.history.read_events(history.ObjectDamaged)}
+        for key in set(list_plaintext_keys(self.config.repository)) - damaged_keys:
+            self.history.record_event(history.PromiseViolated("encryption", f"{key} is plaintext"))
 
     def _restore_without_nodes(self):
         self.cluster.kill_nodes(self.cluster.nodes)

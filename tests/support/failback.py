@@ -20,18 +20,14 @@ from tests.support.trees import assert_trees_equal, read_source_tree
 UNREPLICATED_PATTERN = re.compile(rb"fidsync-unreplicated-\d+(?:/files/(.*))?", re.S)
 
 
-def check_failback(config, live_tree, unreplicated_files):
+def check_failback(config, live_tree, unreplicated_files, source_tree=None):
     """`unreplicated_files` has the path and the fields of each file that only the source had."""
-    source_tree = read_source_tree(config)
+    source_tree = source_tree or read_source_tree(config)
     matches = {path: UNREPLICATED_PATTERN.match(path) for path in source_tree}
     assert_trees_equal(
         {path: source_tree[path] for path in matches if not matches[path]}, live_tree
     )
-    moved_files = [
-        (re.sub(rb"\.~\d+~(?=/|\Z)", b"", match[1]), source_tree[path])
-        for path, match in matches.items()
-        if match and match[1] and not stat.S_ISDIR(source_tree[path]["mode"])
-    ]
+    moved_files = [(old, source_tree[path]) for path, old in map_moved_paths(source_tree).items()]
     for path in filter(matches.get, matches):
         assert re.sub(rb"\.~\d+~\Z", b"", path) in source_tree, f"{path} needs no suffix"
     moved, expected = map(_describe_files, (moved_files, unreplicated_files))
@@ -45,6 +41,16 @@ def check_failback(config, live_tree, unreplicated_files):
         lines = b"".join(client.read_file(b"/" + path) for path in list_paths).splitlines()
     listed_paths = {os.fsencode(json.loads(line)["path"])[1:] for line in lines}
     assert {path for path, _ in unreplicated_files} <= listed_paths
+
+
+def map_moved_paths(source_tree):
+    """Return the former path of each file that was moved aside."""
+    return {
+        path: re.sub(rb"\.~\d+~(?=/|\Z)", b"", match[1])
+        for path, fields in source_tree.items()
+        if (match := UNREPLICATED_PATTERN.match(path)) and match[1]
+        if not stat.S_ISDIR(fields["mode"])
+    }
 
 
 def _describe_files(files):

@@ -4,6 +4,7 @@ import errno
 import hashlib
 import os
 import stat
+from unittest import mock
 
 from fidsync.recovery.access import limit_mode_for_other_group
 from fidsync.sim.client import SimulatorClient
@@ -31,11 +32,11 @@ def read_tree(root):
     return add_first_links(tree, inode_numbers)
 
 
-def read_source_tree(config):
+def read_source_tree(config, skipped_names=()):
     """Like `read_tree`, for a simulated file system whose files fit in memory."""
     tree, fids = {}, {}
     with SimulatorClient(config) as client:
-        for path, attributes, data in read_all_files(client):
+        for path, attributes, data in read_source_files(client, skipped_names):
             is_file = stat.S_ISREG(attributes.mode)
             offsets = range(0, len(data), _BLOCK_BYTES)
             blocks = ((offset, data[offset : offset + _BLOCK_BYTES]) for offset in offsets)
@@ -47,6 +48,24 @@ def read_source_tree(config):
             }
             fids[path or b"."] = attributes.fid
     return add_first_links(tree, fids)
+
+
+def read_source_files(client, skipped_names):
+    """Like `read_all_files`, which fails for a name without an inode unless that is skipped."""
+
+    def list_directory(fid, list_entries=client.fids.listdir):
+        entries = yield from list_entries(fid)
+        return {name: entries[name] for name in entries if name not in skipped_names}
+
+    with mock.patch.object(client.fids, "listdir", list_directory):
+        yield from read_all_files(client)
+
+
+def omit_paths(tree, paths):
+    """Return a copy of `tree` without `paths` and everything below them."""
+    prefixes = tuple(path + b"/" for path in paths)
+    tree = {path: dict(tree[path]) for path in tree if not (path + b"/").startswith(prefixes)}
+    return add_first_links(tree, {path: tree[path]["first_link"] for path in tree})
 
 
 def add_first_links(tree, inode_numbers):

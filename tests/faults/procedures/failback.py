@@ -4,49 +4,79 @@ The seed selects the tree at the backup site, the source that receives it, and t
 """
 
 import contextlib
+import json
 import os
 import random
-import stat
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-
-from pyroaring import BitMap64
 
 from fidsync.recovery.failback.local import TIMESTAMP_MARGIN_NS
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.client.tree import read_all_files
 from fidsync.source.factory import open_source
-from tests.faults.tree_workload import modify_tree
-from tests.support.cli import run_fidsync, start_fidsync
-from tests.support.failback import UNREPLICATED_PATTERN, check_failback, start_writer
-from tests.support.trees import add_first_links, assert_trees_equal, read_source_tree, read_tree
+from tests.faults.failback_checker import EXCLUDED_PATH, FailbackChecker, read_versions
+from tests.faults.features import check_pending_paths, get_exit_code, read_source
+from tests.faults.source_faults import FAULT_DIRECTORY, PENDING_PATH
+from tests.faults.tree_workload import TREE_PATTERNS, modify_tree
+from tests.support.cli import check_result, run_fidsync, start_fidsync
+from tests.support.failback import UNREPLICATED_PATTERN, start_writer
+from tests.support.trees import add_first_links, assert_trees_equal, read_tree
 from tests.support.waiting import wait_until
 
 TREE_KINDS = ["overlay", "overlay", "mirror", "mirror", "directory", "point", "no-copy"]
 
 
 def run_scenario(procedure):
-    generator, live = procedure.random, procedure.directory / "live"
+    generator, features, live = procedure.random, procedure.features, procedure.directory / "live"
     os.environ["XDG_STATE_HOME"] = str(procedure.directory)
     kind, is_former = generator.choice(TREE_KINDS), generator.random() < 0.6
+    is_partial = "partial_points" in features.names and features.random.random() < 0.5
+    is_shard_copy_late = features.random.random() < 0.4
+    kind = "mirror" if is_partial else kind
+    features.parameters.append(
+        f"{'partial ' * is_partial}{kind} to {'former' if is_former else 'new'} source"
+    )
+    features.draw_patterns(TREE_PATTERNS)
     old = procedure.create_cluster("old")
+    features.faults.create_files(old)
     old_mount = mount_source(procedure, old)
     modify_tree(old_mount, generator, 80)
+    while features.patterns and not features.count_excluded_entries(read_source(old)):
+        modify_tree(old_mount, generator, 10)
+    (old_mount / os.fsdecode(EXCLUDED_PATH)).write_bytes(b"no job uses this name")
     request_sync(old.config, 120)
     if kind == "mirror":
         old.run("mirror", "--once", "--workers", 1, live)
+    if not is_shard_copy_late:
+        features.faults.restore_shard_copy(old)
     modify_tree(old_mount, generator, 10)  # `promote` must finish the mirror.
     last_point_id = request_sync(old.config, 120)
     old.kill_node("sender0")
-    last_tree, last_versions = read_source_tree(old.config), read_versions(old)
+    live_tree = last_tree = read_source(old)
+    live_versions = read_versions(old)
+    cause = publish_partial_points(procedure, old, old_mount)
+    if is_partial:
+        live_tree, live_versions = read_source(old), read_versions(old)
+        del live_tree[PENDING_PATH]
+        live_tree |= {path: last_tree[path] for path in last_tree.keys() & {PENDING_PATH}}
     modify_tree(old_mount, generator, 20)
-    unreplicated_files = list_changed_files(old, last_versions) if is_former else []
+    if is_shard_copy_late:
+        features.faults.restore_shard_copy(old, is_replicated=False)
 
     options = ["--mirror", live, "--workers", 1] if kind == "mirror" else []
-    procedure.run_with_kills("promote", "-c", old.config_path, "--yes", *options)
+    command = "promote", "-c", old.config_path, "--yes", "--json", *options
+    if is_partial:
+        result = procedure.run_with_kills(*command, "--partial", expected_exit_code=3)
+        for path in check_pending_paths(json.loads(result.stdout), cause):
+            del live_versions[path]  # The mirror has an older point's file, even if it is equal.
+    else:
+        procedure.run_with_kills(*command)
+    checker = FailbackChecker(features)
+    if is_former:
+        is_omitted = is_partial and PENDING_PATH not in live_tree
+        checker.add_former_primary(old, live_versions, [PENDING_PATH] * is_omitted)
     old.start_nodes()
     target = (
         old
@@ -56,9 +86,11 @@ def run_scenario(procedure):
     target_mount = old_mount if is_former else mount_source(procedure, target)
     if kind == "overlay":
         start_mount(procedure, live, "mount", "-c", old.config_path, "--writable", f"{live} upper")
-    elif kind != "mirror":
-        old.run("restore", "--workers", 1, live)
-    assert_trees_equal(live, last_tree)
+        assert_trees_equal(live, features.omit_excluded_paths(live_tree))
+    elif kind == "mirror":
+        features.check_copy(live, live_tree)
+    else:
+        features.check_restore(old, live, live_tree, "--workers", 1)
 
     command = ["failback", "-c", target.config_path, "--json"]
     if kind == "no-copy":
@@ -69,33 +101,45 @@ def run_scenario(procedure):
         command += [] if kind == "point" else ["--from", live, "--allow-smaller"]
         operation_count = 0 if kind == "point" else 10
         modify_tree(live, generator, 3 * operation_count)
+        if operation_count and features.faults.inconsistent_paths:  # So that passes list them.
+            for name in ("restored", "other"):
+                (live / os.fsdecode(FAULT_DIRECTORY) / name / "output").write_text(name)
         if generator.random() < 0.5:
             writer = procedure.enter_context(RestartedWriter(target, target_mount))
             command += ["--writer", writer.address]
             for _ in range(generator.randint(0, 3)):
                 writer.kill_during_pass(procedure, command)
-        run_passes(procedure, target, command, live, operation_count, unreplicated_files)
+        run_passes(procedure, target, command, live, operation_count, checker)
 
     request_sync(target.config, 120)
-    for point_options, expected in [
-        ([], read_source_tree(target.config)),
-        (["--point", last_point_id], last_tree),
-    ]:
+    source_tree = read_source(target)
+    for point_options, expected in [([], source_tree), (["--point", last_point_id], last_tree)]:
         restored = procedure.directory / f"restored{len(point_options)}"
-        target.run("restore", "--workers", 1, *point_options, restored)
-        assert_trees_equal(restored, expected)
+        features.check_restore(target, restored, expected, "--workers", 1, *point_options)
     assert (
         Repository.open(target.config.repository).read_manifest().holds["end-of-epoch-1"]
         >= last_point_id
     )
     if kind == "mirror":
-        target.run("mirror", "--once", "--workers", 1, live)
-        assert_trees_equal(live, read_source_tree(target.config))
+        exit_code = get_exit_code(source_tree)
+        target.run("mirror", "--once", "--workers", 1, live, expected_exit_code=exit_code)
+        features.check_copy(live, source_tree)
     with contextlib.closing(open_source(target.config)) as source:
         assert not [name for name in source.list_snapshots() if "failback" in name]
 
 
-def run_passes(procedure, target, command, live, operation_count, unreplicated_files):
+def publish_partial_points(procedure, cluster, mountpoint):
+    """Return the cause, if the feature is drawn. The last point then has every other change."""
+    faults = procedure.features.faults
+    with faults.keep_points_partial(cluster) as cause:
+        if cause == "unreadable file":
+            modify_tree(mountpoint, procedure.features.random, 10)
+            wait_until(lambda: faults.publish_partial_point(cluster).pending_file_count == 1)
+        cluster.kill_node("sender0")
+    return cause
+
+
+def run_passes(procedure, target, command, live, operation_count, checker):
     generator = procedure.random
     jobs_generator = random.Random(generator.random())
     for _ in range(generator.randint(0, 4)):
@@ -108,11 +152,11 @@ def run_passes(procedure, target, command, live, operation_count, unreplicated_f
         if generator.random() < 0.5:  # After these passes, the next one skips unchanged subtrees.
             time.sleep(TIMESTAMP_MARGIN_NS / 1e9)
             for _ in range(2):
-                run_fidsync(*command, "--pre-copy")
-        unreplicated_files += overwrite_source_file(target, generator)
+                check_pass(procedure, run_fidsync(*command, "--pre-copy", expected_exit_code=None))
+        overwrite_source_file(target, generator, checker)
         modify_tree(live, generator, generator.randint(0, operation_count))
     repeat_with_kills(procedure, *command)
-    check_failback(target.config, read_live_tree(live), unreplicated_files)
+    checker.check_source(target, read_live_tree(live))
 
 
 def read_live_tree(live):
@@ -127,47 +171,36 @@ def read_live_tree(live):
 
 def repeat_with_kills(procedure, *command):
     """A pass has about 100 distinct steps, and writes only in the later ones."""
-    while not procedure.run_attempt(*command, probability=0.03):
+    while not (
+        result := procedure.run_attempt(*command, probability=0.03, expected_exit_code=None)
+    ):
         pass
+    check_pass(procedure, result)
 
 
-def overwrite_source_file(cluster, generator):
+def check_pass(procedure, result):
+    """A pass may report only the inconsistency that was planted."""
+    assert result.stdout, result
+    paths = {os.fsencode(path)[1:] for path in json.loads(result.stdout)["inconsistent_paths"]}
+    assert paths <= set(procedure.features.faults.inconsistent_paths), result
+    check_result(result, 3 if paths else 0)
+
+
+def overwrite_source_file(cluster, generator, checker):
     """Write as a client that was not kept off the source, and keep the size and the time."""
-    tree, versions = read_source_tree(cluster.config), read_versions(cluster)
+    tree, versions = read_source(cluster), read_versions(cluster)
     paths = [
-        path for path in sorted(tree) if tree[path]["size"] and not UNREPLICATED_PATTERN.match(path)
+        path
+        for path in sorted(checker.features.omit_excluded_paths(tree))
+        if tree[path]["size"]
+        and not (UNREPLICATED_PATTERN.match(path) or path.startswith(FAULT_DIRECTORY))
     ]
     with SimulatorClient(cluster.config) as client:
         for path in generator.sample(paths, min(len(paths), 1)):
             fid = client.resolve_path(b"/" + path)
             client.run_task(client.fids.write_file(fid, 0, generator.randbytes(1)))
             client.run_task(client.fids.set_attributes(fid, mtime_ns=tree[path]["mtime_ns"]))
-    return list_changed_files(cluster, versions)
-
-
-def read_versions(cluster):
-    """Return the FID and the data version of each path that is not a directory."""
-    with (
-        contextlib.closing(open_source(cluster.config)) as source,
-        SimulatorClient(cluster.config) as client,
-    ):
-        fids = {
-            path: item.fid
-            for path, item, _ in read_all_files(client)
-            if not stat.S_ISDIR(item.mode)
-        }
-        barrier = source.freeze(30)
-        source.create_snapshot("checker", barrier)
-        source.thaw(barrier)
-        inodes = source.open_snapshot("checker").read_inodes(BitMap64(fids.values()))
-        source.destroy_snapshot("checker")
-    versions = dict(inodes.select("fid", "data_version").rows())
-    return {path: (fid, versions[fid]) for path, fid in fids.items()}
-
-
-def list_changed_files(cluster, old_versions):
-    tree, old = read_source_tree(cluster.config), set(old_versions.values())
-    return [(path, tree[path]) for path, new in read_versions(cluster).items() if new not in old]
+    checker.add_changed_files(cluster, versions)
 
 
 def mount_source(procedure, cluster):
@@ -199,7 +232,7 @@ class RestartedWriter(contextlib.ExitStack):
             )
             time.sleep(delay_seconds)
             self._process.kill()
-        if future.result().returncode:
+        if future.result().returncode not in (0, 3):
             procedure.kills.append(("failback-writer", "a random time"))
         self.close()
         _, self._process = self.enter_context(start_writer(*self._arguments, address=self.address))

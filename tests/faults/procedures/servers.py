@@ -6,8 +6,9 @@ import subprocess
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.sim.messages import GetStats
+from tests.faults.features import LOAD_PATTERNS, read_source
+from tests.faults.source_faults import ONLINE_CAUSES, check_inconsistency_alert
 from tests.support.cli import start_fidsync
-from tests.support.trees import assert_restored_tree_equal, read_source_tree
 from tests.support.waiting import wait_until
 
 IDLE_FILE_COUNT = 1000
@@ -19,12 +20,18 @@ def count_idle_reads(client):
 
 
 def run_scenario(procedure):
+    features, faults = procedure.features, procedure.features.faults
+    features.draw_patterns(LOAD_PATTERNS)
     cluster = procedure.create_cluster(senders=2)
     config_path = cluster.config_path
 
     def change_servers(*options):
-        procedure.run_with_kills("cluster", "up", cluster.directory, *options)
+        with faults.keep_points_partial(cluster, ONLINE_CAUSES):
+            procedure.run_with_kills("cluster", "up", cluster.directory, *options)
 
+    faults.create_files(cluster, restored_indexes=[0])  # Windows recheck that shard's inodes.
+    cluster.run("sync")
+    faults.restore_shard_copy(cluster)
     client = procedure.enter_context(SimulatorClient(cluster.config))
     idle_fid = client.mkdir("/idle", shard_index=1)
     cluster.run("sim", "drain", "--name", "mds1")  # The load then changes nothing there.
@@ -45,7 +52,7 @@ def run_scenario(procedure):
 
     options = ["--rate", CHANGES_PER_SECOND, "--duration", 3600, "--jobs", 20, "--json"]
     with start_fidsync("sim", "load", "-c", config_path, *options, stdout=subprocess.PIPE) as load:
-        wait_until(lambda: len(client.listdir("/")) > 3)
+        wait_until(lambda: b"jobs" in client.listdir("/"))
         change_servers("--shards", 4, "--storage-nodes", 5)
         client.mkdir("/new", shard_index=3)
         client.write_file("/new/file", procedure.random.randbytes(5 * STRIPE_BYTES))
@@ -63,7 +70,10 @@ def run_scenario(procedure):
     assert count_idle_reads(client) == initial_read_count >= IDLE_FILE_COUNT
     assert cluster.run_json("points")[-1]["shard_names"] == ["MDT0000", "MDT0001", "MDT0003"]
     status = cluster.get_status()
-    assert (status["state"], status["alerts"]) == ("ok", []), status["alerts"]
+    if faults.inconsistent_paths:
+        check_inconsistency_alert(status, faults.inconsistent_paths)
+        assert len(status["alerts"]) == 1, status["alerts"]
+    else:
+        assert (status["state"], status["alerts"]) == ("ok", []), status["alerts"]
     assert [shard["shard_index"] for shard in status["shards"]] == [0, 1, 3]
-    cluster.run("restore", procedure.directory / "restored")
-    assert_restored_tree_equal(procedure.directory / "restored", read_source_tree(cluster.config))
+    features.check_restore(cluster, procedure.directory / "restored", read_source(cluster))

@@ -1,0 +1,100 @@
+"""Tracks the files that only a source has, and checks what a failback has done with them."""
+
+import contextlib
+import stat
+
+from pyroaring import BitMap64
+
+from fidsync.sim.client import SimulatorClient
+from fidsync.source.errors import BarrierError
+from fidsync.source.factory import open_source
+from tests.faults.features import find_second_links, read_source
+from tests.faults.source_faults import DANGLING_NAMES, FAULT_DIRECTORY
+from tests.support.failback import UNREPLICATED_PATTERN, check_failback, map_moved_paths
+from tests.support.trees import omit_paths, read_source_files
+from tests.support.waiting import wait_until
+
+EXCLUDED_PATH = FAULT_DIRECTORY + b"/g"  # If there are path rules.
+
+
+class FailbackChecker:
+    """An excluded name stays or is moved aside, depending on what jobs did to its directory."""
+
+    def __init__(self, features):
+        self.features = features
+        self._unreplicated_files = []  # They must be moved aside.
+        self._excluded_fids = set()
+        self._kept_paths = []  # They must stay.
+        self._unique_versions = {}  # By former path. They must exist somewhere.
+
+    def add_former_primary(self, cluster, live_versions, omitted_paths):
+        """`live_versions` are of the point that jobs use, which lacks `omitted_paths`."""
+        is_excluded = self.features.is_excluded
+        self._kept_paths = [*omitted_paths, *filter(is_excluded, [EXCLUDED_PATH])]
+        self._excluded_fids |= {
+            fid for path, fid in read_fids(cluster).items() if is_excluded(path)
+        }
+        versions = {path: live_versions[path] for path in live_versions if not is_excluded(path)}
+        self.add_changed_files(cluster, versions)
+
+    def add_changed_files(self, cluster, old_versions):
+        tree, old_versions = read_source(cluster), set(old_versions.values())
+        for path, (fid, version) in read_versions(cluster).items():
+            if (fid, version) not in old_versions:
+                self._unique_versions[path, fid] = fid, version
+                if self.features.is_excluded(path):
+                    self._excluded_fids.add(fid)
+                elif path not in self._kept_paths:
+                    self._unreplicated_files.append((path, tree[path]))
+
+    def check_source(self, cluster, live_tree):
+        tree, fids = read_source(cluster), read_fids(cluster)
+        versions = set(read_versions(cluster).values())
+        lost_paths = [path for (path, _), v in self._unique_versions.items() if v not in versions]
+        lost_paths += [path for path in self._kept_paths if path not in tree]
+        assert not lost_paths, f"the source lost {lost_paths}, which the backup site lacks"
+        left_paths = [
+            path
+            for path in tree.keys() - live_tree.keys()
+            if not UNREPLICATED_PATTERN.match(path) and self.features.is_excluded(path)
+        ]
+        stale_paths = [path for path in left_paths if fids[path] not in self._excluded_fids]
+        assert not stale_paths, f"only the source has {stale_paths}, but it did not before"
+        moved_files = [
+            (old_path, tree[path])
+            for path, old_path in map_moved_paths(tree).items()
+            if fids[path] in self._excluded_fids and self.features.is_excluded(old_path)
+        ]
+        # The former primary and a mount keep both links to a directory, and a copy gets one.
+        links = find_second_links(tree, live_tree) or find_second_links(live_tree, tree)
+        tree = omit_paths(tree, [*left_paths, *self._kept_paths, *links])
+        expected_files = self._unreplicated_files + moved_files
+        check_failback(cluster.config, omit_paths(live_tree, links), expected_files, tree)
+
+
+def read_fids(cluster, includes_directories=True):
+    with SimulatorClient(cluster.config) as client:
+        return {
+            path or b".": item.fid
+            for path, item, _ in read_source_files(client, DANGLING_NAMES)
+            if includes_directories or not stat.S_ISDIR(item.mode)
+        }
+
+
+def try_freeze(source):
+    with contextlib.suppress(BarrierError):  # That of a killed sender has yet to expire.
+        return source.freeze(30)
+    return None
+
+
+def read_versions(cluster):
+    """Return the FID and the data version of each path that is not a directory."""
+    fids = read_fids(cluster, includes_directories=False)
+    with contextlib.closing(open_source(cluster.config)) as source:
+        barrier = wait_until(lambda: try_freeze(source))
+        source.create_snapshot("checker", barrier)
+        source.thaw(barrier)
+        inodes = source.open_snapshot("checker").read_inodes(BitMap64(fids.values()))
+        source.destroy_snapshot("checker")
+    versions = dict(inodes.select("fid", "data_version").rows())
+    return {path: (fid, versions[fid]) for path, fid in fids.items()}
