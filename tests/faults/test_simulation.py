@@ -14,7 +14,7 @@ from tests.faults.simulation.steps import FAULTS
 PLANTED_BUGS = {
     scenarios.change_files_during_a_job: {
         bugs.write_files_of_the_job: "consistency",
-        bugs.resolve_later_ranges: "consistency",
+        bugs.resolve_later_ranges: "consistency pending_records",
         bugs.give_job_rows_a_later_point_id: "consistency",
         bugs.drop_tombstones_during_a_job: "consistency",
         bugs.prune_the_point_of_a_job: "retention",
@@ -100,6 +100,6 @@ def test_scenario_keeps_the_promises(scenario):
 def test_checker_detects_planted_bug(scenario, plant_bug):
     with plant_bug():
         violations = run_scenario(scenario)
-    promise = PLANTED_BUGS[scenario][plant_bug]
-    assert promise in violations
-    assert EXPECTED_MESSAGES.get(plant_bug, "") in str(violations[promise])
+    for promise in PLANTED_BUGS[scenario][plant_bug].split():
+        assert promise in violations
+        assert EXPECTED_MESSAGES.get(plant_bug, "") in str(violations[promise])

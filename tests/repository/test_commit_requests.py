@@ -10,13 +10,12 @@ from fidsync.repository.format.manifest import WindowStats, generate_key
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import ResumePosition
 from fidsync.repository.publication import StalePlanError
-from fidsync.repository.store.base import compute_checksum
+from fidsync.repository.store.base import ObjectMissingError, compute_checksum
 from tests.repository.model import Window, read_state
 
 
-def test_publication_after_a_stale_read_omits_no_run(repository, monkeypatch):
-    stale_manifest = repository.read_manifest()
-    window = Window(repository)
+def create_publication(repository, window):
+    """Return a request that names most runs of `window` through a stored list."""
     window.set_entry(1, b"file", 2)
     window.set_inode(2, 4)
     window.set_chunk(2, 0, b"data")
@@ -27,16 +26,34 @@ def test_publication_after_a_stale_read_omits_no_run(repository, monkeypatch):
         point_id=1, cut=window.plan.cut, recheck_fids=BitMap64(), walk=None, directory_aliases={}
     )
     run_lists = {key: compute_checksum(data)}
-    request = messages.Publish(
+    return messages.Publish(
         window.plan_id, position, window.runs[:1], WindowStats(), PendingChanges(), run_lists
     )
 
+
+def test_publication_after_a_stale_read_omits_no_run(repository, monkeypatch):
+    stale_manifest = repository.read_manifest()
+    request = create_publication(repository, window := Window(repository))
     with monkeypatch.context() as patch:
         patch.setattr(repository, "read_manifest", lambda: stale_manifest)
         state = commits.publish_window(repository, request)
     assert commits.publish_window(repository, request) == state
     with repository.open_point() as view:
         assert read_state(repository, view) == window.state
+
+
+@pytest.mark.parametrize("lost_object", ["run", "run list"])
+def test_publication_after_a_stale_read_is_validated(repository, monkeypatch, lost_object):
+    stale_manifest = repository.read_manifest()
+    request = create_publication(repository, window := Window(repository))
+    [list_key] = request.run_lists
+    repository.store.delete(window.runs[-1].object_key if lost_object == "run" else list_key)
+    with monkeypatch.context() as patch, pytest.raises(StalePlanError):
+        patch.setattr(repository, "read_manifest", lambda: stale_manifest)
+        commits.publish_window(repository, request)
+    with pytest.raises(ObjectMissingError):
+        commits.publish_window(repository, request)
+    assert repository.list_points() == []
 
 
 def test_backfill_batch_is_refused_after_a_stale_read(repository, monkeypatch):
