@@ -6,6 +6,8 @@ import pytest
 
 from fidsync.repository.format.manifest import WindowStats
 from fidsync.repository.maintenance import levels
+from fidsync.repository.maintenance.deletions import DELETIONS_KEY
+from fidsync.repository.store.base import MediaError
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance, read_state
 
 FILE_BYTES = 1 << 20
@@ -48,3 +50,21 @@ def test_data_is_freed_once_no_point_has_it(repository, monkeypatch, is_restarte
     assert run_tasks() == 1
     with repository.open_point() as view:
         assert read_state(repository, view) == state
+
+
+def test_unreadable_sample_does_not_stop_retention(repository, monkeypatch):
+    get_object = repository.store.get
+
+    def fail_for_sample(key):
+        if key == DELETIONS_KEY:
+            raise MediaError(f"cannot read {key}")
+        return get_object(key)
+
+    for fid in range(10, 13):
+        window = Window(repository)
+        window.set_inode(fid, 0)
+        window.publish()
+    monkeypatch.setattr(repository.store, "get", fail_for_sample)
+    with pytest.raises(MediaError):
+        create_maintenance(repository).apply_retention(KEEP_NOTHING)
+    assert [point.point_id for point in repository.list_points()] == [3]

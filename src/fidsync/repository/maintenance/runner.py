@@ -172,9 +172,11 @@ class Maintenance:
                 prune_points(repository, retention, may_prune=protect_examined_points(repository))
             raise
         self._detector_failure_count = 0
-        with contextlib.suppress(*LOSS_ERRORS):  # The scrub reports it.
-            self._deleted_files.sample_new_points()
-        prune_points(repository, retention, may_prune=may_prune)
+        try:
+            with contextlib.suppress(*LOSS_ERRORS):  # The scrub reports it.
+                self._deleted_files.sample_new_points()
+        finally:  # The sample is only a hint.
+            prune_points(repository, retention, may_prune=may_prune)
         with contextlib.suppress(*LOSS_ERRORS):
             keys = [*self._deleted_files.take_reclaimable_runs(), *self._deletion_run_keys]
             runs = repository.catalog.list_runs(repository.chain.read_newest()) if keys else ()
