@@ -41,6 +41,8 @@ REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8
 _COPY_POLL_SECONDS = 0.02
+# Assumed to be too short for `KEPT_MANIFEST_COUNT` commits and a cleanup on a remote store.
+_MAX_LISTING_AGE_SECONDS = 0.2
 
 T = TypeVar("T")
 
@@ -360,11 +362,16 @@ class ManifestChain:
         if not self._store.create(key, data):
             return None
         # A process that was paused can recreate a deleted manifest, which commits nothing.
-        has_copy, is_obsolete = self._store.call_concurrently(
+        start_time = time.monotonic()
+        has_copy, has_successor = self._store.call_concurrently(
             lambda: self._create_copy(key, data),
-            lambda: bool(self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)),
+            lambda: bool(self._list_sequences(manifest.sequence + 1)),
         )
-        if is_obsolete or not has_copy:
+        # If the first copy was lost, the second can have been deleted after that listing.
+        may_be_obsolete = has_successor or time.monotonic() - start_time > _MAX_LISTING_AGE_SECONDS
+        if not has_copy or (
+            may_be_obsolete and self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
+        ):
             return None
         self._last_synced = manifest
         with self._lock:
