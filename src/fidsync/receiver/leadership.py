@@ -27,6 +27,7 @@ from fidsync.receiver.peers import (
 )
 from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.maintenance.compaction import (
+    CLAIM_TIMEOUT_SECONDS,
     Claim,
     CompactionResult,
     LocalCommitter,
@@ -155,9 +156,12 @@ class LeaderClient(LocalCommitter):
 
     def claim_merge(self, request: MergeRequest) -> Claim | None:
         if self._leader_index is not None:
-            with contextlib.suppress(UnreachableError):  # A claim whose reply is lost expires.
-                message = ClaimMerge(request)
-                return self._peers.call(self._leader_index, message, _MAX_OPERATION_SECONDS)
+            # An abandoned claim blocks its runs until it expires. The leader's own child must
+            # tolerate any latency of the store, or no receiver would compact.
+            is_own = self._leader_index == self._peers.own_index
+            deadline_seconds = None if is_own else CLAIM_TIMEOUT_SECONDS
+            with contextlib.suppress(UnreachableError):
+                return self._peers.call(self._leader_index, ClaimMerge(request), deadline_seconds)
         return None
 
     def commit_compaction(self, result: CompactionResult) -> None:

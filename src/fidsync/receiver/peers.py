@@ -81,7 +81,7 @@ class Peers:
         self._retry_times = [0.0] * len(addresses)
         self._threads = ThreadPoolExecutor(64)
 
-    def call(self, index: int, request: Request[ReplyT], deadline_seconds: float) -> ReplyT:
+    def call(self, index: int, request: Request[ReplyT], deadline_seconds: float | None) -> ReplyT:
         return self._clients[index].call(request, deadline_seconds)
 
     def find_leader(self) -> LeaderStatus | None:

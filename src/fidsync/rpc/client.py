@@ -1,12 +1,13 @@
 """Blocking client with a pool of connections to one server."""
 
 import socket
+import ssl
 import struct
 import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from typing import Generic
+from typing import Generic, cast
 from weakref import WeakKeyDictionary
 
 from fidsync import telemetry
@@ -16,6 +17,7 @@ from fidsync.rpc.cancellation import check_cancellation, interrupt_on_cancellati
 from fidsync.rpc.compression import MessageHistory
 from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
+    BackupSiteRequest,
     FrameKind,
     ReplyT,
     Request,
@@ -28,6 +30,7 @@ from fidsync.rpc.protocol import (
     require_protocol_version,
     send_frame,
 )
+from fidsync.rpc.router import is_primary_site
 
 # Firewalls drop idle connections silently, and each such connection would cost one timeout.
 _MAX_IDLE_SECONDS = 60.0
@@ -75,6 +78,8 @@ class Client:
         with telemetry.measure("call", type(request).__name__, self.address):
             connection = self._acquire_connection()
             with self._use_connection(connection):
+                if isinstance(request, BackupSiteRequest):
+                    self._require_backup_site(cast(ssl.SSLSocket, connection))
                 frame = FrameKind.MESSAGE, body
                 if self._compresses_messages:
                     history = self._histories.setdefault(connection, MessageHistory())
@@ -86,6 +91,13 @@ class Client:
         with suppress(IndexError):
             while True:
                 self._idle_connections.pop()[0].close()
+
+    def _require_backup_site(self, connection: ssl.SSLSocket) -> None:
+        """A receiver adopts the clock and the merges in a reply, which can remove history."""
+        if is_primary_site(connection.getpeercert()):
+            raise UnreachableError(
+                f"{self.address} is not a receiver: it has the certificate of the primary site"
+            )
 
     def _acquire_connection(self) -> socket.socket:
         while True:
