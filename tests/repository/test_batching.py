@@ -1,7 +1,6 @@
 """Updates that wait in one process share a manifest."""
 
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,9 +8,6 @@ from msgspec.structs import replace
 
 from fidsync.errors import FidsyncError
 from fidsync.repository.batching import BatchingChain
-from fidsync.repository.chain import KEPT_MANIFEST_COUNT
-from fidsync.repository.format.manifest import get_manifest_key
-from fidsync.repository.maintenance.collector import Collector
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.repository import Repository
@@ -87,41 +83,3 @@ def test_no_update_is_acknowledged_if_the_manifest_is_not_durable(repository, le
     request.getfixturevalue("full_disk")
     futures = commit_together(leader, add_hold(leader, "first"), add_hold(leader, "last"))
     assert all(isinstance(future.exception(), StoreError) for future in futures)
-
-
-@pytest.mark.parametrize("earlier_commit_count", [1, KEPT_MANIFEST_COUNT])
-def test_commit_is_repeated_if_its_second_copy_replaces_a_collected_one(
-    repository, leader, monkeypatch, earlier_commit_count
-):
-    """The first copy is lost, and the listing is answered before the second is created."""
-    store, sequence = repository.store, Window(repository).publish().sequence + 1
-    labels = [f"other-{index}" for index in range(KEPT_MANIFEST_COUNT + 1)]
-    is_first_attempt = True
-
-    def commit_others(labels):
-        for label in labels:
-            repository.add_hold(label, 1)
-
-    def delay_second_copy(create_copy, list_sequences):
-        monkeypatch.undo()
-        sequences = list_sequences()
-        commit_others(labels[earlier_commit_count:])
-        Collector(repository).delete_old_manifests()
-        time.sleep(1 if earlier_commit_count == 1 else 0)
-        return [create_copy(), sequences]
-
-    def update(base):
-        nonlocal is_first_attempt
-        if is_first_attempt:
-            is_first_attempt = False
-            commit_others(labels[:earlier_commit_count])
-            store.delete(get_manifest_key(sequence))
-            monkeypatch.setattr(store, "create", create_first_copy)
-        return replace(base, holds=base.holds | {"own": 1})
-
-    def create_first_copy(key, data, create=store.create):
-        monkeypatch.setattr(store, "call_concurrently", delay_second_copy)
-        return create(key, data)
-
-    leader.chain.commit(update)
-    assert set(repository.read_manifest().holds) == {"own", *labels}

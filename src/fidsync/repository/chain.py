@@ -41,8 +41,6 @@ REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8
 _COPY_POLL_SECONDS = 0.02
-# Assumed to be too short for `KEPT_MANIFEST_COUNT` commits and a cleanup on a remote store.
-_MAX_LISTING_AGE_SECONDS = 0.2
 
 T = TypeVar("T")
 
@@ -359,23 +357,16 @@ class ManifestChain:
         _require_fid_sets(manifest)
         key = get_manifest_key(manifest.sequence)
         manifest, data = encode_manifest(self._store, manifest)
-        if not self._store.create(key, data):
+        if not (self._store.create(key, data) and self._create_copy(key, data)):
             return None
-        # A process that was paused can recreate a deleted manifest, which commits nothing.
-        start_time = time.monotonic()
-        has_copy, has_successor = self._store.call_concurrently(
-            lambda: self._create_copy(key, data),
-            lambda: bool(self._list_sequences(manifest.sequence + 1)),
-        )
-        # If the first copy was lost, the second can have been deleted after that listing.
-        may_be_obsolete = has_successor or time.monotonic() - start_time > _MAX_LISTING_AGE_SECONDS
-        if not has_copy or (
-            may_be_obsolete and self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
-        ):
-            return None
-        self._last_synced = manifest
         with self._lock:
             self._decoded[manifest.sequence] = data, manifest
+        self._last_synced = manifest
+        # A process that was paused can recreate a deleted manifest, which commits nothing.
+        is_obsolete = self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
+        if is_obsolete:
+            return None
+        with self._lock:
             self._trusted[manifest.sequence] = manifest
         self._adjust_clock(manifest)
         self._recent = manifest, time.monotonic()
