@@ -173,12 +173,13 @@ def test_failback_after_a_partial_promotion(create_cluster, tmp_path, is_former_
     with SimulatorClient(cluster.config) as client:
         for path in ("/run", "/project"):
             client.mkdir(path)
-        client.write_file("/run/checkpoint", b"first")
+        for path in ("/run/checkpoint", "/run/deleted"):
+            client.write_file(path, b"first")
         cluster.run("sync")
         cluster.run("mirror", "--once", "--workers", 1, mirror)
         cluster.run("limit", "8Mbit")
         cluster.run("pause")
-        for path in ("/run/next", "/run/new"):
+        for path in ("/run/next", "/run/new", "/run/deleted"):
             client.write_file(path, os.urandom(40 << 20))
         client.rename("/run/next", "/run/checkpoint")
         client.write_file("/project/result", b"confirmed")
@@ -191,11 +192,12 @@ def test_failback_after_a_partial_promotion(create_cluster, tmp_path, is_former_
     assert (mirror / "run/checkpoint").read_bytes() == b"first"
 
     (mirror / "run/output").write_bytes(b"backup site")
+    (mirror / "run/deleted").unlink()
     expected, moved_files, old_tree = read_tree(mirror), [], read_source_tree(cluster.config)
     cluster.run("limit", "off")
     if is_former_primary:
         expected[b"run/new"] = old_tree[b"run/new"]
-        moved_files = [(b"run/checkpoint", old_tree[b"run/checkpoint"])]
+        moved_files = [(path, old_tree[path]) for path in (b"run/checkpoint", b"run/deleted")]
     else:
         cluster = create_cluster(shards=1, storage_nodes=1, repository=cluster.config.repository)
     cluster.run("failback", "--from", mirror, "--pre-copy")

@@ -189,3 +189,19 @@ def test_deletion_of_an_inode_with_an_uncounted_name_leaves_no_entry(cluster):
         client.unlink("/counted")
         with Repository.open(cluster.config.repository).open_point(sync_cluster(cluster)) as view:
             assert view.lookup_entry(client.resolve_path("/idle"), b"uncounted") is None
+
+
+def test_name_without_an_inode_returns_if_its_fid_is_reused(create_cluster):
+    cluster = create_cluster({"replication": MANUAL_CUTS})
+    with SimulatorClient(cluster.config) as client:
+        parent_fid = client.run_task(client.fids.mkdir(ROOT_FID, b"other", shard_index=1))
+    sync_cluster(cluster)
+    with lose_published_changes(cluster, ["mds0"]), SimulatorClient(cluster.config) as client:
+        fid = client.write_file("/lost", b"data")
+        client.rename("/lost", "/other/dangling")
+    accept_rollback(cluster)
+    with SimulatorClient(cluster.config) as client:
+        assert client.write_file("/new", b"other data") == fid
+    with Repository.open(cluster.config.repository).open_point(sync_cluster(cluster)) as view:
+        assert view.lookup_entry(parent_fid, b"dangling") is not None
+        assert fid in view.manifest.position.miscounted_fids

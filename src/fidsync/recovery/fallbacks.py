@@ -100,6 +100,9 @@ class Fallbacks:
             PendingFile(self._get_relative_path(p), point_ids.get(p)) for p in sorted(self._links)
         ]
 
+    def list_present_links(self, mirror_path: Path) -> list[Link]:
+        return [self._links[path] for path in self._select_present(mirror_path)]
+
     def _list_pending_links(self) -> dict[bytes, Link]:
         """Omit the excluded ones, and those below another."""
         view = self._tree.view

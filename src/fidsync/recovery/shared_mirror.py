@@ -1,13 +1,14 @@
 """A mirror whose hosts find each other beside its index, and its release to jobs."""
 
 import dataclasses
+import functools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from fidsync.files import write_file_atomically
-from fidsync.recovery.destination.index import DestinationError, open_index
+from fidsync.recovery.destination.index import DestinationError, Problem, ProblemKind, open_index
 from fidsync.recovery.destination.sharing import update_on_hosts
 from fidsync.recovery.destination.update import open_root, resolve_local_path
 from fidsync.recovery.fallbacks import Fallbacks
@@ -20,6 +21,7 @@ from fidsync.recovery.mirror import (
     read_mirror_state,
 )
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
+from fidsync.recovery.tree import Link
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.repository import Repository
 
@@ -88,8 +90,8 @@ def release_mirror(
             _set_released(index_path, True)
         return True
 
-    def release_tree(_mirror: Mirror) -> bool:
-        _set_released(index_path, True)
+    def release_tree(links: list[Link], _mirror: Mirror) -> bool:
+        _set_released(index_path, True, links)
         return True
 
     state = read_mirror_state(index_path)
@@ -103,10 +105,12 @@ def release_mirror(
             shared.run_on_hosts("release", finish_mirror, bool)
             if fallbacks:  # A restore needs the lock that the mirror holds.
                 base = read_mirror_state(index_path).base
+                links = []
                 if base and base.point_id == fallbacks.point_id:
                     with WorkerPool(worker_count) as pool:
                         fallbacks.restore_versions(destination_path, pool, warn)
-                shared.run_on_hosts("release", release_tree, bool)
+                    links = fallbacks.list_present_links(destination_path)
+                shared.run_on_hosts("release", functools.partial(release_tree, links), bool)
     _get_request_path(index_path).unlink(missing_ok=True)
     assert state.base is not None
     return state.base.point_id
@@ -118,11 +122,12 @@ def resume_mirror(index_path: Path) -> None:
     _set_released(index_path, False)
 
 
-def _set_released(index_path: Path, is_released: bool) -> None:
+def _set_released(index_path: Path, is_released: bool, fallback_links: Sequence[Link] = ()) -> None:
     state = read_mirror_state(index_path)
     if state.is_released != is_released:
         state.is_released, state.was_released = is_released, True
         with open_index(index_path) as index:
+            index.add_problems(Problem(ProblemKind.FALLBACK, *link, "") for link in fallback_links)
             index.commit_state(state)
 
 

@@ -101,6 +101,7 @@ class ProblemKind(enum.IntEnum):
     UNEXPECTED = 4  # Another program created the entry in a mirror, which removed it.
     MOUNTPOINT = 5  # With --skip-existing: the directory needs a restore of its own.
     UNVERIFIED = 6  # The file's data was not compared with the version that HSM has archived.
+    FALLBACK = 7  # A pending entry, of which the mirror had an older version at its release.
 
 
 class Problem(NamedTuple):

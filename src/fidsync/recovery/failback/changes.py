@@ -179,17 +179,19 @@ class MirrorChanges(DirectoryChanges):
         )
         # The base FID of each directory that is not listed yet, and the keys along its path.
         directories: dict[bytes, tuple[int, list[bytes]]] = {b"": (ROOT_FID, [])}
-        second_links = defaultdict(set)  # Unlike other lost entries, the base does not omit them.
+        differing_names = defaultdict(set)  # The mirror differed from the base before any job.
         for link, reason in self._index.list_problems(ProblemKind.LOST):
             if reason == Omission.SECOND_LINK:
-                second_links[link.parent_fid].add(link.name)
+                differing_names[link.parent_fid].add(link.name)
+        for link, _ in self._index.list_problems(ProblemKind.FALLBACK):
+            differing_names[link.parent_fid].add(link.name)
         for path, listing in scan_directories(self._root):
             base_fid, keys = directories.pop(path)
             rows = {name: row for name, *row in self._index.connection.execute(query, [base_fid])}
             # The mirror never had a lost entry, so no job has deleted it.
             absent_names = rows.keys() - listing.keys()
             names = {n for n in absent_names if not self._index.is_lost(Link(base_fid, n))}
-            names |= second_links.get(base_fid, set())
+            names |= differing_names.get(base_fid, set())
             for name, status in listing.items():
                 fid, signature = rows.get(name, (0, None))
                 if is_changed := signature != compute_signature(status):

@@ -73,7 +73,10 @@ class SourceState:
         return self.read_inodes(first_half) | self.read_inodes(fids - first_half)
 
     def read_base_inodes(self, fids: BitMap64) -> tuple[dict[int, Inode], BitMap64]:
-        """Return the inodes that the base has completely, and the FIDs that it has in part."""
+        """Return the inodes that the base has completely, and the FIDs that it has in part.
+
+        A file that the path rules exclude is neither.
+        """
         if not self.base or not fids:
             return {}, BitMap64()
         stored_fids = to_bitmap(self.base.view.read_inodes(fids)["fid"])
@@ -83,6 +86,7 @@ class SourceState:
             paths = LinkedPaths(functools.partial(read_links, self.base.view), stored_fids)
             is_excluded = is_in_bitmap(paths.select_excluded(patterns))
             rows = rows.remove(is_excluded & ~has_file_type(stat.S_IFDIR))
+            stored_fids = to_bitmap(rows["fid"])
         inodes = _index_inodes(rows.filter(IS_AVAILABLE, pl.col("data_version").is_not_null()))
         return inodes, stored_fids - BitMap64(inodes)
 

@@ -91,6 +91,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     rebuild_cursors: dict[str, int | None] = {}
     dangling_fids: BitMap64 = default_to_empty()  # They lack an inode, so their names are omitted.
     dangling_entries: list[Entry] = []  # Some of those names, for `status`.
+    dangling_parent_fids: BitMap64 = default_to_empty()  # The directories of all such names.
     rollback: RollbackProgress | None = None
     # They have more names than their link count, or are directories with several.
     miscounted_fids: BitMap64 = default_to_empty()

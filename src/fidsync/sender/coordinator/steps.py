@@ -64,6 +64,8 @@ class Metadata(NamedTuple):
     walked_directories: BitMap64  # The subset whose children the walk has received.
     dangling_fids: BitMap64 = BitMap64()  # Absent, although a listed directory names them.
     dangling_entries: tuple[Entry, ...] = ()  # Some of those names.
+    dangling_parent_fids: BitMap64 = BitMap64()  # The directories of all such names.
+    reused_fids: BitMap64 = BitMap64()  # They were dangling in the base, and have an inode again.
 
     def add_inodes(self, result: InodeResult) -> "Metadata":
         return self._replace(inodes=self.inodes.merge_results([result]))
@@ -187,6 +189,7 @@ class WindowSteps:
             listed_directories=listed,
             dangling_fids=metadata.dangling_fids | dangling_fids,
             dangling_entries=(*metadata.dangling_entries, *listing.dangling_entries),
+            dangling_parent_fids=metadata.dangling_parent_fids | listing.dangling_parent_fids,
         )
         return metadata, listing.child_fids | entries.unlinked_fids
 

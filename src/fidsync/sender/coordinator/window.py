@@ -88,7 +88,8 @@ def replicate_window(
     skipped_counts = Counter(base.skipped_file_counts if base else {})
     for reason, change in inodes.skipped_count_changes:
         skipped_counts[reason] += change
-    dangling_fids = (base.dangling_fids if base else BitMap64()) - changes.dirty.created
+    dangling_fids = base.dangling_fids - metadata.reused_fids if base else BitMap64()
+    parent_fids = base.dangling_parent_fids - metadata.listed_directories if base else BitMap64()
     suspect_fids = _select_link_suspects(plan, changes, metadata)
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
@@ -109,6 +110,7 @@ def replicate_window(
         miscounted_fids=steps.select_miscounted(suspect_fids, total.runs),
         dangling_entries=_list_dangling_entries(base, metadata),
         dangling_fids=dangling_fids | metadata.dangling_fids,
+        dangling_parent_fids=parent_fids | metadata.dangling_parent_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
     )
@@ -144,7 +146,7 @@ def _copy_metadata(
     early_tasks = [] if expected_directories is None else apply_records(expected_directories)
     inodes, recorded = steps.copy_inodes(hints, hints.template.fids, early_tasks)
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
-    metadata = _compare_changed_directories(steps, changes, metadata)
+    metadata = _compare_changed_directories(steps, state.position, changes, metadata)
 
     walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
     # A walk that ran far ahead of the link would only make the pending sets grow.
@@ -198,7 +200,7 @@ def _follow_moved_directories(
 
 
 def _compare_changed_directories(
-    steps: WindowSteps, changes: Changes, metadata: Metadata
+    steps: WindowSteps, base: ResumePosition | None, changes: Changes, metadata: Metadata
 ) -> Metadata:
     """List the directories whose records are summarized, missing or not sufficient."""
     inodes, walk = metadata.inodes, changes.walk
@@ -212,6 +214,12 @@ def _compare_changed_directories(
     if deleted_fids:
         links = steps.lookup_ancestors(deleted_fids).filter(is_in_bitmap(deleted_fids))
         directories |= to_bitmap(links["parent_fid"])
+    # A rolled-back shard allocates its FIDs again, which gives an omitted name an inode.
+    if base and (
+        fids := (base.dangling_fids & inodes.fids) - inodes.absent_fids - inodes.unread_fids
+    ):
+        directories |= base.dangling_parent_fids
+        metadata = metadata._replace(reused_fids=fids)
     if walk.start_point_id:
         directories -= inodes.unknown_fids
     while True:
@@ -231,6 +239,7 @@ def _compare_changed_directories(
 def _select_link_suspects(plan: Plan, changes: Changes, metadata: Metadata) -> BitMap64:
     """A shard that has lost transactions can disagree with the others about an inode's names."""
     fids = changes.miscounted_fids | (metadata.entries.linked_fids - changes.dirty.fids)
+    fids |= metadata.reused_fids
     if plan.lists_changed_inodes or is_comparing_shard(changes):
         fids |= metadata.inodes.fids
     return fids - metadata.inodes.absent_fids

@@ -48,7 +48,7 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
 
 def list_directories(context: TaskContext, task: ListTask) -> ListResult:
     sample_keys = []
-    child_fids = BitMap64()
+    child_fids, dangling_parent_fids = BitMap64(), BitMap64()
     dangling_entries: list[Entry] = []
     pages = []
     for page in context.snapshot.list_directories(task.directories):
@@ -56,6 +56,7 @@ def list_directories(context: TaskContext, task: ListTask) -> ListResult:
             is_dangling = is_in_bitmap(task.dangling_fids)
             free_count = MAX_DANGLING_ENTRY_COUNT - len(dangling_entries)
             dangling_entries += page.filter(is_dangling)[:free_count, ENTRY_SCHEMA.names()].rows()
+            dangling_parent_fids |= to_bitmap(page.filter(is_dangling)["parent_fid"])
             page = page.remove(is_dangling)
         child_fids |= to_bitmap(page["fid"])
         pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
@@ -63,7 +64,9 @@ def list_directories(context: TaskContext, task: ListTask) -> ListResult:
             sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
             pages.clear()
     sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
-    return ListResult(context.runs, context.stats, sample_keys, child_fids, dangling_entries)
+    return ListResult(
+        context.runs, context.stats, sample_keys, child_fids, dangling_entries, dangling_parent_fids
+    )
 
 
 def _find_shard(context: TaskContext, task: ScanTask) -> Shard:

@@ -37,6 +37,7 @@ class ScanTask(Request[ScanResult]):
 class ListResult(WeightsResult, frozen=True):
     child_fids: BitMap64 = default_to_empty()
     dangling_entries: list[Entry] = []  # Some of those that were omitted.
+    dangling_parent_fids: BitMap64 = default_to_empty()  # The directories of all omitted entries.
 
 
 class ListTask(Request[ListResult]):
