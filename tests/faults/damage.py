@@ -6,6 +6,7 @@ import functools
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.store.base import ObjectMissingError, open_backend
+from fidsync.repository.store.encrypted import EncryptedStore
 from tests.faults.history import ObjectDamaged
 from tests.faults.tables import list_copy_keys, read_run_rows
 
@@ -96,7 +97,9 @@ class ObjectDamager:
             self._damage_file(copy_key)
 
     def _damage_file(self, key):
-        store = open_backend(self._store.url)  # Damage affects the ciphertext.
+        store = self._store
+        if isinstance(store, EncryptedStore):  # Damage affects the ciphertext.
+            store = open_backend(store.url)
         data, method = bytearray(store.get(key)), self._random.randrange(3)
         offset = int(self._random.random() * len(data))
         data[offset] ^= 1

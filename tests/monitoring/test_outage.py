@@ -97,7 +97,7 @@ def test_page_shows_names_as_text_and_notices_a_lost_server(dashboard):
         paths = page.locator("#subtrees td:first-child").all_text_contents()
         assert set(paths) == {*HOSTILE_PATHS.values(), "/project/checkpoint", "/new"}
         expect(page.locator("#points")).to_contain_text(HOLD_LABEL)
-        expect(page.locator("#nodes td:nth-child(2)")).to_have_text(["coordinator", "receiver"])
+        expect(page.locator("#nodes td:nth-child(2)")).to_have_text(["coordinator", "leader"])
         expect(page.locator(f"#shards meter[max='{CAP}']")).to_have_count(2)
         page.wait_for_selector("#point_age_seconds .series[d*=L]", state="attached")
         assert problems == []

@@ -6,6 +6,7 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES
 from fidsync.repository.maintenance import scrub
+from fidsync.repository.maintenance import scrub as scrub_module
 from fidsync.repository.maintenance.reports import REPORT_PREFIX
 from fidsync.repository.query import damage as queries
 from fidsync.repository.repository import Repository
@@ -366,3 +368,14 @@ def test_pass_is_rate_limited_and_shared_but_a_report_is_examined_at_once(reposi
     scrubber.check_packs()
     recorded_fids = [fid for damage in repository.read_manifest().damage for fid in damage.fids]
     assert recorded_fids == [*fids[:2], fids[-1]]
+
+
+def test_one_delayed_batch_does_not_suspend_the_scrub(monkeypatch):
+    limit, due_times = scrub_module._RateLimit(0.02), []
+    with monkeypatch.context() as patch:
+        for seconds in (0.01, 0.01, 5):
+            patch.setattr(scrub_module, "time", mock.Mock(monotonic=iter([0, seconds]).__next__))
+            with limit.measure_task():
+                pass
+            due_times.append(limit.due_time)
+    assert due_times[1:] == [0.5, 0.5]

@@ -71,6 +71,7 @@ class _RateLimit:
     def __init__(self, time_fraction: float) -> None:
         self.due_time = 0.0
         self._time_fraction = time_fraction
+        self._last_seconds = 0.0
 
     def is_due(self) -> bool:
         return time.monotonic() >= self.due_time
@@ -80,8 +81,10 @@ class _RateLimit:
         """A task that fails stays due, so that its error stays in the status."""
         start_time = time.monotonic()
         yield
-        interval_seconds = (time.monotonic() - start_time) / self._time_fraction
-        self.due_time = start_time + max(min(interval_seconds, 600), min_interval_seconds)
+        # One task that a pause or a hung disk has delayed must not suspend the scrub.
+        previous_seconds, self._last_seconds = self._last_seconds, time.monotonic() - start_time
+        interval_seconds = min(previous_seconds, self._last_seconds) / self._time_fraction
+        self.due_time = start_time + max(min(interval_seconds, 60), min_interval_seconds)
 
 
 class Scrub:
