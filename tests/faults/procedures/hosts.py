@@ -116,7 +116,8 @@ def check_mirror(procedure):
         group.run_until(lambda id_=point_id, read=read_id: group.results or read(output) == id_)
         group.resume_hosts()
         check_idle_mirror(tree)
-        if index == partial_index and end_with_partial_point(procedure, source):
+        if index == partial_index and source.cluster:
+            end_with_partial_point(procedure, source)
             check_idle_mirror(tree)
             if index < 3:
                 source.cluster.start_nodes()
