@@ -193,10 +193,11 @@ def test_failback_after_a_partial_promotion(create_cluster, tmp_path, is_former_
 
     (mirror / "run/output").write_bytes(b"backup site")
     (mirror / "run/deleted").unlink()
+    (mirror / "run").rename(mirror / "renamed")
     expected, moved_files, old_tree = read_tree(mirror), [], read_source_tree(cluster.config)
     cluster.run("limit", "off")
     if is_former_primary:
-        expected[b"run/new"] = old_tree[b"run/new"]
+        expected[b"renamed/new"] = old_tree[b"run/new"] | {"first_link": b"renamed/new"}
         moved_files = [(path, old_tree[path]) for path in (b"run/checkpoint", b"run/deleted")]
     else:
         cluster = create_cluster(shards=1, storage_nodes=1, repository=cluster.config.repository)

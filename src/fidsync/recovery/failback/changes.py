@@ -49,6 +49,7 @@ class DirectoryChanges:
 
     def __init__(self, view: View, scanned_root: int) -> None:
         self.view = view
+        self.fallback_links: list[Link] = []  # Pending in the base. The tree had an older version.
         self._root = scanned_root
         self.root_key = f"{type(self).__name__} {os.fstat(scanned_root).st_ino}"
         self._start_time_ns = time.time_ns()
@@ -144,6 +145,7 @@ class MirrorChanges(DirectoryChanges):
 
     def __init__(self, view: View, root: int, index: DestinationIndex) -> None:
         super().__init__(view, root)
+        self.fallback_links = [link for link, _ in index.list_problems(ProblemKind.FALLBACK)]
         self._index = index
         self._changed_names: dict[bytes, set[bytes]] = {}
         self._scanned_keys: dict[bytes, bytes] = {}  # By the path of each changed directory.
@@ -183,7 +185,7 @@ class MirrorChanges(DirectoryChanges):
         for link, reason in self._index.list_problems(ProblemKind.LOST):
             if reason == Omission.SECOND_LINK:
                 differing_names[link.parent_fid].add(link.name)
-        for link, _ in self._index.list_problems(ProblemKind.FALLBACK):
+        for link in self.fallback_links:
             differing_names[link.parent_fid].add(link.name)
         for path, listing in scan_directories(self._root):
             base_fid, keys = directories.pop(path)

@@ -26,7 +26,7 @@ from fidsync.recovery.failback.preload import preload_nodes
 from fidsync.recovery.failback.promotion import get_promotion_number
 from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.staging import StagingDirectory
-from fidsync.recovery.failback.tree import BackupTree
+from fidsync.recovery.failback.tree import BackupTree, lookup_keys
 from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
 from fidsync.recovery.failback.writer import WriterClient, WriterConnection
 from fidsync.recovery.progress import ReportProgress
@@ -109,6 +109,10 @@ class Failback:
             unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
             staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
+            if state.base and tree.changes and (links := tree.changes.fallback_links):
+                pending_fids = to_bitmap(lookup_keys(tree.base.view, set(links))["fid"])
+                patterns = tree.base.point.exclude_patterns
+                unreplicated.collect_files(pending_fids, patterns, staging_name, moves_omitted=True)
             if fids and not position.follows_base:
                 unreplicated.collect_files(fids, tree.base.point.exclude_patterns, staging_name)
             checkpoint.commit_position(position, state, fids)

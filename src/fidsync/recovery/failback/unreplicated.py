@@ -111,14 +111,22 @@ class UnreplicatedDirectory:
             )
         self.write_list()
 
-    def collect_files(self, fids: BitMap64, patterns: list[str], staging_name: bytes) -> None:
-        """Move aside the files among `fids`, for a pass that compares the whole source."""
+    def collect_files(
+        self,
+        fids: BitMap64,
+        patterns: list[str],
+        staging_name: bytes,
+        *,
+        moves_omitted: bool = False,
+    ) -> None:
+        """Move aside the files among `fids`, before the pass renames their directories."""
         state, root = self._state, (b"/", compile_patterns(patterns))
         for batch in split_fids(fids):
             inodes = state.read_inodes(batch)
             moved_fids = BitMap64(fid for fid in inodes if not stat.S_ISDIR(inodes[fid].mode))
             moved_fids -= state.select_replaceable(inodes)
-            moved_fids -= state.read_base_inodes(moved_fids)[1]
+            if not moves_omitted:
+                moved_fids -= state.read_base_inodes(moved_fids)[1]
             links = read_ancestor_links(state.snapshot.list_links, moved_fids)
             directories = derive_values(links, root, _enter_directory)
             inodes = {fid: inodes[fid] for fid in moved_fids}
@@ -179,6 +187,8 @@ class UnreplicatedDirectory:
         links = self._inconsistencies.list_reachable_links(BitMap64(e.inode.fid for e in entries))
         reachable_entries = []
         for entry in entries:
+            if (entry.parent_fid, entry.name) in self._state.moved_links:
+                continue
             if (entry.parent_fid, entry.name, entry.inode.fid) in links:
                 reachable_entries.append(entry)
             else:
