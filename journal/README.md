@@ -16,6 +16,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The duration of a window on the lab workload](window-latency.md)
 - [Where a sender's time goes](sender-throughput.md)
 - [Blocking TLS sockets against Flight, gRPC and asyncio](transport-comparison.md)
+- [Controls that sustained slowness](feedback-loops.md)
 - [Hung servers](hung-servers.md)
 - [Adding and retiring source servers](server-changes.md)
 - [A source that is restored from an older copy](source-rollback.md)
@@ -24,6 +25,7 @@ those of the time; [`docs/`](../docs) describes the present.
 ## Repository
 
 - [Commits, pins and clocks in the repository](repository-commits.md)
+- [One leader and a cache at the backup site](backup-site.md)
 - [Parquet runs against RocksDB](parquet-and-rocksdb.md)
 - [Lookups of scattered old files](lookups.md)
 - [Compaction and freeing space](compaction.md)

@@ -1,6 +1,8 @@
 # Faults found after release 0.2
 
-Model reviews of 7b2cecb found these. Each has a regression test, not yet run against that commit.
+Model reviews of 7b2cecb found these, except for those under [Pairs of features](#pairs-of-features). Each has a
+regression test. Those of the first five sections were shown to fail without their fix by a model that did not write
+them. Those of the rsync filters, the writer's token and the commands on partial points were not run against the old code.
 
 ## Commits after a stale read
 
@@ -42,3 +44,47 @@ The agent ignored an error from `open` or from reading a file's properties, expe
 fail too. Such a file is now unreadable, and is retried. An error from the data version alone still
 gives a random version, so that `fidsync exclude` can keep the attributes of a file with a lost object.
 This was tested with mocks, not on Lustre.
+
+## An inconsistent source
+
+A shard that restarts from a copy can leave a name without an inode, or a directory with two names. Refusing
+such a window would stop all protection for one entry, so points follow the source. The window counts the names of
+the inodes that it has read, which costs nothing in proportion to the tree, and `status` names the paths. Every
+recovery command then needed a rule: a dangling name is omitted, and a directory is written under one of its names.
+
+The first fix for a mirror after a failback covered only a new epoch. An end-to-end test showed that a failback to the
+same source keeps its FIDs. The mirror now finds renamed directories by inode number; a full comparison was rejected,
+because its cost follows the tree.
+
+## S3
+
+Listings, reads and writes each had their own retries, and the library's timeout covered a whole transfer. One
+function now retries every request, a listing resumes after its last key, and a download fails only without progress.
+
+## Lustre and dead servers
+
+With 100 of 110 storage servers paused, no point appeared in 100 s, and now one does after 22 s. With them killed, the
+coordinator fell from 38% of a core and 118 threads to 10% and 26. The Lustre router had the same fault: 8,258 requests
+for 110 agents.
+
+An unverified copy of a released file is marked by bit 63 of `archive_version`, because 0.2 takes an unknown column for
+corruption. None of the Lustre fixes has run on Lustre. That a rollback of shard 0 ends all exclusions has no test.
+
+## Pairs of features
+
+Every procedure now draws path rules, encryption, partial points and a shard restored from a copy. The first 70 runs
+found five faults that no single feature shows.
+
+| Seed | Fault | Fix |
+|---|---|---|
+| `upgrade` 7025 | Release 0.1 stored no boot IDs, so a shard's restart after its last cut left a name out of complete points. | The first window assumes a restart. |
+| `adoption` 8003 | A rolled-back shard allocated the FID of a dangling name again. The name then had an inode, but stayed absent from complete points. | The position keeps the directories of dangling names, and a window that reads such an inode lists them. |
+| `failback` 8002 | After `promote --partial`, a job deleted the older version of a pending file. The former primary kept the file. | The mirror's index records which pending names it had. |
+| `failback` 8002, repeated | Those files were moved aside under the path that a job had given their directory. | They are moved before any rename. |
+| `failback` 8000 | A file was moved aside under the wrong path too. We attribute that to a rename out of an excluded name, from reading; the seed passes since. | Such a file is moved before any rename. |
+
+Afterwards the failed seeds passed, as did 36 runs from seed 8100 and 8 failbacks with partial points from seed 8400.
+Only the last eight include the fourth fix. 203 faults in ten trials and 200 seeds of the simulation had no violation.
+
+For a stopped storage server, the checker takes the set of pending files from the command's own report, so that
+part is not independent.
