@@ -34,7 +34,9 @@ def proxy(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(proxy, create_module_cluster):
-    cluster = create_module_cluster(senders=2, receivers=3, repository="s3://backup/site")
+    # A slow barrier would otherwise space the cuts, and replication would keep up with them.
+    settings = {"replication": {"max_frozen_fraction": 1}}
+    cluster = create_module_cluster(settings, senders=2, receivers=3, repository="s3://backup/site")
     cluster.run("sync")
     return cluster
 

@@ -7,6 +7,7 @@ import bisect
 import collections
 import contextlib
 import itertools
+import math
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -71,7 +72,7 @@ class _RateLimit:
     def __init__(self, time_fraction: float) -> None:
         self.due_time = 0.0
         self._time_fraction = time_fraction
-        self._last_seconds = 0.0
+        self._last_seconds = math.inf
 
     def is_due(self) -> bool:
         return time.monotonic() >= self.due_time
