@@ -51,6 +51,7 @@ def measure_initial_sync(testbed):
     testbed.start_replicator()
     seconds = testbed.wait_for_point(start_time)
     testbed.wait_for_point(time.time())
+    print(f"initial sync: {seconds:.1f} s")
     return {"seconds": seconds, "link_GB": testbed.count_link_bytes() / 1e9}
 
 
@@ -68,7 +69,11 @@ def measure_steady(testbed, workload, rate, duration_seconds):
     first_stats, start_link_bytes = read_stats(testbed.config), testbed.count_link_bytes()
     with testbed.generate_load(workload, rate) as load, testbed.report_resources() as resources:
         start_stats = read_stats(testbed.config)
-        with testbed.sample_point_ages() as ages, call_periodically(record_last_point, 0.5):
+        with (
+            testbed.report_timings(),
+            testbed.sample_point_ages() as ages,
+            call_periodically(record_last_point, 0.5),
+        ):
             time.sleep(duration_seconds)
         frozen_seconds = read_stats(testbed.config).frozen_seconds - start_stats.frozen_seconds
         space = testbed.measure_space()
