@@ -220,6 +220,9 @@ class Probes:
             case "ReadData" if self.state.records_data_reads:
                 fids = set(array("Q", bytes(request.ranges))[::3])
                 self._record_event(events.DataRead(request.snapshot_name, fids))
+            case "HashTails" if self.state.records_data_reads:
+                fids = set(array("Q", bytes(request.tails))[::4])
+                self._record_event(events.DataRead(request.snapshot_name, fids))
             case "CommitBackfill":
                 self._confirm_copies([run.object_key for run in request.batch.runs])
             case "Publish":

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import msgspec
 import polars as pl
 import pytest
+from blake3 import blake3
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import INODE_SCHEMA, OPTIONAL_INODE_SCHEMA, RANGE_SCHEMA
@@ -212,6 +213,14 @@ def test_data_version_follows_only_the_data(tree):
     ranges = (tree.fids["rewritten"], 0, 3), (tree.fids["file"], 3, 4)
     assert read_ranges(tree.before, *ranges) == b"content"
     assert read_ranges(tree.after, *ranges) == b"Content"
+
+
+def test_tails_are_hashed_in_order_with_their_prefixes(tree):
+    rows = [(tree.fids["sparse"], 8 * MEBIBYTE, 8, 3), (tree.fids["file"], 0, 7, 0)]
+    schema = {**RANGE_SCHEMA, "prefix_length": pl.Int64}
+    digests = tree.before.hash_tails(pl.DataFrame(rows, schema, orient="row"))
+    parts = b"mid", b"middle\0\0", b"", b"content"
+    assert bytes(digests) == b"".join(blake3(part).digest() for part in parts)
 
 
 def test_extents_cover_the_data_and_omit_holes(tree):

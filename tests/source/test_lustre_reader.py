@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from blake3 import blake3
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import format_fid, parse_fid
@@ -118,6 +119,8 @@ def test_unaligned_ranges_are_read_and_padded(reader, tmp_path):
     ranges = [(0, 1), (4095, 2), (7, len(data)), (len(data) + 1, 3), (1 << 40, 2)]
     expected = b"".join(data[start:][:length].ljust(length, b"\0") for start, length in ranges)
     assert reader.read_data(messages.ReadData("name", [(fid, *r) for r in ranges])) == expected
+    digests = reader.hash_tails(messages.HashTails("name", [(fid, 9 << 20, 5, 2)]))
+    assert digests == blake3(data[-5:-3]).digest() + blake3(data[-5:]).digest()
 
 
 def test_merged_extents_keep_the_largest_holes():

@@ -315,3 +315,10 @@ class ListRanges(CrossSiteRequest[Ranges]):
 class ReadData(CrossSiteRequest[memoryview]):
     snapshot_name: str
     ranges: bytes
+
+
+class HashTails(Request[bytes]):
+    """On Lustre, the agent of a client node reads and hashes them."""
+
+    snapshot_name: str
+    tails: bytes  # Rows of `TAIL_COLUMNS`, as 64-bit integers.

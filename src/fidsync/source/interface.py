@@ -181,6 +181,12 @@ class Snapshot(Protocol):
         Raises `UnreadableFileError` on an I/O error.
         """
 
+    def hash_tails(self, tails: pl.DataFrame) -> Buffer:
+        """Return the `hash_tail` of what `read_data` would read for each row, concatenated.
+
+        `tails` has the `TAIL_COLUMNS`. No row is empty or crosses a multiple of `RECORD_BYTES`.
+        """
+
 
 class Source(Protocol):
     @property

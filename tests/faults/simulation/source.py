@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType, encode_record
+from fidsync.changelog.tails import hash_tail
 from fidsync.errors import UnreachableError
 from fidsync.shards import format_shard_name
 from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
@@ -311,6 +312,10 @@ class MemorySnapshot:
             self._state.data.get(fid, b"")[offset : offset + length].ljust(length, b"\0")
             for fid, offset, length in ranges[RANGE_SCHEMA.names()].iter_rows()
         )
+
+    def hash_tails(self, tails):
+        rows = zip(tails.iter_slices(1), tails["prefix_length"], strict=True)
+        return b"".join(hash_tail(self.read_data(tail), length) for tail, length in rows)
 
     def _select_on_failing_server(self, fids):
         rows = self._state.rows

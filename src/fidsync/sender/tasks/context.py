@@ -1,6 +1,5 @@
 """One execution of a task on a sender: its view of both sites, and its outputs."""
 
-import contextlib
 import functools
 import math
 import threading
@@ -36,7 +35,6 @@ T = TypeVar("T")
 # A pack is sized for half a second, but the link can slow down while it is sent.
 _UPLOAD_GRACE_SECONDS = 4.0
 _CONCURRENT_BATCH_COUNT = 2  # One is read while the other is uploaded.
-_MAX_PREFETCHED_BYTES = 64 << 20
 _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 # Beside a larger task, or one of a backfill job, all slots are busy. More threads would then only
 # contend for the GIL.
@@ -75,34 +73,12 @@ class TaskContext(TaskOutput):
         self.snapshot = source.open_snapshot(window.snapshot_name, window.unavailable_servers)
         self.backup = backup
         self._counter_lock = threading.Lock()
-        self._prefetched: dict[tuple[int, ...], tuple[Future[memoryview], slice]] = {}
 
     def start_call(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """A task mostly waits for servers, so it overlaps the calls that are independent."""
         return self.backup.submit(functools.partial(function, *args, **kwargs))
 
-    def prefetch_data(self, ranges: pl.DataFrame) -> None:
-        """Start reading the first `ranges`, which `read_data` will probably be asked for."""
-        ranges = ranges.filter(pl.col("length") > 0, pl.cum_sum("length") <= _MAX_PREFETCHED_BYTES)
-        for batch in self.split_batches(ranges, math.inf):
-            with contextlib.suppress(UnreadableFileError):
-                call, ends = self.start_call(self._read_source, batch), batch["length"].cum_sum()
-                for row, end in zip(batch.iter_rows(), ends.to_list(), strict=True):
-                    self._prefetched[row] = call, slice(end - row[2], end)
-
     def read_data(self, ranges: pl.DataFrame) -> memoryview:
-        rows = ranges[RANGE_SCHEMA.names()].rows() if self._prefetched else []
-        hits = [self._prefetched.pop(row, None) for row in rows]
-        if not any(hits) or any(call.exception() for call in {hit[0] for hit in hits if hit}):
-            return self._read_source(ranges)
-        misses = ranges.filter(pl.Series([hit is None for hit in hits]))
-        rest, parts = self._read_source(misses) if len(misses) else memoryview(b""), []
-        for hit, (_, _, length) in zip(hits, rows, strict=True):
-            parts.append(hit[0].result()[hit[1]] if hit else rest[:length])
-            rest = rest if hit else rest[length:]
-        return memoryview(b"".join(parts))
-
-    def _read_source(self, ranges: pl.DataFrame) -> memoryview:
         data = self.snapshot.read_data(ranges[RANGE_SCHEMA.names()])
         if len(data) != (expected_length := ranges["length"].sum()):
             raise CorruptDataError(f"source returned {len(data)} bytes, expected {expected_length}")

@@ -4,30 +4,22 @@ Both are optional, so an unreadable file merely has none.
 """
 
 import contextlib
-import math
 
 import polars as pl
-from blake3 import blake3
+from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.tails import DIGEST_BYTES, RECORD_BYTES
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import HASH_BYTES
-from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.spans import select_large_changes
 from fidsync.source.errors import UnreadableFileError
 
 MIN_INDEXED_FILE_BYTES = 4 * BLOCK_BYTES
 
-# A source reports an append from the start of its last record. The tail of a file starts at the
-# last multiple of this size.
-_RECORD_BYTES = 128 << 10
 _SAMPLE_BYTES = 4 << 10  # At the end of each of the first blocks, because headers are rewritten.
-
-
-def list_tails(files: pl.DataFrame) -> pl.DataFrame:
-    length = pl.col("size") % _RECORD_BYTES
-    return files.select("fid", offset=pl.col("size") - length, length=length)
 
 
 def hash_tails(context: TaskContext, files: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
@@ -36,35 +28,35 @@ def hash_tails(context: TaskContext, files: pl.DataFrame) -> tuple[pl.DataFrame,
     Without this, the receiver would read the many small extents of a log to compare them.
     """
     grown = files.filter(pl.col("size") > pl.col("size_base"))
-    old_start, start = (pl.col(n) // _RECORD_BYTES * _RECORD_BYTES for n in ("size_base", "size"))
+    old_start, new_start = (pl.col(n) // RECORD_BYTES * RECORD_BYTES for n in ("size_base", "size"))
     old_length = pl.col("size_base") - old_start
     # One read serves both hashes, unless the tail has moved to another record.
-    old_tails = grown.filter(old_start < start, pl.col("tail_hash_base").is_not_null()).select(
-        "fid", offset=old_start, length=old_length, old_length=old_length, is_new=False
+    old_tails = grown.filter(old_start < new_start, pl.col("tail_hash_base").is_not_null()).select(
+        "fid", offset=old_start, length=old_length, prefix_length=old_length, is_new=False
     )
     new_tails = grown.select(
         "fid",
-        offset=start,
-        length=pl.col("size") - start,
-        old_length=old_length * (old_start == start),
+        offset=new_start,
+        length=pl.col("size") - new_start,
+        prefix_length=old_length * (old_start == new_start),
         is_new=True,
     )
     tails = pl.concat([old_tails, new_tails]).filter(pl.col("length") > 0)
     old_hashes = dict(grown["fid", "tail_hash_base"].rows())
     new_hashes, unchanged = {}, []
 
-    def hash_batch(batch: pl.DataFrame) -> None:
-        with contextlib.suppress(UnreadableFileError):
-            data = context.read_data(batch)
-            for fid, offset, length, prefix_length, is_new in batch.iter_rows():
-                hasher = blake3(data[:prefix_length])
-                if hasher.digest(HASH_BYTES) == old_hashes[fid]:
-                    unchanged.append((fid, offset, prefix_length))
-                if is_new:
-                    new_hashes[fid] = hasher.update(data[prefix_length:length]).digest(HASH_BYTES)
-                data = data[length:]
+    def hash_files(fids: BitMap64) -> tuple[pl.DataFrame, bytes]:
+        batch = tails if len(fids) == len(all_fids) else tails.filter(is_in_bitmap(fids))
+        return batch, bytes(context.snapshot.hash_tails(batch)) if fids else b""
 
-    context.map_batches(hash_batch, tails, math.inf)
+    all_fids = to_bitmap(tails["fid"])
+    (tails, digests), _ = read_readable_files(all_fids, hash_files)
+    starts = range(0, len(digests), 2 * DIGEST_BYTES)
+    for start, (fid, offset, _, prefix_length, is_new) in zip(starts, tails.rows(), strict=True):
+        if digests[start : start + HASH_BYTES] == old_hashes[fid]:
+            unchanged.append((fid, offset, prefix_length))
+        if is_new:
+            new_hashes[fid] = digests[start + DIGEST_BYTES : start + DIGEST_BYTES + HASH_BYTES]
     column = pl.Series("tail_hash", [new_hashes.get(fid) for fid in files["fid"]], pl.Binary)
     return files.with_columns(column), pl.DataFrame(unchanged, RANGE_SCHEMA, orient="row")
 

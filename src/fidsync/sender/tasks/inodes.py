@@ -23,14 +23,12 @@ from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.sender.tasks.actions import (
     IS_DIRECTORY,
     IS_FILE,
-    MAX_REWRITTEN_FILE_BYTES,
     Action,
     choose_actions,
     has_action,
     select_lookup_fids,
 )
 from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
-from fidsync.sender.tasks.digests import list_tails
 from fidsync.sender.tasks.large_files import inspect_files
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
@@ -41,8 +39,6 @@ from fidsync.sender.tasks.skipped import (
 )
 from fidsync.sender.tasks.spans import list_spans
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
-
-_MIN_SLOW_LOOKUP_COUNT = 100
 
 # A busy sender would otherwise defer files to chunk tasks, which cost several times more per file.
 _MIN_PACK_COUNT = 3
@@ -103,11 +99,7 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
-    request = LookupInodes(task.window.plan_id, lookup_fids, optional_fids)
-    lookup = context.start_call(context.backup.call, request)
-    if len(lookup_fids) >= _MIN_SLOW_LOOKUP_COUNT and not lookup.done():
-        _prefetch_data(context, task, inodes, lookup_fids)
-    reply = lookup.result()
+    reply = context.backup.call(LookupInodes(task.window.plan_id, lookup_fids, optional_fids))
     suspects = mark_suspects(context, task, inodes, decode_frame(reply.rows), reply.pending_fids)
     task, base = suspects.task, suspects.base
     new_fids = task.created_fids | (lookup_fids - to_bitmap(base["fid"]))
@@ -158,17 +150,6 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
         predecessors=list(large.predecessors.result().items()),
         skipped_count_changes=count_skipped_changes(inodes, base),
     )
-
-
-def _prefetch_data(
-    context: TaskContext, task: InodeTask, inodes: pl.DataFrame, lookup_fids: BitMap64
-) -> None:
-    files = inodes.filter(IS_FILE, pl.col("data_version").is_not_null())
-    is_small = pl.col("size") <= MAX_REWRITTEN_FILE_BYTES
-    small_files = files.filter(is_small, is_in_bitmap(task.written_fids - lookup_fids))
-    tails = list_tails(files.filter(is_in_bitmap(task.growing_fids & lookup_fids)))
-    ranges = small_files.select("fid", offset=pl.col("size") * 0, length="size")
-    context.prefetch_data(pl.concat([tails, ranges]))
 
 
 def _apply_path_rules(

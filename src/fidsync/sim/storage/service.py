@@ -10,12 +10,13 @@ import errno
 import functools
 import struct
 from array import array
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
 from fidsync.changelog.fid import format_fid
+from fidsync.changelog.tails import TAIL_COLUMNS, hash_tail
 from fidsync.config import SimulatorConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import UnreachableError
@@ -47,6 +48,7 @@ _MERGE_BLOCK_BYTES = 128 << 10
 _EMPTY_OBJECT = StoredObject()
 _OBJECT_ROW = struct.Struct(f"{len(messages.OBJECT_COLUMNS)}q")
 _RANGE = struct.Struct("3q")
+_TAIL = struct.Struct(f"{len(TAIL_COLUMNS)}q")
 
 
 class StorageService(Service):
@@ -71,6 +73,7 @@ class StorageService(Service):
             messages.ListRanges: self._list_ranges,
             messages.ListChangedFids: self._objects.list_changed_fids,
             messages.ReadData: self._read_data,
+            messages.HashTails: self._hash_tails,
         }
 
     def list_periodic_tasks(self) -> list[PeriodicTask]:
@@ -242,25 +245,42 @@ class StorageService(Service):
                     # servers, whose versions then lag. All that they have of it is new.
                     is_new = 0 <= version < stored.striped_version
                     striped_versions.append((fid, 0 if is_new else version))
+                start = end = 0  # Adjacent extents are one range, as they are for SEEK_HOLE.
                 for extent in stored.extents:
                     if extent.address != HOLE if version < 0 else extent.data_version > version:
-                        ranges += _RANGE.pack(fid, extent.start, extent.end - extent.start)
+                        if extent.start > end:
+                            ranges += _RANGE.pack(fid, start, end - start) if end else b""
+                            start = extent.start
+                        end = extent.end
+                ranges += _RANGE.pack(fid, start, end - start) if end else b""
         return Ranges(bytes(ranges), striped_versions)
 
     async def _read_data(self, request: messages.ReadData) -> Buffer:
-        await self.database.log.sync_frames(self.database.snapshots[request.snapshot_name])
+        parts = self._read_ranges(request.snapshot_name, _RANGE.iter_unpack(request.ranges))
         data = bytearray()
-        slice_end = _BYTES_PER_SLICE
-        get_object = self._objects.snapshots[request.snapshot_name].get
-        ranges = _RANGE.iter_unpack(request.ranges)
-        async for page in self.database.read_snapshot(request.snapshot_name, ranges):
-            for fid, offset, length in page:
+        async for _, part in parts:
+            data += part
+        return data
+
+    async def _hash_tails(self, request: messages.HashTails) -> bytes:
+        parts = self._read_ranges(request.snapshot_name, _TAIL.iter_unpack(request.tails))
+        return b"".join([hash_tail(part, row[-1]) async for row, part in parts])
+
+    async def _read_ranges(
+        self, snapshot_name: str, rows: Iterable[tuple[int, ...]]
+    ) -> AsyncIterator[tuple[tuple[int, ...], Buffer]]:
+        """Yield each row, which starts with a FID, an offset and a length, with its data."""
+        await self.database.log.sync_frames(self.database.snapshots[snapshot_name])
+        slice_bytes = 0
+        get_object = self._objects.snapshots[snapshot_name].get
+        async for page in self.database.read_snapshot(snapshot_name, rows):
+            for row in page:
+                fid, offset, length = row[:3]
                 if fid in self._unreadable_fids.rows:
                     raise UnreadableFileError(f"cannot read file {format_fid(fid)}: I/O error")
-                data += self._read_range(get_object(fid), offset, length)
-                if len(data) >= slice_end:
-                    slice_end = len(data) + _BYTES_PER_SLICE
+                yield row, self._read_range(get_object(fid), offset, length)
+                self.stats.bytes_read += length
+                if (slice_bytes := slice_bytes + length) >= _BYTES_PER_SLICE:
+                    slice_bytes = 0
                     await self.database.slicer.yield_if_due()
-                    self.database.require_snapshot(request.snapshot_name)
-        self.stats.bytes_read += len(data)
-        return data
+                    self.database.require_snapshot(snapshot_name)

@@ -376,3 +376,8 @@ class ListExtents(CrossSiteRequest[list[ByteRange]]):
 class ReadData(CrossSiteRequest[bytes]):
     snapshot_name: SnapshotName
     ranges: list[ByteRange]
+
+
+class HashTails(Request[bytes]):
+    snapshot_name: SnapshotName
+    tails: list[tuple[int, int, int, int]]  # Rows of `TAIL_COLUMNS`.

@@ -18,6 +18,7 @@ from fidsync.changelog.columns import (
 )
 from fidsync.changelog.fid import pack_fid, slice_fids, union_bitmaps
 from fidsync.changelog.ranges import END, MAX_FILE_BYTES
+from fidsync.changelog.tails import TAIL_COLUMNS
 from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
@@ -128,6 +129,10 @@ class LustreSnapshot:
     def read_data(self, ranges: pl.DataFrame) -> Buffer:
         rows = ranges.select(RANGE_SCHEMA.names()).rows()
         return self._call_client(messages.ReadData(self._name, rows))[1] if rows else b""
+
+    def hash_tails(self, tails: pl.DataFrame) -> Buffer:
+        rows = tails[TAIL_COLUMNS].rows()
+        return self._call_client(messages.HashTails(self._name, rows))[1] if rows else b""
 
     def _read_layouts(self, fids: BitMap64) -> dict[int, Layout]:
         replies = self._read_batches(messages.ReadLayouts, fids)

@@ -17,6 +17,7 @@ from fidsync.changelog.columns import (
 )
 from fidsync.changelog.fid import ROOT_FID, slice_fids, union_bitmaps
 from fidsync.changelog.ranges import split_ranges
+from fidsync.changelog.tails import DIGEST_BYTES, TAIL_COLUMNS
 from fidsync.encoding import Buffer
 from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
@@ -187,6 +188,18 @@ class SimulatorSnapshot:
                 data[position : position + length] = reply[offset : offset + length]
                 offset += length
         return data
+
+    def hash_tails(self, tails: pl.DataFrame) -> Buffer:
+        rows = np.column_stack(_to_arrays(tails[TAIL_COLUMNS]))
+        groups = list(self._group_by_server(rows[:, 0], rows[:, 1] // STRIPE_BYTES))
+        replies = self._servers.execute_calls(
+            (server, messages.HashTails(self._name, rows[indexes].tobytes()))
+            for server, indexes in groups
+        )
+        digests = np.empty((len(rows), 2 * DIGEST_BYTES), np.uint8)
+        for (_, indexes), reply in zip(groups, replies, strict=True):
+            digests[indexes] = np.frombuffer(reply, np.uint8).reshape(len(indexes), -1)
+        return digests.tobytes()
 
     def _read_object_attributes(self, fids: Integers) -> dict[str, Integers]:
         """Return the maximum over its storage servers of each attribute of the sorted `fids`."""

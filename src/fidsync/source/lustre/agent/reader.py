@@ -14,6 +14,7 @@ from typing import TypeVar
 
 from pyroaring import BitMap64
 
+from fidsync.changelog.tails import hash_tail
 from fidsync.errors import UnreachableError
 from fidsync.processes import create_process_pool, reduce_garbage_collection
 from fidsync.source.errors import BatchTooLargeError
@@ -100,6 +101,9 @@ class SnapshotReader:
         ]
         return b"".join(self._map_items(MountedFiles.read_range, parts))
 
+    def hash_tails(self, request: messages.HashTails) -> bytes:
+        return b"".join(self._map_items(_hash_tail, request.tails))
+
     def _map_fids(
         self, method: Callable[[MountedFiles, int], ResultT], fids: set[int] | BitMap64
     ) -> dict[int, ResultT]:
@@ -128,6 +132,11 @@ class SnapshotReader:
         cursor = secrets.token_hex()
         self._listings[cursor] = entries
         return EntryPage(page, cursor)
+
+
+def _hash_tail(files: MountedFiles, tail: tuple[int, int, int, int]) -> bytes:
+    fid, offset, length, prefix_length = tail
+    return hash_tail(files.read_range((fid, offset, length)), prefix_length)
 
 
 def _list_first_entries(files: MountedFiles, fid: int) -> list[Entry]:

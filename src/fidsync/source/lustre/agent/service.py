@@ -38,6 +38,7 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.ReadLayouts: SnapshotReader.read_layouts,
         messages.ListExtents: SnapshotReader.list_extents,
         messages.ReadData: SnapshotReader.read_data,
+        messages.HashTails: SnapshotReader.hash_tails,
     }
     return {
         messages.GetRoles: functools.partial(_get_roles, node),
