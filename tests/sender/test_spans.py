@@ -48,8 +48,9 @@ def compute_spans(files, is_tracked=True):
 
 
 def partition_spans(spans, task_bytes, priority_fids=()):
-    queue, groups = SpanQueue(spans, BitMap64(priority_fids)), []
-    while len(queue.spans):
+    queue, groups = SpanQueue(), []
+    queue.add_spans(spans, BitMap64(priority_fids))
+    while queue.cost_bytes:
         groups.append(queue.take_spans(task_bytes))
     return groups
 

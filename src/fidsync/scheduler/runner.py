@@ -34,11 +34,12 @@ class _RunningTask(Generic[TaskT]):
 
 
 def run_tasks(
-    tasks: Iterable[TaskT], execute_task: Callable[[TaskT], ResultT], workers: Workers
+    tasks: Iterable[TaskT | None], execute_task: Callable[[TaskT], ResultT], workers: Workers
 ) -> Generator[tuple[TaskT, ResultT]]:
     """Yield each task with its result, in the order of completion.
 
-    A task is taken from `tasks` only when it can start. The first error is raised. Attempts whose
+    A task is taken from `tasks` only when it can start. None means that there is none until the
+    next result, or ends the run if no task is running. The first error is raised. Attempts whose
     result is no longer needed are cancelled.
     """
     remaining_tasks, slow_seconds = iter(tasks), _MIN_SLOW_TASK_SECONDS
@@ -86,6 +87,7 @@ def run_tasks(
                 slow_seconds = max(slow_seconds, _SLOW_TASK_FACTOR * duration)
                 fill_slots()
                 yield entry.task, outcome
+                fill_slots()
     finally:
         for entry in running:
             entry.token.cancel()

@@ -114,9 +114,14 @@ class LocalExecutor:
     def submit(self, function):
         return call_inline(function)
 
-    def run_tasks(self, tasks):
+    def run_tasks(self, tasks, _metadata_task_count=0):
         tasks, running = iter(tasks), []
-        while running := running + list(itertools.islice(tasks, RUNNING_TASK_COUNT - len(running))):
+        while True:
+            running += itertools.takewhile(
+                bool, itertools.islice(tasks, RUNNING_TASK_COUNT - len(running))
+            )
+            if not running:
+                return
             task = running.pop(self._random.randrange(len(running)))
             if handler := SENDER_HANDLERS.get(type(task)):
                 yield task, handler(TaskContext(task.window, self._source, "fidsync", self), task)

@@ -21,13 +21,14 @@ from fidsync.repository.backfill import BackfillBatch
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
 from fidsync.repository.publication import StalePlanError
-from fidsync.sender.coordinator.data import create_chunk_task, select_searched_files
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
 from fidsync.sender.coordinator.pending import (
     SpanQueue,
+    create_chunk_task,
     list_remaining_ranges,
     merge_spans,
     replace_rows,
+    select_searched_files,
     select_spans,
 )
 from fidsync.sender.tasks.context import Backup
@@ -86,15 +87,14 @@ class BackfillJob:
             spans = merge_spans(rows, SPAN_SCHEMA.to_frame())
             self.remaining_bytes -= count_data_bytes(rows) - count_data_bytes(spans)
             searched_fids = select_searched_files(spans, BitMap64())
-            queue = SpanQueue(spans, BitMap64())
-            queued_bytes = queue.estimate_bytes()
-            while len(queue.spans):
+            queue = SpanQueue()
+            queue.add_spans(spans)
+            while queue.cost_bytes:
                 # The last tasks shrink, so that all senders finish together. Below one pack, their
                 # fixed cost would leave the link idle.
                 pack_bytes = max(self._executor.pack_bytes, BLOCK_BYTES)
                 max_bytes = pack_bytes + _PACKS_PER_TASK * (pack_bytes - BLOCK_BYTES)
-                size = min(max(queued_bytes // self._slot_count, pack_bytes), max_bytes)
-                queued_bytes -= size
+                size = min(max(queue.cost_bytes // self._slot_count, pack_bytes), max_bytes)
                 task = create_chunk_task(
                     self._window, queue.take_spans(size), {}, searched_fids, math.inf
                 )

@@ -1,11 +1,10 @@
 """Runs the tasks of one plan on the senders and receivers, and saves results for a successor."""
 
-import contextlib
 import dataclasses
 import logging
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Iterable, Iterator
 
 from fidsync import telemetry
 from fidsync.encoding import decode_msgpack, encode_msgpack
@@ -87,26 +86,32 @@ class Dispatcher:
         return self._senders.has_idle_server() and not self._uplink.max_bytes_per_second
 
     def run_tasks(
-        self, tasks: Iterable[Request[ResultT]]
+        self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0
     ) -> Iterator[tuple[Request[ResultT], ResultT]]:
-        task_count = len(tasks) if isinstance(tasks, Sized) else None
+        start_times, end_times = dict[type, float](), dict[type, float]()
 
-        def announce_tasks() -> Iterator[Request[ResultT]]:
-            for index, task in enumerate(tasks):
-                if index == 0:
-                    fields = {"task_type": type(task).__name__, "count": task_count}
-                    logger.info("tasks started", extra=fields)
-                    step = type(task).__name__.removesuffix("Task").lower()
-                    stack.enter_context(telemetry.measure("step", step))
-                share = f" ({index / task_count:.0%})" if task_count else ""
-                self._progress.activity = f"{_ACTIVITIES.get(type(task))}{share}"
+        def announce_tasks() -> Iterator[Request[ResultT] | None]:
+            index = 0
+            for task in tasks:
+                if task and type(task) not in start_times:
+                    start_times[type(task)] = time.monotonic()
+                    logger.info("tasks started", extra={"task_type": type(task).__name__})
+                if task and index >= metadata_task_count:
+                    self._progress.activity = _ACTIVITIES.get(type(task))
+                elif task and not isinstance(task, ChunkTask):
+                    share, index = index / metadata_task_count, index + 1
+                    self._progress.activity = f"{_ACTIVITIES.get(type(task))} ({share:.0%})"
                 yield task
 
         try:
-            with contextlib.ExitStack() as stack:
-                yield from run_tasks(announce_tasks(), self._load_or_execute, self)
+            for task, result in run_tasks(announce_tasks(), self._load_or_execute, self):
+                end_times[type(task)] = time.monotonic()
+                yield task, result
         finally:
             self._progress.activity = None
+            for task_type, end_time in end_times.items():  # Steps overlap.
+                step = task_type.__name__.removesuffix("Task").lower()
+                telemetry.add_count("step", step, seconds=end_time - start_times[task_type])
 
     def _load_or_execute(self, task: Request[ResultT]) -> ResultT:
         if type(task) in _UNSAVED_TASK_TYPES:

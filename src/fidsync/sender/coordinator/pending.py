@@ -5,7 +5,7 @@ import polars as pl
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_series
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_bitmap, to_series
 from fidsync.changelog.ranges import (
     MAX_FILE_BYTES,
     Integers,
@@ -13,15 +13,20 @@ from fidsync.changelog.ranges import (
     merge_ranges,
     overlay_ranges,
 )
-from fidsync.receiver.tasks import decode_frame
+from fidsync.receiver.messages import Predecessor
+from fidsync.receiver.tasks import WindowId, decode_frame, encode_frame
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING, PendingReason
-from fidsync.sender.tasks.messages import ChunkResult
-from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes
+from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
+from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES
+from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes, count_data_bytes
+
+MAX_PREDECESSOR_SEARCHES = 32
 
 # The work of a task, as bytes of data: that of a span itself, and of the tombstones for a hole.
 _SPAN_COST_BYTES = 32 << 10
 _HOLE_BYTES_PER_COST_BYTE = 16 << 10
 _MAX_TASKS_PER_HOLE = 64
+_EAGERLY_SORTED_SPAN_COUNT = 50_000  # A longer queue is sorted whenever it has grown by an eighth.
 
 
 def merge_spans(rows: pl.DataFrame, new_spans: pl.DataFrame) -> pl.DataFrame:
@@ -49,6 +54,29 @@ def select_excess_files(spans: pl.DataFrame, max_bytes: float) -> BitMap64:
     """
     files = spans.group_by("fid").agg(byte_count=DATA_BYTES.sum()).sort("byte_count", "fid")
     return select_fids(files, pl.col("byte_count").cum_sum() > max_bytes)
+
+
+def select_searched_files(
+    spans: pl.DataFrame, known_fids: BitMap64, max_count: int = MAX_PREDECESSOR_SEARCHES
+) -> BitMap64:
+    """Return the files with the most data in `spans`, except `known_fids`."""
+    if not max_count or count_data_bytes(spans) < MIN_SEARCHED_BYTES:
+        return BitMap64()
+    files = spans.group_by("fid").agg(byte_count=DATA_BYTES.sum())
+    files = files.filter(pl.col("byte_count") >= MIN_SEARCHED_BYTES, ~is_in_bitmap(known_fids))
+    return to_bitmap(files.top_k(max_count, by=["byte_count", "fid"])["fid"])
+
+
+def create_chunk_task(
+    window: WindowId,
+    spans: pl.DataFrame,
+    predecessors: dict[int, Predecessor],
+    searched_fids: BitMap64,
+    max_seconds: float,
+) -> ChunkTask:
+    fids = to_bitmap(spans["fid"])
+    known = {fid: predecessors[fid] for fid in fids if fid in predecessors}
+    return ChunkTask(window, encode_frame(spans), known, fids & searched_fids, max_seconds)
 
 
 def list_remaining_ranges(result: ChunkResult) -> pl.DataFrame:
@@ -104,21 +132,36 @@ def create_inode_rows(
 class SpanQueue:
     """Yields the spans of priority files first, and then those of the smallest changes."""
 
-    def __init__(self, spans: pl.DataFrame, priority_fids: BitMap64) -> None:
-        order = ~is_in_bitmap(priority_fids), DATA_BYTES.sum().over("fid"), "fid", "offset"
-        self.spans = spans.sort(*order) if len(spans) > 1 else spans
-        # Few of the blocks in a very large hole can have had data.
-        longest_hole = int(self._measure_holes(spans).max(initial=0))
-        self._hole_divisor = max(
-            _HOLE_BYTES_PER_COST_BYTE, longest_hole // (_MAX_TASKS_PER_HOLE * (128 << 20))
-        )
+    def __init__(self) -> None:
+        self.cost_bytes = 0  # The estimated work. It is 0 only if the queue is empty.
+        self.priority_fids = BitMap64()
+        self._spans = SPAN_SCHEMA.to_frame()
+        self._unsorted: list[pl.DataFrame] = []
+        self._hole_divisor = _HOLE_BYTES_PER_COST_BYTE
 
-    def estimate_bytes(self) -> int:
-        return int(self._estimate_costs(self.spans).sum())
+    def add_spans(self, spans: pl.DataFrame, priority_fids: BitMap64 | None = None) -> None:
+        self.priority_fids |= priority_fids or BitMap64()
+        if len(spans):
+            # Few of the blocks in a very large hole can have had data.
+            divisor = int(self._measure_holes(spans).max()) // (_MAX_TASKS_PER_HOLE * (128 << 20))
+            self._unsorted.append(spans)
+            if divisor > self._hole_divisor:
+                self._hole_divisor, self.cost_bytes, spans = divisor, 0, self.list_spans()
+            self.cost_bytes += int(self._estimate_costs(spans).sum())
+
+    def list_spans(self) -> pl.DataFrame:
+        return pl.concat([self._spans, *self._unsorted], rechunk=True)
+
+    def sort_spans(self) -> None:
+        if self._unsorted:
+            order = ~is_in_bitmap(self.priority_fids), DATA_BYTES.sum().over("fid"), "fid", "offset"
+            self._spans, self._unsorted = self.list_spans().sort(*order), []
 
     def take_spans(self, task_bytes: int) -> pl.DataFrame:
         """Remove about `task_bytes` of work. No block is divided."""
-        head = self.spans.head(task_bytes // _SPAN_COST_BYTES + 1)
+        if len(self._spans) < _EAGERLY_SORTED_SPAN_COUNT + 8 * sum(map(len, self._unsorted)):
+            self.sort_spans()
+        head = self._spans.head(task_bytes // _SPAN_COST_BYTES + 1)
         costs = self._estimate_costs(head)
         index = min(int(costs.cumsum().searchsorted(task_bytes)), len(head) - 1)
         fid, offset, length, has_data = head.row(index)[:4]
@@ -127,19 +170,22 @@ class SpanQueue:
         if has_data or end < MAX_FILE_BYTES:
             end = min(end, offset + free_bytes * (1 if has_data else self._hole_divisor))
         end += -end % BLOCK_BYTES
-        while index + 1 < len(self.spans):
-            next_fid, next_offset, next_length = self.spans.row(index + 1)[:3]
+        while index + 1 < len(self._spans):
+            next_fid, next_offset, next_length = self._spans.row(index + 1)[:3]
             if next_fid != fid or next_offset >= end:
                 break
             index, offset, length = index + 1, next_offset, next_length
-        taken, self.spans = self.spans[: index + 1], self.spans[index + 1 :]
+        taken, self._spans = self._spans[: index + 1], self._spans[index + 1 :]
         if offset + length > end:
             last = taken.tail(1)
+            self.cost_bytes += _SPAN_COST_BYTES
             rest = {"offset": end, "length": offset + length - end}
-            self.spans = pl.concat([last.with_columns(**rest).cast(SPAN_SCHEMA), self.spans])
+            self._spans = pl.concat([last.with_columns(**rest).cast(SPAN_SCHEMA), self._spans])
             taken = pl.concat(
                 [taken[:index], last.with_columns(length=end - offset).cast(SPAN_SCHEMA)]
             )
+        remaining_bytes = self.cost_bytes - int(self._estimate_costs(taken).sum())
+        self.cost_bytes = max(remaining_bytes, 1) if len(self._spans) or self._unsorted else 0
         return taken
 
     def _estimate_costs(self, spans: pl.DataFrame) -> NDArray[np.float64]:

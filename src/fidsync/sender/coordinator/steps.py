@@ -6,7 +6,7 @@ tasks and finds the saved ones.
 
 import dataclasses
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import polars as pl
@@ -24,7 +24,7 @@ from fidsync.receiver.messages import (
     ReduceTask,
     SelectInodes,
 )
-from fidsync.receiver.tasks import WindowId, decode_frame
+from fidsync.receiver.tasks import TaskResult, WindowId, decode_frame
 from fidsync.repository.format.position import Entry, Plan
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import INODES, PARENTS
@@ -137,7 +137,11 @@ class WindowSteps:
         return union_bitmaps(map(self.executor.call, requests))
 
     def copy_inodes(
-        self, hints: InodeHints, fids: BitMap64, reduce_tasks: Sequence[ReduceTask] = ()
+        self,
+        hints: InodeHints,
+        fids: BitMap64,
+        reduce_tasks: Sequence[ReduceTask] = (),
+        run_tasks: Callable[[Sequence[Request[Any]]], list[TaskResult]] | None = None,
     ) -> tuple[InodeResult, ReduceResult]:
         """Senders copy `fids` while receivers execute `reduce_tasks`."""
         template = replace(hints.template, fids=fids)
@@ -153,7 +157,8 @@ class WindowSteps:
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
         template = replace(template, max_data_seconds=seconds)
         inode_tasks = [restrict_task(template, partition) for partition in partitions]
-        results = collect_results(self.executor, _interleave_tasks(inode_tasks, reduce_tasks))
+        tasks = _interleave_tasks(inode_tasks, reduce_tasks)
+        results = run_tasks(tasks) if run_tasks else collect_results(self.executor, tasks)
         return (
             InodeResult().merge_results(r for r in results if isinstance(r, InodeResult)),
             ReduceResult().merge_results(r for r in results if isinstance(r, ReduceResult)),
@@ -244,7 +249,12 @@ class WindowSteps:
         return min(max(total_size // self.plan.task_slot_count + 1, min_size), max_size)
 
 
-def _interleave_tasks(*sequences: Sequence[Request[Any]]) -> list[Request[Any]]:
-    """Spread the tasks of each sequence evenly over the result."""
-    ranked = [(i / len(tasks), task) for tasks in sequences for i, task in enumerate(tasks)]
+def _interleave_tasks(
+    inode_tasks: Sequence[InodeTask], reduce_tasks: Sequence[ReduceTask]
+) -> list[Request[Any]]:
+    """Spread `reduce_tasks` over the first quarter of `inode_tasks`, whose spans wait for them."""
+    ranked: list[tuple[float, Request[Any]]] = [
+        *((index / len(inode_tasks), task) for index, task in enumerate(inode_tasks)),
+        *((index / len(reduce_tasks) / 4, task) for index, task in enumerate(reduce_tasks)),
+    ]
     return [task for _, task in sorted(ranked, key=lambda pair: pair[0])]

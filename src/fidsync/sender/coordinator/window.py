@@ -35,6 +35,7 @@ from fidsync.sender.coordinator.data import copy_data
 from fidsync.sender.coordinator.moves import find_excluded_pending, find_moved_subtrees
 from fidsync.sender.coordinator.pending import create_inode_rows
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
+from fidsync.sender.coordinator.stream import SpanStream
 from fidsync.sender.coordinator.walk import add_subtrees, advance_walk, is_active, visit_inodes
 from fidsync.sender.tasks.messages import InodeResult
 from fidsync.source.interface import Snapshot, Source
@@ -56,13 +57,14 @@ def replicate_window(
     snapshot = source.open_snapshot(plan.cut.snapshot_name, plan.cut.unavailable_servers)
     changes = find_changes(steps, state, snapshot, budget)
     changes, rollback = add_comparison(steps, state, snapshot, budget, changes)
-    walk, metadata = _copy_metadata(steps, state, snapshot, changes, budget)
+    stream = SpanStream(steps, budget)
+    walk, metadata = _copy_metadata(steps, stream, state, snapshot, changes, budget)
     page = None
     if state.pending_file_count > state.job_file_count:
         page = steps.executor.call(ListWindowRanges(steps.plan_id, metadata.inodes.pending_fids))
         if plan.exclude_patterns:  # A rename may have excluded files that have no entry yet.
             metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
-    data = copy_data(steps, metadata, budget, page)
+    data = copy_data(steps, stream, metadata, budget, page)
 
     inodes = metadata.inodes
     rollback = advance_comparison(rollback, changes, walk, inodes)
@@ -122,6 +124,7 @@ def replicate_window(
 
 def _copy_metadata(
     steps: WindowSteps,
+    stream: SpanStream,
     state: ReplicationState,
     snapshot: Snapshot,
     changes: Changes,
@@ -144,7 +147,14 @@ def _copy_metadata(
     # are usually known at the start, and receivers can reduce while senders copy.
     expected_directories = None if is_active(walk) else changes.listed_directories
     early_tasks = [] if expected_directories is None else apply_records(expected_directories)
-    inodes, recorded = steps.copy_inodes(hints, hints.template.fids, early_tasks)
+    # Spans wait for a listing, which may name their predecessors, and for each other if they
+    # share the link with a job. After a rollback, even a created FID can be pending.
+    may_stream = not (
+        is_active(walk) or changes.listed_directories or budget.has_job or steps.plan.rollback
+    )
+    inodes, recorded = steps.copy_inodes(
+        hints, hints.template.fids, early_tasks, stream.run_tasks if may_stream else None
+    )
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
     metadata = _compare_changed_directories(steps, state.position, changes, metadata)
 

@@ -17,7 +17,7 @@ from fidsync.sender.tasks.spans import list_spans, subtract_spans
 
 _MAX_PREDECESSOR_SEARCHES = 4
 
-_IS_SEARCHABLE = pl.col("size") - pl.col("size_base").fill_null(0) >= MIN_SEARCHED_BYTES
+_GROWTH = pl.col("size") - pl.col("size_base").fill_null(0)
 
 
 class Inspection(NamedTuple):
@@ -33,7 +33,10 @@ def inspect_files(
     if files.is_empty():
         return Inspection(files, call_inline(list), BitMap64(), call_inline(dict))
     task = suspects.task
-    searched_fids = to_bitmap(files.filter(_IS_SEARCHABLE).head(_MAX_PREDECESSOR_SEARCHES)["fid"])
+    searched = files.filter(_GROWTH >= MIN_SEARCHED_BYTES)
+    if len(searched) > _MAX_PREDECESSOR_SEARCHES:
+        searched = searched.top_k(_MAX_PREDECESSOR_SEARCHES, by=[_GROWTH, "fid"])
+    searched_fids = to_bitmap(searched["fid"])
     search = context.start_call(find_predecessors, context, searched_fids)
     listing = context.start_call(list_spans, context.snapshot, task, files, pending_fids)
     hashed_files, unchanged_tails = hash_tails(context, files)
