@@ -10,6 +10,7 @@ from fidsync.repository.format.manifest import WindowStats
 from fidsync.rpc.cancellation import CancelledError, check_cancellation
 from fidsync.rpc.protocol import Request
 from fidsync.scheduler import runner
+from fidsync.sender.admission import AdmissionQueue
 from fidsync.sender.coordinator import dispatcher
 from fidsync.sender.coordinator.executor import collect_results
 from tests.support.waiting import wait_until
@@ -30,7 +31,7 @@ def run_tasks(objects, execute_task):
     uplink = SimpleNamespace(
         call=lambda r: sorted(objects) if isinstance(r, ListKeys) else objects[r.key],
         put_object=objects.__setitem__,
-        max_bytes_per_second=None,
+        queue=AdmissionQueue(),
     )
     senders = SimpleNamespace(
         call=call_sender, count_available_servers=lambda: 2, has_idle_server=lambda: True

@@ -49,6 +49,23 @@ def cancellation_scope(token: CancellationToken) -> Iterator[None]:
         _active_tokens.reset(previous)
 
 
+@contextmanager
+def cancel_after(timeout_seconds: float) -> Iterator[None]:
+    """End the block after `timeout_seconds`, and continue behind it without an error."""
+    token = CancellationToken()
+    timer = threading.Timer(timeout_seconds, token.cancel)
+    timer.daemon = True
+    if timeout_seconds < threading.TIMEOUT_MAX:
+        timer.start()
+    try:
+        with cancellation_scope(token):
+            yield
+    except CancelledError:
+        check_cancellation()  # An enclosing scope may be the cause.
+    finally:
+        timer.cancel()
+
+
 def check_cancellation() -> None:
     """Raise `CancelledError` if an enclosing scope is cancelled."""
     for token in _active_tokens.get():

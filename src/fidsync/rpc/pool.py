@@ -6,7 +6,7 @@ import random
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
@@ -15,6 +15,7 @@ from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.cancellation import (
     CancellationToken,
     CancelledError,
+    cancel_after,
     cancellation_scope,
     check_cancellation,
 )
@@ -88,10 +89,13 @@ class ServerPool:
         clients: Sequence[Client],
         probe: Request[Any],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
+        other_loads: Mapping[Client, float] | None = None,
     ) -> None:
+        """`other_loads` has the work that a server does for others, as a number of calls."""
         # Receives the arguments for `avoid_server` of other pools. It must not block.
         self.on_suspicion: Callable[[int, bool], None] = lambda _server_index, _is_slow: None
         self._clients = clients
+        self._other_loads = defaultdict[Client, float](float, other_loads or {})
         self._probe = probe
         self._server_errors = server_errors
         self._attempts: dict[Client, set[_Attempt]] = {client: set() for client in clients}
@@ -181,12 +185,15 @@ class ServerPool:
                 errors.update(self._failures | errors)
                 return None
             candidates = candidates[:1] if prefers_first else candidates
-            client = min(candidates, key=lambda c: (len(self._attempts[c]), random.random()))
+            client = min(candidates, key=lambda c: (self._count_load(c), random.random()))
             self._attempts[client].add(attempt := _Attempt(client, request, min_seconds))
             if not self._has_watchdog and len(self._clients) > 1:
                 self._has_watchdog = True
                 _start_thread(self._run_watchdog)
             return attempt
+
+    def _count_load(self, client: Client) -> float:
+        return len(self._attempts[client]) + self._other_loads[client]
 
     def _record_sample(self, attempt: _Attempt, is_finished: bool) -> None:
         sample = attempt.create_sample(is_finished)
@@ -230,20 +237,15 @@ class ServerPool:
         attempt.trial_seconds = time.monotonic() - attempt.start_time
         if not (others := self._list_candidates([attempt.client])):
             return
-        timeout_token = CancellationToken()
-        timeout_seconds = min(attempt.trial_seconds / 2, _MAX_TRIAL_SECONDS)
-        timer = threading.Timer(timeout_seconds, timeout_token.cancel)
-        timer.start()
         with (
             suppress(FidsyncError),
-            cancellation_scope(timeout_token),
+            cancel_after(min(attempt.trial_seconds / 2, _MAX_TRIAL_SECONDS)),
             cancellation_scope(attempt.trial_token),
         ):
             client = min(others, key=lambda other: len(self._attempts[other]))
             attempt.trial_replies.append(client.call(attempt.request))
             self._report_suspicion(attempt.client, is_slow=True)
             attempt.token.cancel()
-        timer.cancel()
 
     def _list_samples(self) -> list[LatencySample[Client]]:
         """Omit the calls that ended before the last penalty of their server."""

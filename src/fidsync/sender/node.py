@@ -41,6 +41,8 @@ _MAX_STALLED_SNAPSHOT_SECONDS = 16 * _STALLED_SNAPSHOT_SECONDS
 _ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
 # Coordinating can itself make a sender slow, and the lease must not move before each publication.
 _MIN_CYCLES_BEFORE_YIELD = 3
+_COORDINATOR_LOAD_PER_SENDER = 0.3  # In tasks.
+_MAX_COORDINATOR_LOAD = 2.5
 
 
 class Sender:
@@ -59,7 +61,13 @@ class Sender:
             self._should_yield_lease,
         )
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
-        self._senders = ServerPool(list(self._clients.values()), messages.ProbeSites())
+        # With an equal share of the tasks, a coordinator would look slow and yield its lease.
+        own_load = min(len(config.senders) * _COORDINATOR_LOAD_PER_SENDER, _MAX_COORDINATOR_LOAD)
+        self._senders = ServerPool(
+            list(self._clients.values()),
+            messages.ProbeSites(),
+            other_loads={self._clients[node.name]: own_load},
+        )
         self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
         self._uplink.receivers.on_suspicion = self._report_receiver
         # With one record, the calls of a backfill job would hide a hung window, and vice versa.
@@ -131,7 +139,7 @@ class Sender:
         return messages.SenderStatus(
             is_coordinator=self._lease.is_held,
             errors=sorted(errors),
-            sent_bytes=self._uplink.sent_bytes,
+            sent_bytes=self._uplink.queue.stored_bytes,
             activity=progress.activity or self._job_progress.activity,
             load=telemetry.summarize_load(),
         )
@@ -241,7 +249,7 @@ class Sender:
             controls = self._state.read_controls()
             self._is_paused = controls.is_paused
             limit = controls.max_bytes_per_second
-            self._uplink.max_bytes_per_second = limit and limit / len(self._config.senders)
+            self._uplink.queue.max_bytes_per_second = limit and limit / len(self._config.senders)
 
     def _check_coordinator(self) -> None:
         if not self._lease.is_held:

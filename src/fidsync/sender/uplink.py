@@ -1,6 +1,8 @@
 """A sender's connection to the backup site."""
 
+import contextlib
 import contextvars
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -10,19 +12,19 @@ from fidsync import telemetry
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
 from fidsync.receiver.messages import LEADER_REQUEST_TYPES, ProbeStorage, PutObject
-from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import StoreError, compute_checksum
-from fidsync.rpc.cancellation import check_cancellation
+from fidsync.rpc.cancellation import cancel_after, check_cancellation
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import Ping, ReplyT, Request
-from fidsync.sender.pack_size import MAX_PACK_BYTES, compute_pack_bytes
-from fidsync.sender.tasks.context import T, call_inline
+from fidsync.sender.admission import AdmissionQueue, Upload, UploadClass
+from fidsync.sender.tasks.context import T
 
 _OUTAGE_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.05
+# Only if the link suddenly loses over 95% of its rate. A window could otherwise take hours.
+_MAX_OVERRUN_SECONDS = 20.0
 _ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
-_MAX_UNPAID_SECONDS = 0.2
 _MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for others.
 
 
@@ -35,10 +37,6 @@ class Uplink:
         find_connected_peer: Callable[[], str | None],
         check_pause: Callable[[], None],
     ) -> None:
-        self.max_bytes_per_second: float | None = None
-        self.sent_bytes = 0
-        # An outage loses the uploads in flight, so packs shrink on a slow or unstable link.
-        self.pack_bytes = BLOCK_BYTES
         self.receivers = ServerPool(
             [
                 Client(node.address, config.primary_tls, compresses_messages=True)
@@ -49,22 +47,19 @@ class Uplink:
         )
         self._find_connected_peer = find_connected_peer
         self._check_pause = check_pause
-        self._pacing_lock = threading.Lock()
-        self._counter_lock = threading.Lock()
-        self._unpaid_bytes = 0
+        self.queue = AdmissionQueue()  # Other modules use only its attributes.
+        self._queue_changed = threading.Condition()
         self._threads = ThreadPoolExecutor(_MAX_THREAD_COUNT)
 
     @property
-    def is_fast(self) -> bool:
-        return self.pack_bytes == MAX_PACK_BYTES and not self.max_bytes_per_second
+    def pack_bytes(self) -> int:
+        with self._queue_changed:
+            return self.queue.get_pack_bytes(time.monotonic())
 
     def read_clock(self) -> float:
         return time.monotonic()
 
     def submit(self, function: Callable[[], T]) -> Future[T]:
-        # On a slow link, more uploads at once would only delay the metadata behind them.
-        if self.pack_bytes == BLOCK_BYTES or self.max_bytes_per_second:
-            return call_inline(function)
         return self._threads.submit(contextvars.copy_context().run, function)
 
     def probe_backup(self) -> None:
@@ -91,35 +86,35 @@ class Uplink:
             time.sleep(_RETRY_INTERVAL_SECONDS)
 
     def put_object(self, key: str, data: bytes) -> None:
-        start_time = time.monotonic()
-        try:
-            with telemetry.measure("upload"):
-                with telemetry.measure("bandwidth_limit"):
-                    self._wait_for_bandwidth(len(data))
-                self.call(PutObject(key, compute_checksum(data), memoryview(data)))
-        finally:
-            pack_bytes = compute_pack_bytes(
-                self.pack_bytes, len(data), time.monotonic() - start_time
-            )
-            self.pack_bytes = min(pack_bytes, self.pack_bytes)  # A failure can be fast.
-        self.pack_bytes = pack_bytes
+        self.put_pack(key, data, UploadClass.METADATA, math.inf)
 
-    def _wait_for_bandwidth(self, byte_count: int) -> None:
-        with self._counter_lock:
-            # A window's metadata must not wait behind packs. The next pack is delayed instead.
-            self._unpaid_bytes += byte_count
-            if self._unpaid_bytes < _MAX_UNPAID_SECONDS * (self.max_bytes_per_second or 0):
-                self.sent_bytes += byte_count
-                return
-            paid_bytes, self._unpaid_bytes = self._unpaid_bytes, 0
-        with self._pacing_lock:
-            start_time = time.monotonic()
-            # Sleep in steps, because the operator can change the limit meanwhile.
-            while limit := self.max_bytes_per_second:
-                remaining_seconds = start_time + paid_bytes / limit - time.monotonic()
-                if remaining_seconds <= 0:
-                    break
+    def put_pack(self, key: str, data: bytes, upload_class: UploadClass, deadline: float) -> bool:
+        request, is_stored = PutObject(key, compute_checksum(data), memoryview(data)), False
+        with self._queue_changed:
+            upload = self.queue.add_upload(upload_class, len(data))
+        try:
+            if self._wait_for_admission(upload, deadline):
+                seconds = max(deadline - time.monotonic(), 0) + _MAX_OVERRUN_SECONDS
+                with telemetry.measure("upload"), cancel_after(seconds):
+                    self.call(request)
+                    is_stored = True
+        finally:
+            with self._queue_changed:
+                self.queue.remove_upload(upload, time.monotonic(), is_stored)
+                self._admit_uploads()
+        return is_stored
+
+    def _wait_for_admission(self, upload: Upload, deadline: float) -> bool:
+        is_limited = self.queue.max_bytes_per_second  # Otherwise the store can cause the wait.
+        timer = telemetry.measure("bandwidth_limit") if is_limited else contextlib.nullcontext()
+        with timer, self._queue_changed:
+            self._admit_uploads()
+            while upload.start_time is None and time.monotonic() < deadline:
                 check_cancellation()
-                time.sleep(min(remaining_seconds, _RETRY_INTERVAL_SECONDS))
-        with self._counter_lock:
-            self.sent_bytes += byte_count
+                self._queue_changed.wait(_RETRY_INTERVAL_SECONDS)
+                self._admit_uploads()
+            return upload.start_time is not None
+
+    def _admit_uploads(self) -> None:
+        if self.queue.admit_uploads(time.monotonic()):
+            self._queue_changed.notify_all()

@@ -108,6 +108,14 @@ class LocalExecutor:
         self.call(PutObject(key, compute_checksum(data), memoryview(data)))
         self._clock.advance_time(self.seconds_per_pack if key.endswith(".pack") else 0.01)
 
+    def put_pack(self, key, data, _upload_class, deadline):
+        if self.seconds_per_pack > SLOW_PACK_SECONDS and self._random.random() < 0.3:
+            self._clock.advance_time(self.seconds_per_pack)  # Other uploads fill the link.
+            if self.read_clock() > deadline:
+                return False
+        self.put_object(key, data)
+        return True
+
     def read_clock(self):
         return self._clock.read_seconds()
 

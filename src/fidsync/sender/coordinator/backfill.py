@@ -21,6 +21,7 @@ from fidsync.repository.backfill import BackfillBatch
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
 from fidsync.repository.publication import StalePlanError
+from fidsync.sender.admission import UploadClass
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, Executor
 from fidsync.sender.coordinator.pending import (
     SpanQueue,
@@ -96,7 +97,12 @@ class BackfillJob:
                 max_bytes = pack_bytes + _PACKS_PER_TASK * (pack_bytes - BLOCK_BYTES)
                 size = min(max(queue.cost_bytes // self._slot_count, pack_bytes), max_bytes)
                 task = create_chunk_task(
-                    self._window, queue.take_spans(size), {}, searched_fids, math.inf
+                    self._window,
+                    queue.take_spans(size),
+                    {},
+                    searched_fids,
+                    UploadClass.BACKFILL,
+                    math.inf,
                 )
                 self._running_count += 1
                 yield task

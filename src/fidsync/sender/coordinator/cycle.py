@@ -102,7 +102,10 @@ class Coordinator:
         state = self.jobs.advance_job(state)
         # A window that ran beside a job had to defer the job's files. The next one can usually
         # copy what remains, whereas another job would make it defer them again.
-        if not base.backfill or self._has_time_for_job():
+        # So can the late window that follows an outage, but only if it has the whole link.
+        was_late = self._create_budget(base, plan.cut.time_ns).catch_up_seconds > 0
+        is_next_late = self._create_budget(state, time.time_ns()).catch_up_seconds > 0
+        if self._has_time_for_job() or not (base.backfill or (is_next_late and not was_late)):
             state = self._start_job(state)
         self._state.publication.update_value(lambda old: advance_publication(old, state, plan))
         if plan.resync_request_ids:
@@ -176,14 +179,7 @@ class Coordinator:
     ) -> ReplicationState:
         assert base.plan_id is not None
         steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
-        previous_cut = base.position.cut if base.position else plan.cut
-        budget = Budget(
-            self._config.replication,
-            self.controller.cut_interval_seconds,
-            has_job=base.backfill is not None,
-            link_share=self.jobs.get_link_share(),
-            elapsed_seconds=(plan.cut.time_ns - previous_cut.time_ns) / 1e9,
-        )
+        budget = self._create_budget(base, plan.cut.time_ns)
         request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()
         with telemetry.measure("step", "publish"):
@@ -203,6 +199,16 @@ class Coordinator:
             },
         )
         return state
+
+    def _create_budget(self, base: ReplicationState, cut_time_ns: int) -> Budget:
+        previous_time_ns = base.position.cut.time_ns if base.position else cut_time_ns
+        return Budget(
+            self._config.replication,
+            self.controller.cut_interval_seconds,
+            has_job=base.backfill is not None,
+            link_share=self.jobs.get_link_share(),
+            elapsed_seconds=(cut_time_ns - previous_time_ns) / 1e9,
+        )
 
     def _bound_request(self, request: Publish) -> Publish:
         """Store all but the first runs as objects."""

@@ -82,8 +82,8 @@ class Dispatcher:
     def may_repeat(self, task: object, elapsed_seconds: float) -> bool:
         # A task that sends data may be slow because the link is, which a second attempt worsens.
         if isinstance(task, ChunkTask | InodeTask) and elapsed_seconds < _MIN_SLOW_UPLOAD_SECONDS:
-            return self._senders.has_idle_server() and self._uplink.is_fast
-        return self._senders.has_idle_server() and not self._uplink.max_bytes_per_second
+            return self._senders.has_idle_server() and self._uplink.queue.is_link_fast
+        return self._senders.has_idle_server() and not self._uplink.queue.max_bytes_per_second
 
     def run_tasks(
         self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0

@@ -16,6 +16,7 @@ from fidsync.changelog.ranges import (
 from fidsync.receiver.messages import Predecessor
 from fidsync.receiver.tasks import WindowId, decode_frame, encode_frame
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING, PendingReason
+from fidsync.sender.admission import UploadClass
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes, count_data_bytes
@@ -72,11 +73,14 @@ def create_chunk_task(
     spans: pl.DataFrame,
     predecessors: dict[int, Predecessor],
     searched_fids: BitMap64,
+    upload_class: UploadClass,
     max_seconds: float,
 ) -> ChunkTask:
     fids = to_bitmap(spans["fid"])
     known = {fid: predecessors[fid] for fid in fids if fid in predecessors}
-    return ChunkTask(window, encode_frame(spans), known, fids & searched_fids, max_seconds)
+    return ChunkTask(
+        window, encode_frame(spans), known, fids & searched_fids, upload_class, max_seconds
+    )
 
 
 def list_remaining_ranges(result: ChunkResult) -> pl.DataFrame:

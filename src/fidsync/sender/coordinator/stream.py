@@ -14,6 +14,7 @@ from fidsync.receiver.messages import Predecessor, ReduceResult, ReduceTask
 from fidsync.receiver.tasks import TaskResult, decode_frame, encode_frame
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.rpc.protocol import Request
+from fidsync.sender.admission import UploadClass
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER
 from fidsync.sender.coordinator.pending import (
@@ -137,8 +138,15 @@ class SpanStream:
         spans = self._queue.take_spans(task_bytes)
         self._running_count += 1
         self._start_time = min(self._start_time, now)
+        has_priority = spans["fid"][0] in self._queue.priority_fids
+        upload_class = UploadClass.PRIORITY if has_priority else UploadClass.WINDOW
         return create_chunk_task(
-            self._steps.window, spans, self._predecessors, self._searched_fids, seconds
+            self._steps.window,
+            spans,
+            self._predecessors,
+            self._searched_fids,
+            upload_class,
+            seconds,
         )
 
     def _extend_deadline(self, now: float) -> float:

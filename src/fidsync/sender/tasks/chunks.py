@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +10,7 @@ import polars as pl
 from blake3 import blake3
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, select_fids, to_bitmap
 from fidsync.changelog.ranges import (
     END,
     align_ranges,
@@ -25,7 +26,7 @@ from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.store.base import HASH_BYTES
-from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
+from fidsync.sender.tasks.context import NotAdmittedError, TaskContext, read_readable_files
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.originals import find_originals, find_predecessors
 
@@ -54,6 +55,10 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
     gaps = [spans.filter(~pl.col("has_data"))[RANGE_SCHEMA.names()]]
 
+    write_pack = functools.partial(
+        context.write_pack, upload_class=task.upload_class, deadline=deadline
+    )
+
     def copy_batch(batch: pl.DataFrame) -> None:
         read_chunks = functools.partial(_read_chunks, context, batch)
         (batch, data), failed_fids = read_readable_files(
@@ -62,8 +67,8 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
         unreadable_fids.update(failed_fids)
         stored_ranges = lookup.result()
         ranges = batch[RANGE_SCHEMA.names()]
-        with contextlib.suppress(UploadTimeoutError):
-            rows, shared_holes = _send_chunks(context, ranges, data, stored_ranges, deadline)
+        with contextlib.suppress(NotAdmittedError):
+            rows, shared_holes = _send_chunks(context, ranges, data, stored_ranges, write_pack)
             added.extend(rows)
             gaps.extend(shared_holes)
             copied.append(batch)
@@ -128,7 +133,7 @@ def _send_chunks(
     chunks: pl.DataFrame,
     data: memoryview,
     stored_ranges: _StoredRanges,
-    deadline: float,
+    write_pack: Callable[[pl.DataFrame, memoryview], pl.DataFrame],
 ) -> tuple[list[pl.DataFrame], list[pl.DataFrame]]:
     """Return the new `chunks` rows and the holes in shared ranges. Other bytes are unchanged."""
     lengths, hashes = chunks["length"].to_numpy(), hash_chunks(data, chunks["length"]).to_list()
@@ -174,7 +179,7 @@ def _send_chunks(
             length=lengths - known_lengths,
             hash=pl.Series(hashes, dtype=pl.Binary),
         )
-        frames.append(context.write_pack(missing[indexes], data, deadline))
+        frames.append(write_pack(missing[indexes], data))
     return frames, holes
 
 
@@ -182,8 +187,13 @@ def _write_chunks(
     context: TaskContext, spans: pl.DataFrame, holes: pl.DataFrame, chunks: pl.DataFrame
 ) -> None:
     """Store the new `chunks`. If they or the `holes` overlap stored data, a receiver does that."""
-    sized = chunks.join(spans["fid", "stored_size"].unique(), on="fid")
+    sized = chunks.join(spans["fid", "stored_size", "file_size"].unique(), on="fid")
     overwritten = sized.filter(pl.col("offset") < pl.col("stored_size"))
+    # A chunk with all data of its file hides the older ones, as if an inode task had sent it.
+    if whole_fids := select_fids(overwritten, pl.col("length") == pl.col("file_size")):
+        is_whole = is_in_bitmap(whole_fids)
+        chunks = chunks.with_columns(resets_file=is_whole)
+        overwritten, holes = overwritten.remove(is_whole), holes.remove(is_whole)
     cleared = pl.concat([ranges[RANGE_SCHEMA.names()] for ranges in (holes, overwritten)])
     if cleared.is_empty():
         context.write_rows(CHUNKS, chunks)

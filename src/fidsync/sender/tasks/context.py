@@ -19,21 +19,16 @@ from fidsync.receiver.tasks import TaskOutput, WindowId
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack
 from fidsync.repository.format.tables import BLOCK_BYTES
-from fidsync.rpc.cancellation import (
-    CancellationToken,
-    CancelledError,
-    cancellation_scope,
-    check_cancellation,
-)
 from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.sender.admission import UploadClass
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Source
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
-# A pack is sized for half a second, but the link can slow down while it is sent.
-_UPLOAD_GRACE_SECONDS = 4.0
+# A pack that has been read may wait this long for the uploads in flight, whatever its deadline.
+_MIN_ADMISSION_WAIT_SECONDS = 1.0
 _CONCURRENT_BATCH_COUNT = 2  # One is read while the other is uploaded.
 _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 # Beside a larger task, or one of a backfill job, all slots are busy. More threads would then only
@@ -41,8 +36,8 @@ _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 _MAX_PIPELINED_TASK_BYTES = 48 << 20
 
 
-class UploadTimeoutError(FidsyncError):
-    """A pack was abandoned, because its window's budget was spent."""
+class NotAdmittedError(FidsyncError):
+    """A pack was not sent, because its window's budget was spent before the link had room."""
 
 
 class Backup(Protocol):
@@ -60,7 +55,10 @@ class Backup(Protocol):
 
 class ConcurrentBackup(Backup, Protocol):
     def submit(self, function: Callable[[], T]) -> Future[T]:
-        """Call `function` in another thread, or at once if the link is the bottleneck."""
+        """Call `function` in another thread."""
+
+    def put_pack(self, key: str, data: bytes, upload_class: UploadClass, deadline: float) -> bool:
+        """Return False if the upload cannot start before `deadline`, or ends far beyond it."""
 
 
 class TaskContext(TaskOutput):
@@ -128,25 +126,17 @@ class TaskContext(TaskOutput):
             yield chunks[index:end_index]
             index = end_index
 
-    def write_pack(self, chunks: pl.DataFrame, data: Buffer, deadline: float) -> pl.DataFrame:
+    def write_pack(
+        self, chunks: pl.DataFrame, data: Buffer, upload_class: UploadClass, deadline: float
+    ) -> pl.DataFrame:
         """Store the concatenated `data` of `chunks`, and return them with their locations."""
         key = generate_key(self.window.plan_id, "pack")
         locations, pack = encode_pack(key, data, chunks)
-        token = CancellationToken()
-        seconds = max(deadline - self.backup.read_clock(), 0) + _UPLOAD_GRACE_SECONDS
-        timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX / 2), token.cancel)
-        timer.daemon = True
-        timer.start()
-        try:
-            with cancellation_scope(token):
-                self._upload_object(key, pack)
-        except CancelledError:
-            check_cancellation()  # The whole task may have been cancelled.
-            raise UploadTimeoutError(f"pack {key} was not stored within {seconds:.1f} s") from None
-        finally:
-            timer.cancel()
+        deadline = max(deadline, self.backup.read_clock() + _MIN_ADMISSION_WAIT_SECONDS)
+        if not self.backup.put_pack(key, pack, upload_class, deadline):
+            raise NotAdmittedError(f"pack {key} was not stored before its deadline")
         with self._counter_lock:
-            self.counters["data_bytes"] += len(data)
+            self.counters.update(data_bytes=len(data), sent_bytes=len(pack))
         return chunks.hstack(locations)
 
     def _upload_object(self, key: str, data: bytes) -> None:

@@ -20,6 +20,7 @@ from fidsync.receiver.messages import LookupInodes
 from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.sender.admission import UploadClass
 from fidsync.sender.tasks.actions import (
     IS_DIRECTORY,
     IS_FILE,
@@ -28,7 +29,7 @@ from fidsync.sender.tasks.actions import (
     has_action,
     select_lookup_fids,
 )
-from fidsync.sender.tasks.context import TaskContext, UploadTimeoutError, read_readable_files
+from fidsync.sender.tasks.context import NotAdmittedError, TaskContext, read_readable_files
 from fidsync.sender.tasks.large_files import inspect_files
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
@@ -178,12 +179,12 @@ def _replace_files(
     chunks, stored = files.select("fid", length="size").with_columns(**reset), []
     deadline = context.backup.read_clock() + max_seconds
     # Chunk tasks copy the remaining files, and find an unreadable one.
-    with contextlib.suppress(UnreadableFileError, UploadTimeoutError):
+    with contextlib.suppress(UnreadableFileError, NotAdmittedError):
         batches = context.split_batches(chunks, deadline, min_pack_count=_MIN_PACK_COUNT)
         for batch in batches if max_seconds else ():
             data = context.read_data(batch)
             batch = batch.with_columns(hash_chunks(data, batch["length"]))
-            stored.append(context.write_pack(batch, data, deadline))
+            stored.append(context.write_pack(batch, data, UploadClass.SMALL_FILES, deadline))
     context.write_rows(CHUNKS, *stored, _create_tombstones(emptied_fids).with_columns(**reset))
     return sum(map(len, stored))
 

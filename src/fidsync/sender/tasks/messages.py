@@ -9,6 +9,7 @@ from fidsync.receiver.tasks import TaskResult, WindowId
 from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
 from fidsync.rpc.protocol import Request
+from fidsync.sender.admission import UploadClass
 from fidsync.sender.backlog.summaries import IndexRange
 
 
@@ -103,4 +104,5 @@ class ChunkTask(Request[ChunkResult]):
     spans: bytes  # A frame of `SPAN_SCHEMA`.
     predecessors: dict[int, Predecessor]
     searched_fids: BitMap64  # The task searches for their predecessors by name.
+    upload_class: UploadClass
     max_seconds: float  # After this time, the task starts no further pack.
