@@ -58,7 +58,7 @@ def select_fids(rows: pl.DataFrame, predicate: pl.Expr) -> BitMap64:
 
 
 def is_in_bitmap(fids: BitMap64, column: str = "fid") -> pl.Expr:
-    return pl.col(column).is_in(to_series(fids).implode())
+    return pl.col(column).is_in(pl.lit(to_series(fids)).implode())
 
 
 def has_file_type(file_type: int, mode_column: str = "mode") -> pl.Expr:

@@ -121,6 +121,8 @@ def main() -> None:
     # Tasks already run in parallel, and the libraries' own thread pools would compete with them.
     for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    # Most queries are small, and the streaming engine needs 0.3 ms to start one.
+    os.environ.setdefault("POLARS_ENGINE_AFFINITY", "in-memory")
     if sys.argv[1:2] in (["restore"], ["mirror"], ["verify"], ["promote"]):  # These hold leases.
         from fidsync.watchdog import start_supervisor
 

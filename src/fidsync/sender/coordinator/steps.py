@@ -48,9 +48,8 @@ from fidsync.sender.tasks.messages import (
 # that a failure loses.
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
-_INODES_PER_TASK = (4096, 25_000)
+_INODES_PER_TASK = (2048, 25_000)
 _LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
-_OPEN_FILES_PER_TASK = (256, 2048)  # The task reads the tail of each.
 _MAX_BUFFERED_SCAN_RESULTS = 256
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
@@ -147,12 +146,7 @@ class WindowSteps:
         template = replace(hints.template, fids=fids)
         if hints.has_lost_inodes:
             template = replace(template, damaged_fids=fids - template.created_fids)
-        # Logs have tails to read. The other open files are mostly being written once.
-        open_fids = (fids & template.open_fids) - template.created_fids - template.truncated_fids
-        if len(open_fids) < _OPEN_FILES_PER_TASK[0]:
-            open_fids = BitMap64()
-        partitions = self._partition_fids(open_fids, _OPEN_FILES_PER_TASK)
-        partitions += self._partition_fids(fids - open_fids, _INODES_PER_TASK)
+        partitions = self._partition_fids(fids, _INODES_PER_TASK)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
         template = replace(template, max_data_seconds=seconds)

@@ -30,7 +30,7 @@ from fidsync.sender.tasks.messages import ChunkResult, ChunkTask, InodeResult
 from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
 
 _MAX_TASK_BYTES = 128 * BLOCK_BYTES
-_MIN_TASK_BYTES = 12 * BLOCK_BYTES
+_MIN_TASK_BYTES = 24 * BLOCK_BYTES
 
 
 class SpanStream:
