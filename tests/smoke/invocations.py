@@ -21,6 +21,11 @@ EXEMPT_SCRIPTS = {
 
 # The slowest start first.
 INVOCATIONS = [
+    Invocation(
+        "benchmarks/overload.py",
+        "slowdown store cpu --rate 100 --files 200 --duration 1 --steady 0.5"
+        " && saturation --rate 100 --files 200 --duration 2",
+    ),
     Invocation("benchmarks/failback.py", "--files 50 --runs 1", "JOB_COUNT = 2"),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
