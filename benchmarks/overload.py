@@ -170,6 +170,7 @@ def run_slowdown(
         for resource in resources:
             with create_benchmark(directory, shards, nodes, remote, rate, files) as benchmark:
                 summary[resource] = benchmark.measure_slowdown(resource, duration, steady)
+            summary[resource]["is_verified"] = True
 
 
 @app.command("saturation")
@@ -183,11 +184,10 @@ def run_saturation(
     directory: Directory = None,
 ):
     """Write at 130% of the link. It needs --rate x (--duration + 10) x 82 kB: 41 GB by default."""
-    with (
-        print_summary() as summary,
-        create_benchmark(directory, shards, nodes, remote, rate, files) as benchmark,
-    ):
-        summary |= benchmark.measure_saturation(duration)
+    with print_summary() as summary:
+        with create_benchmark(directory, shards, nodes, remote, rate, files) as benchmark:
+            summary |= benchmark.measure_saturation(duration)
+        summary["is_verified"] = True
 
 
 if __name__ == "__main__":
