@@ -1,13 +1,14 @@
 """Measures replication with the source, senders, receivers and S3 store on separate hosts.
 
 Run `configure` once, and copy its directory to every host. Then run `store` and `start` on the
-hosts, `populate` and `load` on the clients, and one of the measurements at the backup site.
+hosts, `populate` and `load` on the clients, and the measurements on a host that reaches both sites
+even during an outage. End with `verify`. `benchmarks.host_resources` reports on each host.
 The hosts' clocks must agree. See journal/many-machines.md for a whole sequence.
 """
 
 import contextlib
 import itertools
-import operator
+import math
 import os
 import signal
 import sys
@@ -21,29 +22,30 @@ import msgspec
 import tomli_w
 import typer
 
-from benchmarks.testbed import (
-    REPLICATOR_ROLES,
-    SAMPLE_INTERVAL_SECONDS,
-    Testbed,
-    call_periodically,
-    print_summary,
-    summarize_ages,
-)
+from benchmarks.age_log import record_samples, summarize_samples
+from benchmarks.lab import summarize_load
+from benchmarks.testbed import REPLICATOR_ROLES, Testbed, print_summary
 from fidsync.cluster.certificates import SITES, create_certificates, get_tls_config
 from fidsync.cluster.process import stop_nodes
-from fidsync.config import parse_address
+from fidsync.config import ReplicationConfig, parse_address
 from fidsync.repository.repository import Repository
 from fidsync.sim.disk import format_disk
-from fidsync.sim.load.generator import LoadGenerator, populate_files
-from fidsync.sim.load.workload import WorkloadSettings
+from fidsync.sim.load import generator
+from fidsync.sim.load.lab import LAB_RATE
+from fidsync.sim.load.workload import Profile, WorkloadSettings
+from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 
 BUCKET = "fidsync"
 SHARDS_PER_TREE = 8
+TREE_RATE = 5000
 LOAD_REPORT_SECONDS = 10
 
 Hosts = Annotated[str, typer.Option(help="Comma-separated host names.")]
 Trees = Annotated[list[int], typer.Argument(help="Each tree has its own jobs and client process.")]
+Rate = Annotated[int | None, typer.Option(help="Of each tree. 5,000, or 40,000 with --lab.")]
+Lab = Annotated[bool, typer.Option(help="The lab profile. Only one tree can have it at a time.")]
+Skew = Annotated[float, typer.Option(help="A tree's shard of rank N has the weight 1 / N^SKEW.")]
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
 
@@ -70,6 +72,11 @@ class Deployment(Testbed):
             if parse_address(node.address)[0] == self.host
         ]
 
+    def start(self, nodes=None):
+        """Receivers cache in DIRECTORY/cache/HOST. `cache` can be a symbolic link."""
+        os.environ["XDG_CACHE_HOME"] = str(self.directory / "cache" / self.host)
+        super().start(nodes)
+
     def open_repository(self):
         self.repository = Repository.open(self.config.repository)
         return self
@@ -86,21 +93,23 @@ def write_configurations(
     receivers: Hosts,
     nodes: Annotated[list[int], typer.Option(help="Senders, and receivers. Repeatable.")],
     shards: Annotated[int, typer.Option(help="Metadata servers, and storage servers.")] = 32,
+    retention: Annotated[float, typer.Option(help="Seconds for which points are kept.")] = 60,
+    backlog_cap: int = ReplicationConfig().backlog_cap_records,
     first_port: int = 10_000,
 ):
     """Write DIRECTORY/N.toml for each --nodes N. All replicate one source, to separate backups."""
     ports = itertools.count(first_port)
 
-    def list_nodes(prefix, hosts, node_count):
+    def list_nodes(prefix, hosts, node_count, address_keys=("address", "metrics_address")):
         return [
-            {"name": f"{prefix}{index}", "address": f"{host}:{next(ports)}"}
+            {"name": f"{prefix}{index}", **{key: f"{host}:{next(ports)}" for key in address_keys}}
             for index, host in zip(range(node_count), itertools.cycle(hosts.split(",")))
         ]
 
     servers = {
         key: [
             node | {"data_directory": f"nodes/{node['name']}"}
-            for node in list_nodes(role, source, shards)
+            for node in list_nodes(role, source, shards, ["address"])
         ]
         for key, role in {"metadata_servers": "mds", "storage_servers": "oss"}.items()
     }
@@ -113,21 +122,24 @@ def write_configurations(
     for count in nodes:
         settings = common_settings | {
             "repository": f"s3://{BUCKET}/nodes{count}",
-            "replication": {"consumer": f"nodes{count}"},
+            "replication": {"consumer": f"nodes{count}", "backlog_cap_records": backlog_cap},
             "senders": list_nodes(f"sender{count}-", senders, count),
             "receivers": list_nodes(f"receiver{count}-", receivers, count),
         }
-        (directory / f"{count}.toml").write_text(tomli_w.dumps(settings))
+        (path := directory / f"{count}.toml").write_text(tomli_w.dumps(settings))
+        Deployment(path).set_retention(retention)
 
 
 @app.command("store")
 def run_store(
-    index: Annotated[int, typer.Argument(help="Of this host's drive.")],
+    index: Annotated[int, typer.Argument(help="Of a drive of this host.")],
     drives: Annotated[list[str], typer.Argument(help="HOST:PORT/DIRECTORY, a multiple of 4.")],
 ):
     """Run one MinIO server. Each object has three data shards and one parity shard."""
-    address, _, path = drives[index].partition("/")
-    Path("/", path, BUCKET).mkdir(parents=True, exist_ok=True)
+    address = drives[index].partition("/")[0]
+    paths = [drive.removeprefix(address) for drive in drives if drive.startswith(f"{address}/")]
+    for path in paths:
+        Path(path, BUCKET).mkdir(parents=True, exist_ok=True)
     environment = os.environ | {
         "MINIO_ROOT_USER": os.environ["AWS_ACCESS_KEY_ID"],
         "MINIO_ROOT_PASSWORD": os.environ["AWS_SECRET_ACCESS_KEY"],
@@ -137,8 +149,8 @@ def run_store(
         "MINIO_BROWSER": "off",
         "MINIO_UPDATE": "off",
     }
-    urls = [f"http://{drive}" for drive in drives]
-    os.execvpe("minio", ["minio", "server", "--address", address, *urls], environment)
+    locations = paths if len(paths) == len(drives) else [f"http://{drive}" for drive in drives]
+    os.execvpe("minio", ["minio", "server", "--address", address, *locations], environment)
 
 
 @app.command("start")
@@ -152,100 +164,163 @@ def start_nodes(config: Path, host: str):
     deployment.start()
 
 
+@app.command("stop")
+def stop_host(config: Path, host: str):
+    """Stop the nodes of HOST."""
+    Deployment(config, host).stop()
+
+
 @app.command("restart")
 def restart_replicator(config: Path, host: str, unix_time: float):
     """Kill the senders and receivers of HOST now, and start them at UNIX_TIME."""
     deployment = Deployment(config, host)
     nodes = deployment.select_nodes(*REPLICATOR_ROLES)
     stop_nodes(nodes, signal.SIGKILL)
-    time.sleep(unix_time - time.time())
+    sleep_until(unix_time)
     deployment.start(nodes)
 
 
-def describe_tree(config, tree, **fields):
-    shard_count = len(config.source.metadata_servers)
-    indexes = {(tree * SHARDS_PER_TREE + index) % shard_count for index in range(SHARDS_PER_TREE)}
-    return WorkloadSettings(
-        seed=time.time_ns(),
-        root_name=b"jobs-%d" % tree,
-        job_count=250,
-        shard_weights=tuple(float(index in indexes) for index in range(shard_count)),
-        **fields,
-    )
+def sleep_until(unix_time):
+    time.sleep(max(unix_time - time.time(), 0))
+
+
+def describe_trees(config, trees, is_lab, rate, skew):
+    """Return a workload for each tree, and its rate. The trees share all cores of this host."""
+    if is_lab and len(trees) > 1:
+        raise typer.BadParameter(f"--lab takes one tree, because all would share /lab: {trees}")
+    generator.DEFAULT_PROCESS_LIMIT = max(1, len(os.sched_getaffinity(0)) // len(trees))
+    rate = rate or (LAB_RATE if is_lab else TREE_RATE)
+    shard_count, workloads = len(config.source.metadata_servers), []
+    for tree in trees:
+        weights = [0.0] * shard_count
+        for index in range(min(SHARDS_PER_TREE, shard_count)):
+            weights[(tree * SHARDS_PER_TREE + index) % shard_count] = (index + 1) ** -skew
+        workload = WorkloadSettings(
+            seed=time.time_ns(),
+            root_name=b"jobs-%d" % tree,
+            job_count=max(10, rate // 40) if is_lab else 250,
+            shard_weights=tuple(weights),
+            profile=Profile.LAB if is_lab else Profile.SMALL_FILES,
+        )
+        workloads.append(workload)
+    return workloads, rate
 
 
 @app.command("populate")
-def populate_trees(config: Path, trees: Trees, files: int = 1_000_000, file_size: int = 64):
-    """Add --files files to each of TREES."""
-    settings = Deployment(config).config
+def populate_trees(
+    config: Path,
+    trees: Trees,
+    files: int = 1_000_000,
+    file_size: int = 64,
+    lab: Lab = False,
+    rate: Rate = None,
+    skew: Skew = 0,
+):
+    """Add --files files to each of TREES. Pass the same --lab, --rate and --skew as to `load`."""
+    settings, start_time = Deployment(config).config, time.monotonic()
+    workloads, rate = describe_trees(settings, trees, lab, rate, skew)
 
-    def populate_tree(tree):
-        populate_files(settings, describe_tree(settings, tree, mean_file_bytes=file_size), files)
+    def populate_tree(workload):
+        small_files = msgspec.structs.replace(workload, mean_file_bytes=file_size)
+        generator.populate_files(settings, small_files, files)
+        if lab:
+            generator.prepare_load(settings, workload, rate)
 
-    with ThreadPoolExecutor(len(trees)) as executor:
-        list(executor.map(populate_tree, trees))
+    with print_summary() as summary, ThreadPoolExecutor(len(trees)) as executor:
+        list(executor.map(populate_tree, workloads))
+        summary["populate_s"] = time.monotonic() - start_time
 
 
 @app.command("load")
-def generate_load(config: Path, trees: Trees, rate: float = 5000, duration: float = 600):
-    """Make --rate changes per second to each of TREES, and print the total rate achieved."""
+def generate_load(
+    config: Path,
+    trees: Trees,
+    duration: float = 600,
+    lab: Lab = False,
+    rate: Rate = None,
+    skew: Skew = 0,
+):
+    """Change TREES until --duration or SIGTERM. Print the total rate every 10 seconds."""
     settings = Deployment(config).config
-    with contextlib.ExitStack() as stack:
+    workloads, rate = describe_trees(settings, trees, lab, rate, skew)
+    with print_summary() as summary, contextlib.ExitStack() as stack:
         loads = [
-            stack.enter_context(LoadGenerator(settings, describe_tree(settings, t), rate, duration))
-            for t in trees
+            stack.enter_context(generator.LoadGenerator(settings, workload, rate, duration))
+            for workload in workloads
         ]
+        signal.signal(signal.SIGTERM, lambda *_: [load.request_stop() for load in loads])
         previous_count = 0
         while not all(load.is_finished() for load in loads):
             time.sleep(LOAD_REPORT_SECONDS)
             count = sum(load.get_change_count() for load in loads)
             print(f"{time.time():.0f} {(count - previous_count) / LOAD_REPORT_SECONDS:.0f}")
             previous_count = count
-        for load in loads:
-            print(load.wait_for_report())
+        reports = [load.wait_for_report() for load in loads]
+        figures = list(map(summarize_load, reports))
+        for key in figures[0]:
+            summary[key] = (max if "latency" in key else sum)(each[key] for each in figures)
+        summary["failed_changes"] = sum(report.failed_change_count for report in reports)
 
 
 @app.command("first-point")
-def measure_first_point(config: Path, unix_time: float):
-    """Print the time from UNIX_TIME to the first point that was cut after it."""
+def measure_first_point(config: Path, unix_time: Annotated[float, typer.Argument()] = 0):
+    """Print the time from UNIX_TIME, by default now, to the first point that was cut after it.
+
+    A rescan would raise `inodes_read` to `inodes`.
+    """
     deployment = Deployment(config).open_repository()
+    if 0 < unix_time < time.time():
+        raise typer.BadParameter(f"UNIX_TIME {unix_time} has passed; use `summarize --start`")
     with print_summary() as summary:
+        sleep_until(unix_time := unix_time or time.time())
+        start_stats = read_stats(deployment.config)
         summary["first_point_s"] = deployment.wait_for_point(unix_time)
+        summary["inodes_read"] = read_stats(deployment.config).inodes_read - start_stats.inodes_read
         summary["inodes"] = open_source(deployment.config).count_inodes()
 
 
 @app.command("ages")
-def measure_ages(config: Path, duration: float = 600):
-    """Sample the point age, and check that no point is lost and no record is cleared early."""
-    deployment = Deployment(config).open_repository()
-    consumer, shards = deployment.config.replication.consumer, open_source(deployment.config).shards
-    points, ages = [deployment.read_newest_point()], []
+def measure_ages(config: Path, samples: Path, duration: float = 600):
+    """Append the point age, the backlog and any violation to SAMPLES, and summarize them."""
+    start_time = time.time()
+    record_samples(Deployment(config).open_repository(), samples, duration)
+    print_samples(samples, start_time)
 
-    def read_point():
-        point = deployment.read_newest_point()
-        assert point.point_id >= points[-1].point_id, (point, points[-1])
-        assert point.cut_time_ns >= points[-1].cut_time_ns, (point, points[-1])
-        if point.cut_time_ns > points[-1].cut_time_ns:
-            print(f"{time.time():.2f} {point.cut_time_ns / 1e9:.2f} {point.stats.record_count}")
-            points.append(point)
 
-    def check_purge_safety():
-        cleared_indexes = [shard.get_log_state(consumer).consumer.position for shard in shards]
-        indexes = deployment.repository.read_manifest().position.cut.indexes
-        assert all(map(operator.le, cleared_indexes, indexes)), (cleared_indexes, indexes)
+@app.command("summarize")
+def print_samples(samples: Path, start: float = 0, end: float = math.inf):
+    """Summarize SAMPLES between two Unix times, even while `ages` runs. Fail on a violation."""
+    with print_summary() as summary:
+        summary |= summarize_samples(samples, start, end)
 
-    def take_sample():
-        """Sampling continues while a read of the store hangs."""
-        ages.append(time.time() - points[-1].cut_time_ns / 1e9)
 
-    with (
-        print_summary() as summary,
-        call_periodically(read_point, SAMPLE_INTERVAL_SECONDS),
-        call_periodically(check_purge_safety, 0.5),
-        call_periodically(take_sample, SAMPLE_INTERVAL_SECONDS),
-    ):
+@app.command("roles")
+def print_roles(config: Path):
+    """Print the hosts of the coordinator and the leader."""
+    deployment = Deployment(config)
+    hosts = {node.name: parse_address(node.address)[0] for node in deployment.config.list_nodes()}
+    with print_summary() as summary:
+        for node in deployment.get_status()["nodes"]:
+            summary |= {
+                role: hosts[node["name"]]
+                for role in ("coordinator", "leader")
+                if node[f"is_{role}"]
+            }
+
+
+@app.command("timings")
+def print_timings(config: Path, duration: float = 10):
+    """Print the slowest steps, calls and store requests of all nodes, which must be up."""
+    with Deployment(config).report_timings():
         time.sleep(duration)
-        summary |= summarize_ages(ages) | {"points": len(points) - 1}
+
+
+@app.command("verify")
+def verify_backups(configs: list[Path]):
+    """Run `verify --against-source` for each of CONFIGS."""
+    with print_summary() as summary:
+        for config in configs:
+            summary[f"verify_{config.stem}_s"] = Deployment(config).verify_backup()
 
 
 @app.command("catch-up")

@@ -111,6 +111,7 @@ INVOCATIONS = [
         "benchmarks/sites.py",
         "configure {}/sites --source 127.0.0.1 --senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
     ),
+    Invocation("benchmarks/host_resources.py", "{} --duration 0.1"),
     Invocation("benchmarks/link.py", "--repeats 1", "DURATION_SECONDS = 0.01"),
     Invocation(
         "benchmarks/lookups.py",

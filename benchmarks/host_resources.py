@@ -1,0 +1,92 @@
+"""Prints the cores and peak memory of each role on this host, as one line of JSON per interval."""
+
+import contextlib
+import os
+import re
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import psutil
+import typer
+
+from benchmarks.testbed import call_periodically, print_summary, sum_cpu_seconds
+
+ROLE_PATTERN = re.compile(
+    r"\S*python\S* (?:-P )?-m (?:fidsync (sender|receiver|verify)|benchmarks.sites (load|populate)"
+    r"|fidsync sim server .*--name (mds|oss)\d+)(?: |$)|\S*(minio|weed) "
+)
+
+
+def find_process_roles():
+    """Omit descendants, which count toward the role of their ancestor."""
+    roles = {
+        process: match[match.lastindex]
+        for process in psutil.process_iter(["cmdline", "ppid"])
+        if (match := ROLE_PATTERN.match(" ".join(process.info["cmdline"] or [])))
+    }
+    pids = {process.pid for process in roles}
+    return {process: role for process, role in roles.items() if process.info["ppid"] not in pids}
+
+
+def read_cpu_seconds(roles):
+    times = psutil.cpu_times()
+    counters = Counter(host=sum(times[:3]) + times.irq + times.softirq, steal=times.steal)
+    counters.update({process: sum_cpu_seconds(process) for process in roles})
+    return counters
+
+
+def sum_file_bytes(directory):
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                byte_count += os.path.getsize(os.path.join(parent, name))
+    return byte_count
+
+
+def measure_resources(directory, duration_seconds):
+    """A process that starts or exits during the interval is not counted."""
+    roles, peak_bytes, cores = find_process_roles(), Counter(), Counter()
+
+    def sample_memory():
+        nonlocal peak_bytes
+        resident_bytes = Counter()
+        for process, role in roles.items():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                family = [process, *process.children(recursive=True)]
+                resident_bytes[role] += sum(member.memory_info().rss for member in family)
+        peak_bytes |= resident_bytes
+
+    start_time, start_counters = time.time(), read_cpu_seconds(roles)
+    with call_periodically(sample_memory, 1):
+        time.sleep(duration_seconds)
+    seconds = time.time() - start_time
+    for key, cpu_seconds in (read_cpu_seconds(roles) - start_counters).items():
+        cores[roles.get(key, key)] += cpu_seconds / seconds
+    return {
+        "start": round(start_time),
+        "processes": Counter(roles.values()),
+        "cores": cores,
+        "peak_MiB": {role: size >> 20 for role, size in peak_bytes.items()},
+        "free_MiB": psutil.virtual_memory().available >> 20,
+        "cache_MB": sum_file_bytes(directory / "cache") / 1e6,
+        "free_disk_GB": psutil.disk_usage(directory).free / 1e9,
+    }
+
+
+def report_resources(
+    directory: Annotated[Path, typer.Argument(help="Of `benchmarks.sites configure`.")],
+    duration: Annotated[float, typer.Option(help="Seconds of each interval.")] = 10,
+    count: Annotated[int, typer.Option(help="Intervals.")] = 1,
+):
+    sys.stdout.reconfigure(line_buffering=True)
+    for _ in range(count):
+        with print_summary() as summary:
+            summary |= measure_resources(directory, duration)
+
+
+if __name__ == "__main__":
+    typer.run(report_resources)
