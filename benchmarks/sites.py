@@ -3,7 +3,7 @@
 Run `configure` once, and copy its directory to every host. Then run `store` and `start` on the
 hosts, `populate` and `load` on the clients, and the measurements on a host that reaches both sites
 even during an outage. End with `verify`. `benchmarks.host_resources` reports on each host.
-The hosts' clocks must agree. See journal/many-machines.md for a whole sequence.
+The hosts' clocks must agree. Each host needs the AWS_* variables of the store.
 """
 
 import contextlib
