@@ -13,6 +13,7 @@ _DELAY_INTERVAL_SECONDS = 0.2
 _DELAYS_PER_SAMPLE = 5
 _RECENT_SAMPLE_COUNT = 10
 _TEST_SLEEP_SECONDS = 0.003
+_MAX_PEER_LOAD_AGE_SECONDS = 20.0
 
 _Key = tuple[str, str, str]
 
@@ -38,6 +39,7 @@ class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     bandwidth_limit_share: float = 0.0
     handler_share: float = 0.0
     store_fraction: float = 0.0  # Of the time for which a handler runs.
+    peer_loads: dict[str, "Load"] = {}  # What receivers have recently replied, by node name.
 
 
 @dataclasses.dataclass(slots=True)
@@ -58,6 +60,7 @@ class _Timer:
 _timers = collections.defaultdict[_Key, _Timer](_Timer)
 _lock = threading.Lock()
 _samples = collections.deque[tuple[float, list[Total]]](maxlen=_RECENT_SAMPLE_COUNT)
+_peer_loads: dict[str, tuple[float, Load]] = {}  # With the time of the reply.
 
 
 @contextlib.contextmanager
@@ -87,6 +90,19 @@ def read_totals() -> list[Total]:
         return [Total(*key, t.count, t.seconds, t.busy_seconds) for key, t in _timers.items()]
 
 
+def record_peer_load(node_name: str, load: Load) -> None:
+    with _lock:
+        _peer_loads[node_name] = time.monotonic(), msgspec.structs.replace(load, peer_loads={})
+
+
+def get_peer_loads() -> dict[str, Load]:
+    min_time = time.monotonic() - _MAX_PEER_LOAD_AGE_SECONDS
+    with _lock:
+        return {
+            name: load for name, (reply_time, load) in _peer_loads.items() if reply_time >= min_time
+        }
+
+
 def summarize_load() -> Load:
     if not _samples:
         return Load()
@@ -110,6 +126,7 @@ def summarize_load() -> Load:
         bandwidth_limit_share=seconds["bandwidth_limit"] / interval_seconds,
         handler_share=seconds["handler"] / interval_seconds,
         store_fraction=min(busy_seconds["store"] / max(busy_seconds["handler"], 1e-3), 1),
+        peer_loads=get_peer_loads(),
     )
 
 

@@ -31,22 +31,16 @@ def format_bottleneck(bottleneck: Bottleneck) -> str:
 
 def find_bottleneck(observation: Observation, config: Config) -> Bottleneck | None:
     """There is one if windows follow each other without a pause, or leave data pending."""
-    loads, backup = observation.loads, observation.backup
-    senders = {node.name: loads[node.name] for node in config.senders if node.name in loads}
-    receivers = {node.name: loads[node.name] for node in config.receivers if node.name in loads}
+    backup, roles = observation.backup, _group_loads(observation, config)
+    senders, receivers = roles[Resource.SENDER], roles[Resource.RECEIVER]
     has_pending_data = backup and backup.pending.byte_count and backup.pending.bytes_per_second
     is_saturated = sum(load.cycle_share for load in senders.values()) >= _SATURATED_SHARE
     if not (senders and receivers and (is_saturated or has_pending_data)):
         return None
 
     # A process without CPU time overstates the duration of its own calls.
-    delays = {name: load.wakeup_delay_seconds for name, load in loads.items()}
-    if (name := _find_outlier(delays)) and delays[name] >= _MIN_WAKEUP_DELAY_SECONDS:
-        return Bottleneck(Resource.SENDER if name in senders else Resource.RECEIVER, name)
-    roles = {Resource.SENDER: senders, Resource.RECEIVER: receivers}
-    role_delays = {role: min(delays[name] for name in nodes) for role, nodes in roles.items()}
-    if (role := _find_outlier(role_delays)) and role_delays[role] >= _MIN_WAKEUP_DELAY_SECONDS:
-        return Bottleneck(role)
+    if bottleneck := _find_starved_nodes(roles, config):
+        return bottleneck
     for role, nodes in roles.items():
         if statistics.fmean(load.cpu_share for load in nodes.values()) >= _SATURATED_SHARE:
             return Bottleneck(role)
@@ -55,6 +49,36 @@ def find_bottleneck(observation: Observation, config: Config) -> Bottleneck | No
     resource = max(shares, key=lambda resource: sum(shares[resource].values()))
     is_shared = resource in (Resource.LINK, Resource.STORE)
     return Bottleneck(resource, None if is_shared else _find_outlier(shares[resource]))
+
+
+def find_starved_receivers(observation: Observation, config: Config) -> Bottleneck | None:
+    """Return the receivers if a lack of CPU time explains why none has sent the backup's status."""
+    roles = _group_loads(observation, config)
+    bottleneck = _find_starved_nodes(roles, config) if all(roles.values()) else None
+    return bottleneck if bottleneck and bottleneck.resource == Resource.RECEIVER else None
+
+
+def _group_loads(observation: Observation, config: Config) -> dict[Resource, dict[str, Load]]:
+    loads = observation.loads
+    return {
+        Resource.SENDER: {n.name: loads[n.name] for n in config.senders if n.name in loads},
+        Resource.RECEIVER: {n.name: loads[n.name] for n in config.receivers if n.name in loads},
+    }
+
+
+def _find_starved_nodes(
+    roles: dict[Resource, dict[str, Load]], config: Config
+) -> Bottleneck | None:
+    """Compare the wakeup delays of the roles, and then of the nodes."""
+    delays = {n: load.wakeup_delay_seconds for nodes in roles.values() for n, load in nodes.items()}
+    role_delays = {role: min(delays[name] for name in nodes) for role, nodes in roles.items()}
+    if (role := _find_outlier(role_delays)) and role_delays[role] >= _MIN_WAKEUP_DELAY_SECONDS:
+        nodes = config.senders if role == Resource.SENDER else config.receivers
+        return Bottleneck(role, nodes[0].name if len(nodes) == 1 else None)
+    if (name := _find_outlier(delays)) and delays[name] >= _MIN_WAKEUP_DELAY_SECONDS:
+        is_sender = name in roles[Resource.SENDER]
+        return Bottleneck(Resource.SENDER if is_sender else Resource.RECEIVER, name)
+    return None
 
 
 def _attribute_time(

@@ -30,7 +30,7 @@ from fidsync.sender.state import Controls, Publication, SourceState, WalkProgres
 from fidsync.shards import format_shard_name
 from fidsync.source.factory import open_source
 from fidsync.source.interface import LogState, Shard, Source
-from fidsync.telemetry import Load
+from fidsync.telemetry import Load, get_peer_loads, record_peer_load
 
 T = TypeVar("T")
 
@@ -173,7 +173,7 @@ class Observer:
             # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
             backup=max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None),
             certificate_seconds_left=self._check_certificates(),
-            loads={reply.node.name: reply.load for reply in replies if reply.load},
+            loads=_collect_loads(replies),
         )
 
     def list_pending_subtrees(self, observation: Observation) -> list[Subtree] | None:
@@ -199,6 +199,18 @@ def _wait_for_node(name: str, role: str, probe: Probe[_NodeReply]) -> _NodeReply
     if isinstance(reply, FidsyncError):
         return _NodeReply(NodeStatus(name=name, role=role, is_reachable=False, errors=[str(reply)]))
     return reply
+
+
+def _collect_loads(replies: list[_NodeReply]) -> dict[str, Load]:
+    """An overloaded receiver can miss the timeout, especially of a new connection.
+
+    It still answers the polls of other nodes, which keep their connections and accept late replies.
+    """
+    direct_loads = {reply.node.name: reply.load for reply in replies if reply.load}
+    loads: dict[str, Load] = {}
+    for load in direct_loads.values():
+        loads |= load.peer_loads
+    return loads | get_peer_loads() | direct_loads
 
 
 def _query_state(source: Source, consumer: str) -> SourceObservation:
@@ -234,6 +246,7 @@ def _query_receiver(
     client: Client, name: str, request: GetBackupStatus, leader_replied: threading.Event
 ) -> _NodeReply:
     status = client.call(GetReceiverStatus())
+    record_peer_load(name, status.load)
     node = NodeStatus(name=name, role="receiver", is_leader=status.is_leader, errors=status.errors)
     if not status.is_leader and leader_replied.wait(_LEADER_TIMEOUT_SECONDS):
         return _NodeReply(node, load=status.load)

@@ -3,7 +3,7 @@
 from fidsync.config import Config, LustreConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
-from fidsync.monitoring.bottleneck import find_bottleneck
+from fidsync.monitoring.bottleneck import find_bottleneck, find_starved_receivers
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
@@ -31,6 +31,12 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
     alerts = list_alerts(observation, config, age_seconds, shards)
     alert_names = {alert.name for alert in alerts}
     is_running = alert_names.isdisjoint({AlertName.REPLICATION_STOPPED, AlertName.PAUSED})
+    if is_running:
+        bottleneck = find_bottleneck(observation, config)
+    elif backup or AlertName.PAUSED in alert_names:
+        bottleneck = None
+    else:
+        bottleneck = find_starved_receivers(observation, config)
     return Status(
         state=_select_state(observation, alert_names),
         point_id=point_id,
@@ -47,7 +53,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         resync_subtrees=None,
         flagged_subtrees=None,
         alerts=alerts,
-        bottleneck=find_bottleneck(observation, config) if is_running else None,
+        bottleneck=bottleneck,
         sync_progress=estimate_progress(observation),
         max_point_age_seconds=config.monitoring.max_point_age_seconds,
         backlog_cap_records=cap,
