@@ -154,7 +154,7 @@ def run_benchmark(
             by_fid, data_bytes // PACK_BYTES, lambda path: path.write_bytes(os.urandom(PACK_BYTES))
         )
         (cluster := Cluster(root / "cluster")).configure(ClusterOptions())
-        tls, reader = cluster.config.primary_tls, SnapshotReader(StandInFiles(root, print))
+        tls, reader = cluster.config.primary_tls, SnapshotReader(StandInFiles(root, print, []))
         handlers = {
             messages.ReadInodes: reader.read_inodes,
             messages.ListDirectories: reader.list_directories,

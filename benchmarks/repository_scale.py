@@ -16,6 +16,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Annotated
+from unittest import mock
 
 import numpy as np
 import polars as pl
@@ -29,6 +30,7 @@ from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, TABLES
 from fidsync.repository.maintenance import compaction
 from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import open_store
 from tests.repository.model import Window, create_maintenance, list_runs
@@ -88,6 +90,8 @@ def run_receiver(url, node_index, node_count, errors, merged_rows):
 
     compaction.logger.setLevel(logging.INFO)
     compaction.logger.addFilter(count_rows)
+    # The scrub would find the packs missing, close the open plan and make later points partial.
+    mock.patch.object(Scrub, "check_packs").start()
 
     def report_error(error):
         if error:
