@@ -44,8 +44,9 @@ With 1 million files and 4 receivers:
   that a receiver accepted the primary's certificate as that of a leader, whose clock drives retention.
 - **Status took a receiver's load only from its own reply**, within 5 s and on a new TLS connection. With all receivers at 2%
   of their CPU time, it usually got none, reported replication as stopped and named no bottleneck. The test of it passed by
-  chance; on a busy machine, 0 of 8 observations had a load. Senders now pass on the loads from their own polls. A role is
-  also judged before its nodes, because the only receiver that had answered looked like the only slow one.
+  chance; on a busy machine, 0 of 8 observations had a load. Nodes now pass on the loads from their own polls, also
+  those of senders, whose test failed on a busy machine too. The only receiver with a known load is no longer named as the only
+  slow one.
 
 ## What remains
 

@@ -39,7 +39,7 @@ class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     bandwidth_limit_share: float = 0.0
     handler_share: float = 0.0
     store_fraction: float = 0.0  # Of the time for which a handler runs.
-    peer_loads: dict[str, "Load"] = {}  # What receivers have recently replied, by node name.
+    peer_loads: dict[str, "Load"] = {}  # What other nodes have recently replied, by node name.
 
 
 @dataclasses.dataclass(slots=True)

@@ -49,11 +49,12 @@ def get_bottleneck(receiver_delays, **changes):
         ([0.1], "receiver0"),
         ([0.001, 0.1, 0.001], "receiver1"),
         ([0.1, 0.1, 0.1], None),
-        ([0.1, 0.9, 0.1], None),
+        ([0.1, 0.9, 0.1], "receiver1"),
+        ([None, 0.1, 0.001], "receiver1"),
         ([None, 0.1, None], None),
     ],
 )
-def test_receiver_is_named_only_if_it_alone_lacks_cpu_time(receiver_delays, expected_name):
+def test_receiver_is_named_only_if_it_is_slower_than_the_others(receiver_delays, expected_name):
     assert get_bottleneck(receiver_delays) == Bottleneck(Resource.RECEIVER, expected_name)
 
 

@@ -69,16 +69,24 @@ def _group_loads(observation: Observation, config: Config) -> dict[Resource, dic
 def _find_starved_nodes(
     roles: dict[Resource, dict[str, Load]], config: Config
 ) -> Bottleneck | None:
-    """Compare the wakeup delays of the roles, and then of the nodes."""
+    """Compare the wakeup delays of the nodes, and of the roles."""
     delays = {n: load.wakeup_delay_seconds for nodes in roles.values() for n, load in nodes.items()}
     role_delays = {role: min(delays[name] for name in nodes) for role, nodes in roles.items()}
-    if (role := _find_outlier(role_delays)) and role_delays[role] >= _MIN_WAKEUP_DELAY_SECONDS:
+    name, role = _find_starved_outlier(delays), _find_starved_outlier(role_delays)
+    if role:
         nodes = config.senders if role == Resource.SENDER else config.receivers
-        return Bottleneck(role, nodes[0].name if len(nodes) == 1 else None)
-    if (name := _find_outlier(delays)) and delays[name] >= _MIN_WAKEUP_DELAY_SECONDS:
+        # A node whose load is unknown can be even slower than the outlier.
+        if not name or (name in roles[role] and len(roles[role]) < len(nodes)):
+            return Bottleneck(role)
+    if name:
         is_sender = name in roles[Resource.SENDER]
         return Bottleneck(Resource.SENDER if is_sender else Resource.RECEIVER, name)
     return None
+
+
+def _find_starved_outlier(delays: dict[NameT, float]) -> NameT | None:
+    name = _find_outlier(delays)
+    return name if name and delays[name] >= _MIN_WAKEUP_DELAY_SECONDS else None
 
 
 def _attribute_time(

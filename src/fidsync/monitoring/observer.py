@@ -202,7 +202,7 @@ def _wait_for_node(name: str, role: str, probe: Probe[_NodeReply]) -> _NodeReply
 
 
 def _collect_loads(replies: list[_NodeReply]) -> dict[str, Load]:
-    """An overloaded receiver can miss the timeout, especially of a new connection.
+    """An overloaded node can miss the timeout, especially of a new connection.
 
     It still answers the polls of other nodes, which keep their connections and accept late replies.
     """
@@ -231,6 +231,7 @@ def _query_shard(shard: Shard, consumer: str) -> ShardObservation:
 
 def _query_sender(client: Client, name: str) -> _NodeReply:
     status = client.call(GetSenderStatus())
+    record_peer_load(name, status.load)
     node = NodeStatus(
         name=name,
         role="sender",
