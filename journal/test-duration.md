@@ -17,3 +17,18 @@ because a forked one is cheap.
 
 The new order exposed a leak of the key file's environment variable from one module into the next. The
 faster start exposed a test that assumed a cut before its first write.
+
+## With 1,626 tests
+
+`make test` took 24:45 on 2 cores. The creation times of its temporary directories gave the schedule.
+
+| Finding | Change | Effect |
+|---|---|---|
+| `test_backup_site.py` started last, and one worker idled for about 3 minutes. | It starts early, and the short modules last. | About 1.5 minutes, estimated |
+| One of its tests waited 90 s and failed. | [Status names slow receivers.](backup-site.md#what-failed) | It took 37 and 40 s on a busy machine. |
+| Tests of status and outages wait for timers. | One more worker than cores, after the fault and regression tests | Not measured |
+
+Other jobs saturated the machine, so the new total is unknown. At a load average of 30, two regression tests exceeded the
+limit on the latency of clients, which is why the additional worker waits for them. It cannot shorten `tests/recovery`, which
+used 422 CPU-seconds on the busy machine and had occupied the workers for about 360 s. `time` understates the CPU time,
+because nobody waits for the fork server.

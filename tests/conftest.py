@@ -11,6 +11,7 @@ from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.sim.client import SimulatorClient
 from tests.support.cluster import SMALL_CLUSTER, ForkedCluster
+from tests.support.scheduling import LATENCY_SENSITIVE_PREFIXES, ModuleScheduling, count_cores
 
 # As the command line does. The libraries read these when they are first used.
 for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
@@ -24,18 +25,30 @@ hypothesis.settings.load_profile("seeded")
 # These start first, in this order, so that no worker runs one of them alone at the end.
 SLOW_TEST_PREFIXES = (
     "tests/faults/test_faults.py",
-    "tests/faults/",
-    "tests/regressions/",
+    *LATENCY_SENSITIVE_PREFIXES,
+    "tests/test_backup_site.py",
     "tests/test_runbook.py",
     "tests/cli/",
     "tests/monitoring/",
     "tests/sender/",
+    "tests/test_seeding.py",
+    "tests/recovery/",
+    "tests/sim/",
+    "tests/repository/",
 )
 
 
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: [not item.nodeid.startswith(p) for p in SLOW_TEST_PREFIXES])
     gc.freeze()  # Later collections skip the imported modules.
+
+
+def pytest_xdist_auto_num_workers():
+    return count_cores() + 1
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return ModuleScheduling(config, log) if config.getoption("dist") == "loadfile" else None
 
 
 def _interrupt_once(*_arguments):
