@@ -111,6 +111,7 @@ class Testbed(Cluster):
             )
             for node in self.select_nodes("sender")
             for event in self.read_events(node, *messages)
+            if event.get("task_type") != "ReduceTask"  # It runs beside the inode tasks.
         )
         step_seconds = defaultdict(float)
         for (event_time, step), (next_time, _) in itertools.pairwise(events):

@@ -9,6 +9,8 @@ from collections.abc import Iterator
 
 import msgspec
 
+MIN_STARVED_DELAY_SECONDS = 0.005  # Of a process that lacks CPU time.
+
 _DELAY_INTERVAL_SECONDS = 0.2
 _DELAYS_PER_SAMPLE = 5
 _RECENT_SAMPLE_COUNT = 10
@@ -39,7 +41,7 @@ class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     bandwidth_limit_share: float = 0.0
     handler_share: float = 0.0
     store_fraction: float = 0.0  # Of the time for which a handler runs.
-    peer_loads: dict[str, "Load"] = {}  # What other nodes have recently replied, by node name.
+    peer_loads: dict[str, "Load"] = {}  # The delays of other nodes that lack CPU time, by name.
 
 
 @dataclasses.dataclass(slots=True)
@@ -92,7 +94,10 @@ def read_totals() -> list[Total]:
 
 def record_peer_load(node_name: str, load: Load) -> None:
     with _lock:
-        _peer_loads[node_name] = time.monotonic(), msgspec.structs.replace(load, peer_loads={})
+        _peer_loads.pop(node_name, None)
+        # Each reply carries these, so its size must not grow with the number of healthy nodes.
+        if (delay_seconds := load.wakeup_delay_seconds) >= MIN_STARVED_DELAY_SECONDS:
+            _peer_loads[node_name] = time.monotonic(), Load(wakeup_delay_seconds=delay_seconds)
 
 
 def get_peer_loads() -> dict[str, Load]:

@@ -75,8 +75,11 @@ def test_sender_supplies_the_load_of_a_receiver_without_a_reply():
     )
 
 
-def test_peer_load_is_not_nested_and_expires(monkeypatch):
-    telemetry.record_peer_load("receiver0", Load(cpu_share=0.1, peer_loads={"receiver1": Load()}))
-    assert telemetry.get_peer_loads() == {"receiver0": Load(cpu_share=0.1)}
+def test_only_the_delay_of_a_starved_peer_is_kept_until_it_expires(monkeypatch):
+    load = Load(wakeup_delay_seconds=0.1, call_shares={"mds0": 1}, peer_loads={"receiver1": Load()})
+    telemetry.record_peer_load("receiver0", load)
+    telemetry.record_peer_load("receiver1", load)
+    telemetry.record_peer_load("receiver1", Load(cpu_share=0.1))
+    assert telemetry.get_peer_loads() == {"receiver0": Load(wakeup_delay_seconds=0.1)}
     monkeypatch.setattr(telemetry, "_MAX_PEER_LOAD_AGE_SECONDS", -1)
     assert not telemetry.get_peer_loads()

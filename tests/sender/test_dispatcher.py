@@ -44,6 +44,7 @@ def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
     monkeypatch.setattr(dispatcher, "_MIN_SAVED_WINDOW_SECONDS", 0)
     objects, executed = {}, []
     run_tasks(objects, lambda _: None)
+    wait_until(lambda: len(objects) == len(TASKS))
     missing_key, corrupt_key, _ = objects
     del objects[missing_key]
     objects[corrupt_key] = objects[corrupt_key][:-1] + b"\x07"

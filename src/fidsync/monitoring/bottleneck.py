@@ -7,12 +7,11 @@ from typing import TypeVar
 from fidsync.config import Config
 from fidsync.monitoring.model import Bottleneck, Resource
 from fidsync.monitoring.observer import Observation
-from fidsync.telemetry import Load
+from fidsync.telemetry import MIN_STARVED_DELAY_SECONDS, Load
 
 NameT = TypeVar("NameT", bound=str)
 
 _SATURATED_SHARE = 0.9
-_MIN_WAKEUP_DELAY_SECONDS = 0.005  # Of a process that lacks CPU time.
 _OUTLIER_FACTOR = 3
 
 _ADVICE = {
@@ -86,7 +85,7 @@ def _find_starved_nodes(
 
 def _find_starved_outlier(delays: dict[NameT, float]) -> NameT | None:
     name = _find_outlier(delays)
-    return name if name and delays[name] >= _MIN_WAKEUP_DELAY_SECONDS else None
+    return name if name and delays[name] >= MIN_STARVED_DELAY_SECONDS else None
 
 
 def _attribute_time(

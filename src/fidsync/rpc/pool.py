@@ -6,7 +6,7 @@ import random
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
@@ -39,6 +39,8 @@ _MAX_MOVED_CALL_SECONDS = 10.0  # A slow server keeps an older call, which may b
 _MAX_TRIAL_SECONDS = 10.0
 _MIN_PENALTY_SECONDS = 10.0
 _MAX_PENALTY_SECONDS = 160.0
+_COORDINATOR_LOAD_PER_SERVER = 0.3  # In calls.
+_MAX_COORDINATOR_LOAD = 2.5
 
 
 @dataclass(eq=False)
@@ -89,13 +91,13 @@ class ServerPool:
         clients: Sequence[Client],
         probe: Request[Any],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
-        other_loads: Mapping[Client, float] | None = None,
+        coordinator_index: int | None = None,
     ) -> None:
-        """`other_loads` has the work that a server does for others, as a number of calls."""
+        """The server at `coordinator_index` gets fewer calls, because all others wait for it."""
         # Receives the arguments for `avoid_server` of other pools. It must not block.
         self.on_suspicion: Callable[[int, bool], None] = lambda _server_index, _is_slow: None
         self._clients = clients
-        self._other_loads = defaultdict[Client, float](float, other_loads or {})
+        self._coordinator = None if coordinator_index is None else clients[coordinator_index]
         self._probe = probe
         self._server_errors = server_errors
         self._attempts: dict[Client, set[_Attempt]] = {client: set() for client in clients}
@@ -193,7 +195,9 @@ class ServerPool:
             return attempt
 
     def _count_load(self, client: Client) -> float:
-        return len(self._attempts[client]) + self._other_loads[client]
+        is_coordinator = client is self._coordinator
+        own_load = min(len(self._clients) * _COORDINATOR_LOAD_PER_SERVER, _MAX_COORDINATOR_LOAD)
+        return len(self._attempts[client]) + is_coordinator * own_load
 
     def _record_sample(self, attempt: _Attempt, is_finished: bool) -> None:
         sample = attempt.create_sample(is_finished)

@@ -41,8 +41,6 @@ _MAX_STALLED_SNAPSHOT_SECONDS = 16 * _STALLED_SNAPSHOT_SECONDS
 _ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
 # Coordinating can itself make a sender slow, and the lease must not move before each publication.
 _MIN_CYCLES_BEFORE_YIELD = 3
-_COORDINATOR_LOAD_PER_SENDER = 0.3  # In tasks.
-_MAX_COORDINATOR_LOAD = 2.5
 
 
 class Sender:
@@ -61,12 +59,10 @@ class Sender:
             self._should_yield_lease,
         )
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
-        # With an equal share of the tasks, a coordinator would look slow and yield its lease.
-        own_load = min(len(config.senders) * _COORDINATOR_LOAD_PER_SENDER, _MAX_COORDINATOR_LOAD)
         self._senders = ServerPool(
             list(self._clients.values()),
             messages.ProbeSites(),
-            other_loads={self._clients[node.name]: own_load},
+            coordinator_index=config.senders.index(node),
         )
         self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
         self._uplink.receivers.on_suspicion = self._report_receiver

@@ -44,6 +44,7 @@ class Uplink:
             ],
             probe=ProbeStorage(),
             server_errors=(UnreachableError, StoreError),
+            coordinator_index=0,  # It is usually the leader.
         )
         self._find_connected_peer = find_connected_peer
         self._check_pause = check_pause

@@ -3,14 +3,17 @@
 Its rows carry the ID of that point. It copies only data, and reads no inode and no directory.
 """
 
+import functools
 import itertools
 import logging
 import math
 import sys
 from collections.abc import Iterator
+from concurrent.futures import Future
 from typing import cast
 
 import polars as pl
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
@@ -39,9 +42,6 @@ from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
 logger = logging.getLogger(__name__)
 
 _COMMIT_INTERVAL_SECONDS = 1.0
-_MAX_COMMIT_INTERVAL_SECONDS = 5.0
-_COMMIT_TIME_FRACTION = 0.1
-_LAST_BATCH_FACTOR = 4
 _PACKS_PER_TASK = 10  # Fewer on a slow link, because a failure loses the running tasks.
 
 
@@ -63,23 +63,21 @@ class BackfillJob:
     def run_batches(self) -> Iterator[ReplicationState]:
         """Yield the state after each commit. The last one ends the job."""
         completed: list[tuple[ChunkTask, ChunkResult]] = []
-        commit_time, batch_bytes = self._executor.read_clock(), 0
-        commit_seconds = 0.0
+        commit: Future[ReplicationState] | None = None
+        commit_time = self._executor.read_clock()
         for task, result in self._executor.run_tasks(self._create_tasks()):
             completed.append((cast(ChunkTask, task), result))
-            now = self._executor.read_clock()
             self._running_count -= 1
-            # No task starts during a commit, and the last tasks are too short to outlast one.
-            batch_bytes += result.stats.data_bytes
-            is_ending = self.remaining_bytes < _LAST_BATCH_FACTOR * batch_bytes
-            seconds = math.inf if is_ending else commit_seconds / _COMMIT_TIME_FRACTION
-            seconds = min(max(seconds, _COMMIT_INTERVAL_SECONDS), _MAX_COMMIT_INTERVAL_SECONDS)
-            if now - commit_time >= seconds and self._running_count:
-                state = self._commit_batch(completed, is_last=False)
-                commit_seconds = self._executor.read_clock() - now
-                completed, commit_time, batch_bytes = [], now, 0
-                yield state
-        yield self._commit_batch(completed, is_last=True)
+            if commit and commit.done():
+                yield commit.result()
+                commit = None
+            now = self._executor.read_clock()
+            if not commit and now - commit_time >= _COMMIT_INTERVAL_SECONDS and self._running_count:
+                commit = self._start_commit(completed, is_last=False)
+                completed, commit_time = [], now
+        if commit:
+            yield commit.result()
+        yield self._start_commit(completed, is_last=True).result()
 
     def _create_tasks(self) -> Iterator[ChunkTask]:
         for page in itertools.chain(self._read_pages(True), self._read_pages(False)):
@@ -115,9 +113,10 @@ class BackfillJob:
                 yield page
             start_fid = page.next_fid
 
-    def _commit_batch(
+    def _start_commit(
         self, completed: list[tuple[ChunkTask, ChunkResult]], is_last: bool
-    ) -> ReplicationState:
+    ) -> Future[ReplicationState]:
+        """Tasks continue meanwhile. The previous commit must have ended."""
         job, result = self._job, ChunkResult().merge_results(result for _, result in completed)
         assigned = pl.concat(
             [SPAN_SCHEMA.to_frame(), *(decode_frame(t.spans) for t, _ in completed)]
@@ -132,11 +131,9 @@ class BackfillJob:
         self.remaining_bytes -= count_data_bytes(spans) - count_data_bytes(remaining)
         self.sent_bytes += result.stats.sent_bytes
 
-        output = TaskOutput(self._window, self._executor.put_object)
-        output.write_rows(PENDING, versions)
         batch = BackfillBatch(
             job=job,
-            runs=result.runs + output.runs,
+            runs=result.runs,
             changes=PendingChanges(
                 resolved_fids=fids - to_bitmap(rows["fid"]), unreadable_fids=result.unreadable_fids
             ),
@@ -146,10 +143,19 @@ class BackfillJob:
             else max(self.remaining_bytes, 0),
             is_last=is_last,
         )
-        state = self._executor.call(CommitBackfill(batch))
-        fields = {"point_id": job.point_id, "sent_bytes": result.stats.sent_bytes}
-        logger.info("backfill ended" if is_last else "backfill committed", extra=fields)
-        if not is_last:
+        return self._executor.submit(
+            functools.partial(self._commit_batch, batch, versions, result.stats.sent_bytes)
+        )
+
+    def _commit_batch(
+        self, batch: BackfillBatch, pending_versions: pl.DataFrame, sent_bytes: int
+    ) -> ReplicationState:
+        job, output = batch.job, TaskOutput(self._window, self._executor.put_object)
+        output.write_rows(PENDING, pending_versions)
+        state = self._executor.call(CommitBackfill(replace(batch, runs=batch.runs + output.runs)))
+        fields = {"point_id": job.point_id, "sent_bytes": sent_bytes}
+        logger.info("backfill ended" if batch.is_last else "backfill committed", extra=fields)
+        if not batch.is_last:
             if not state.backfill or state.backfill.job_id != job.job_id:
                 raise StalePlanError(f"backfill job {job.job_id} was superseded")
             self._job = state.backfill

@@ -1,13 +1,16 @@
 """Runs the tasks of one plan on the senders and receivers, and saves results for a successor."""
 
+import contextlib
 import dataclasses
 import logging
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
 
 from fidsync import telemetry
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import FidsyncError
 from fidsync.receiver.messages import GetObject, ListKeys, ReduceTask
 from fidsync.receiver.tasks import TaskResult
 from fidsync.repository.format.manifest import get_plan_prefix
@@ -16,6 +19,7 @@ from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.scheduler.runner import run_tasks
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, ResultT
+from fidsync.sender.tasks.context import T
 from fidsync.sender.tasks.messages import ChunkTask, InodeTask, ListTask, ScanTask
 from fidsync.sender.uplink import Uplink
 
@@ -72,6 +76,9 @@ class Dispatcher:
 
     def put_object(self, key: str, data: bytes) -> None:
         self._uplink.put_object(key, data)
+
+    def submit(self, function: Callable[[], T]) -> Future[T]:
+        return self._uplink.submit(function)
 
     def read_clock(self) -> float:
         return time.monotonic()
@@ -139,6 +146,11 @@ class Dispatcher:
             if time.monotonic() - self._start_time < _MIN_SAVED_WINDOW_SECONDS:
                 return
             results, self._unsaved_results = self._unsaved_results, {}
-        for unsaved_hash, unsaved_result in results.items():
-            data = encode_msgpack(unsaved_result)
-            self.put_object(f"{self._prefix}{unsaved_hash}.{compute_checksum(data)}", data)
+        # The window does not wait: without a result, a successor merely repeats the task.
+        threading.Thread(target=self._store_results, args=[results], daemon=True).start()
+
+    def _store_results(self, results: dict[str, TaskResult]) -> None:
+        with contextlib.suppress(FidsyncError):
+            for task_hash, result in results.items():
+                data = encode_msgpack(result)
+                self.put_object(f"{self._prefix}{task_hash}.{compute_checksum(data)}", data)

@@ -52,19 +52,17 @@ class Backup(Protocol):
 
     def read_clock(self) -> float: ...
 
-
-class ConcurrentBackup(Backup, Protocol):
     def submit(self, function: Callable[[], T]) -> Future[T]:
         """Call `function` in another thread."""
 
+
+class DataBackup(Backup, Protocol):
     def put_pack(self, key: str, data: bytes, upload_class: UploadClass, deadline: float) -> bool:
         """Return False if the upload cannot start before `deadline`, or ends far beyond it."""
 
 
 class TaskContext(TaskOutput):
-    def __init__(
-        self, window: WindowId, source: Source, consumer: str, backup: ConcurrentBackup
-    ) -> None:
+    def __init__(self, window: WindowId, source: Source, consumer: str, backup: DataBackup) -> None:
         super().__init__(window, self._upload_object)
         self.source = source
         self.consumer = consumer
