@@ -59,6 +59,9 @@ def run_benchmark(
     files: Annotated[int, typer.Option(help="Small files before replication.")] = 100_000,
     rate: Annotated[int, typer.Option(help="Changes per second. Scales the link.")] = 400,
     duration: Annotated[float, typer.Option(help="Seconds of steady load.")] = 690,
+    output_lifetime: Annotated[
+        float, typer.Option(help="Seconds until an output's deletion.")
+    ] = 20,
     barrier_seconds: float = 5,
     mount_seconds: float = 40,
     shards: int = 8,
@@ -69,7 +72,9 @@ def run_benchmark(
 ):
     """The last line is JSON."""
     sys.stdout.reconfigure(line_buffering=True)
-    workload = WorkloadSettings(profile=profile, job_count=max(10, rate // 40))
+    workload = WorkloadSettings(
+        profile=profile, job_count=max(10, rate // 40), output_lifetime_seconds=output_lifetime
+    )
     options = ClusterOptions(
         shards=shards,
         storage_nodes=storage_nodes,
