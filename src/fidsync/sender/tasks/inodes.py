@@ -2,6 +2,7 @@
 
 import contextlib
 import stat
+from concurrent.futures import Future
 
 import polars as pl
 from msgspec.structs import asdict, replace
@@ -44,6 +45,8 @@ from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 # A busy sender would otherwise defer files to chunk tasks, which cost several times more per file.
 _MIN_PACK_COUNT = 3
 
+_Paths = Future[LinkedPaths] | None  # None without path rules.
+
 
 def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
     result = _copy_batch(context, task)
@@ -57,6 +60,9 @@ def restrict_task(task: InodeTask, fids: BitMap64) -> InodeTask:
 
 def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
     unread_fids = context.snapshot.select_unavailable(task.fids)
+    # Reading paths takes one call per tree level, so it runs beside the read of the inodes.
+    has_rules = task.exclude_patterns or task.priority_patterns
+    paths = context.start_call(_read_paths, context, task.fids - unread_fids) if has_rules else None
     try:
         inodes, unreadable_fids = read_readable_files(
             task.fids - unread_fids, context.snapshot.read_inodes
@@ -67,7 +73,7 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
         return InodeResult().merge_results([_copy_batch(context, half) for half in halves])
     if inodes["data_version"].null_count():
         unreadable_fids |= _select_included(
-            context, task, inodes.filter(pl.col("data_version").is_null())
+            task, paths, inodes.filter(pl.col("data_version").is_null())
         )
         inodes = inodes.remove(is_in_bitmap(unreadable_fids))
     if abandoned_fids := unreadable_fids & task.excluded_fids:
@@ -75,12 +81,16 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
         inodes = pl.concat([inodes, placeholders]).sort("fid")
         unreadable_fids -= to_bitmap(placeholders["fid"])
     unread_fids |= unreadable_fids
-    result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), inodes)
+    result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), paths, inodes)
     return replace(result, fids=task.fids, unread_fids=unread_fids, unreadable_fids=unreadable_fids)
 
 
-def _select_included(context: TaskContext, task: InodeTask, files: pl.DataFrame) -> BitMap64:
-    files, _ = _apply_path_rules(context, task, files.with_columns(data_version=0), BitMap64())
+def _read_paths(context: TaskContext, fids: BitMap64) -> LinkedPaths:
+    return LinkedPaths(lambda f: read_readable_files(f, context.snapshot.list_links)[0], fids)
+
+
+def _select_included(task: InodeTask, paths: _Paths, files: pl.DataFrame) -> BitMap64:
+    files, _ = _apply_path_rules(task, paths, files.with_columns(data_version=0), BitMap64())
     return select_fids(files, pl.col("data_version").is_not_null())
 
 
@@ -92,11 +102,13 @@ def _create_placeholders(context: TaskContext, fids: BitMap64) -> pl.DataFrame:
     return links["fid"].value_counts().select(**columns).cast(INODE_SCHEMA)
 
 
-def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -> InodeResult:
+def _store_inodes(
+    context: TaskContext, task: InodeTask, paths: _Paths, inodes: pl.DataFrame
+) -> InodeResult:
     absent_fids = task.fids - to_bitmap(inodes["fid"])
     directories = select_fids(inodes, IS_DIRECTORY)
     inodes = pl.concat([inodes, OPTIONAL_INODE_SCHEMA.to_frame()], how="diagonal")
-    inodes, priority_fids = _apply_path_rules(context, task, inodes, directories)
+    inodes, priority_fids = _apply_path_rules(task, paths, inodes, directories)
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
@@ -154,17 +166,15 @@ def _store_inodes(context: TaskContext, task: InodeTask, inodes: pl.DataFrame) -
 
 
 def _apply_path_rules(
-    context: TaskContext, task: InodeTask, inodes: pl.DataFrame, directories: BitMap64
+    task: InodeTask, paths: _Paths, inodes: pl.DataFrame, directories: BitMap64
 ) -> tuple[pl.DataFrame, BitMap64]:
     """Return `inodes` without the `data_version` of excluded files, and the priority FIDs."""
     excluded_fids, priority_fids = task.excluded_fids, BitMap64()
-    if task.exclude_patterns or task.priority_patterns:
-        paths = LinkedPaths(
-            lambda fids: read_readable_files(fids, context.snapshot.list_links)[0],
-            to_bitmap(inodes["fid"]),
-        )
-        excluded_fids = excluded_fids | paths.select_excluded(task.exclude_patterns, inodes)
-        priority_fids = paths.select_matched(task.priority_patterns, directories)
+    if paths:
+        linked_paths = paths.result()
+        excluded_fids = excluded_fids | linked_paths.select_excluded(task.exclude_patterns, inodes)
+        priority_fids = linked_paths.select_matched(task.priority_patterns, directories)
+        priority_fids &= to_bitmap(inodes["fid"])
     if excluded_fids:
         is_included = ~(IS_FILE & is_in_bitmap(excluded_fids))
         inodes = inodes.with_columns(data_version=pl.when(is_included).then("data_version"))
