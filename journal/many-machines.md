@@ -74,3 +74,17 @@ None of the fixes was timed by itself, and together they did not restore the rat
 
 The next steps are to elect one receiver for the shared maintenance and monitoring queries, to let
 compactions yield to a window's commit, and to copy a deferred small file without a lookup.
+
+# The second run, after the leader, the cache and streaming
+
+## Question
+
+One machine with 128 GB holds about two minutes of the lab workload, and its 32 cores cannot generate 160,000 changes/s.
+
+1. Do the age, the memory and the space level off during an hour of the lab workload?
+2. With the causes above removed, does the catch-up rate follow the number of nodes?
+3. What is the highest rate that is sustained with 100 million files, and what limits it?
+4. What do power losses, a partition and a slow disk cost at that rate?
+5. Does a backlog of 800 million records drain in bounded memory?
+
+The load rises in steps, and the machines for 400,000 changes/s are added only if 160,000 are sustained.
