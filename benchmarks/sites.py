@@ -44,7 +44,7 @@ LOAD_REPORT_SECONDS = 10
 Hosts = Annotated[str, typer.Option(help="Comma-separated host names.")]
 Trees = Annotated[list[int], typer.Argument(help="Each tree has its own jobs and client process.")]
 Rate = Annotated[int | None, typer.Option(help="Of each tree. 5,000, or 40,000 with --lab.")]
-Lab = Annotated[bool, typer.Option(help="The lab profile. Only one tree can have it at a time.")]
+Lab = Annotated[bool, typer.Option(help="The lab profile, scaled by --rate.")]
 Skew = Annotated[float, typer.Option(help="A tree's shard of rank N has the weight 1 / N^SKEW.")]
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
@@ -186,8 +186,6 @@ def sleep_until(unix_time):
 
 def describe_trees(config, trees, is_lab, rate, skew):
     """Return a workload for each tree, and its rate. The trees share all cores of this host."""
-    if is_lab and len(trees) > 1:
-        raise typer.BadParameter(f"--lab takes one tree, because all would share /lab: {trees}")
     generator.DEFAULT_PROCESS_LIMIT = max(1, len(os.sched_getaffinity(0)) // len(trees))
     rate = rate or (LAB_RATE if is_lab else TREE_RATE)
     shard_count, workloads = len(config.source.metadata_servers), []
@@ -198,6 +196,7 @@ def describe_trees(config, trees, is_lab, rate, skew):
         workload = WorkloadSettings(
             seed=time.time_ns(),
             root_name=b"jobs-%d" % tree,
+            lab_root_name=b"lab-%d" % tree if tree else b"lab",
             job_count=max(10, rate // 40) if is_lab else 250,
             shard_weights=tuple(weights),
             profile=Profile.LAB if is_lab else Profile.SMALL_FILES,

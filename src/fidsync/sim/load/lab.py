@@ -242,7 +242,7 @@ class LabWorkload:
     def _ensure_directories(self, name: bytes) -> list[int]:
         def ensure_path(project_index: int) -> Task[int]:
             fid = ROOT_FID
-            for component in (b"lab", b"project-%02d" % project_index, name):
+            for component in (self._settings.lab_root_name, b"project-%02d" % project_index, name):
                 fid = yield from self._workload.ensure_directory(fid, component)
             return fid
 

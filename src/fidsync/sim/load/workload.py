@@ -42,6 +42,7 @@ class Profile(enum.StrEnum):
 class WorkloadSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     root_name: bytes = _ROOT_NAME  # Concurrent loads need separate directories below the root.
+    lab_root_name: bytes = b"lab"
     job_count: int = 1000
     mean_file_bytes: int = 1024  # Sizes are distributed exponentially.
     shard_weights: tuple[float, ...] | None = None  # Shares of new directories; equal if None.
