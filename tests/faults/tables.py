@@ -64,6 +64,9 @@ class ParquetTables:
             for row in rows:
                 self._versions[run.table][row[KEY_COLUMNS[run.table][0]]].append(row)
         self._rows_by_run = rows_by_run
+        for rows in self._versions["chunks"].values():
+            versions = [(row["fid"], row["offset"], row["point_id"]) for row in rows]
+            assert len(set(versions)) == len(versions), f"duplicate `chunks` rows: {versions}"
         return lost_runs
 
     def read_rows(self, table, point_id, fids=None):

@@ -1,5 +1,7 @@
 """The client of the in-memory source."""
 
+import stat
+
 from tests.faults import workload
 from tests.faults.model import STRIPE_BYTES, Operation
 
@@ -12,6 +14,8 @@ WORKLOADS = [
     | workload.DATA_ACTIONS
     | {"hold_file_open": 1},
 ]
+# Many files with small changes, which overflow the budget of a window.
+BURST_ACTIONS = workload.DATA_ACTIONS | {"change_many_files": 8, "create_file": 3}
 
 
 class MemoryClient(workload.RandomClient):
@@ -30,6 +34,18 @@ class MemoryClient(workload.RandomClient):
             if inode.fid % 2:
                 return  # Its storage server is down.
         super().execute_operation(*arguments, **fields)
+
+    def change_many_files(self):
+        for _ in range(6):
+            changes = [self.replace_content] * 2 + [self.append_to_file, self.rewrite_file]
+            self._choose_item(changes)()
+
+    def replace_content(self):
+        path = self._choose_path(stat.S_IFREG)
+        if self.model.inodes[path].data:
+            self.execute_operation("truncate", path, length=0)
+        length, seed = self._choose_item([100, 3000, 8192, 70_000]), self.random.randrange(2)
+        self.execute_operation("write", path, length=length, value=seed)
 
     def _write_data(self, handle_id):
         if self.random.random() < 0.3:

@@ -2,7 +2,8 @@
 
 Usage: python -m tests.faults.simulation.run --seed 1 --count 100
 
-The seed determines the settings, the operations, the faults and the interleaving.
+The seed determines the settings, the operations, the faults and the interleaving. Seeds that are no
+multiple of 4 also draw small task sizes.
 """
 
 import argparse
@@ -18,12 +19,16 @@ from collections import Counter
 from types import SimpleNamespace
 from unittest import mock
 
+from fidsync.sender.coordinator.executor import TASKS_PER_SERVER
+from fidsync.sender.tasks import chunks
 from tests.faults import history
 from tests.faults.report import create_report, print_violations
+from tests.faults.simulation.client import BURST_ACTIONS
 from tests.faults.simulation.scheduler import (
     VirtualClock,
 )
 from tests.faults.simulation.steps import FAULTS, Simulation
+from tests.faults.wrapping import patch_function
 
 WALL_CLOCK_OFFSET_NS = 1_800_000_000 * 10**9
 # With these, a few small files make several tasks, batches and levels.
@@ -34,6 +39,25 @@ THRESHOLDS = {
     "fidsync.repository.maintenance.levels.FANOUT": 2,
     "fidsync.repository.format.catalog.POINTS_PER_PAGE": 4,
 }
+
+
+def choose_small_tasks(seed):
+    """Return options with which chunk tasks run beside inode tasks and beside job commits."""
+    generator = random.Random(f"{seed}/tasks")
+    inode_count, sender_count = generator.choice([2, 2, 4]), generator.choice([1, 2, 4])
+    thresholds = {
+        "steps._INODES_PER_TASK": (inode_count, inode_count),
+        "stream._MIN_TASK_BYTES": generator.choice([1, 512 << 10, 1 << 20]),
+        "stream._MAX_TASK_BYTES": generator.choice([1 << 20, 128 << 20]),
+        "pending._EAGERLY_SORTED_SPAN_COUNT": generator.choice([0, 50_000]),
+        "backfill._COMMIT_INTERVAL_SECONDS": generator.choice([0, 0, 1]),
+    }
+    burst = {"actions": BURST_ACTIONS, "pack_bytes": 1, "walk_inodes_per_window": 1000}
+    return generator.choice([{}, burst, burst]) | {
+        "thresholds": {f"fidsync.sender.coordinator.{k}": v for k, v in thresholds.items()},
+        "sender_count": sender_count,
+        "slot_count": TASKS_PER_SERVER * generator.randint(1, sender_count),
+    }
 
 
 def patch_for_new_threads(name, replacement):
@@ -47,10 +71,21 @@ def patch_for_new_threads(name, replacement):
     return mock.patch(name, call_function if callable(original) else replacement)
 
 
+def count_resets(coverage):
+    def select_fids(original, *arguments):
+        fids = original(*arguments)
+        coverage["files reset by a chunk task"] += len(fids)
+        return fids
+
+    return patch_function(chunks, "select_fids", select_fids)
+
+
 @contextlib.contextmanager
-def create_simulation(seed, **options):
+def create_simulation(seed, thresholds=None, **options):
     clock, names = VirtualClock(), random.Random(seed)
-    replacements = THRESHOLDS | {
+    replacements = {
+        **THRESHOLDS,
+        **(thresholds or {}),
         "time.monotonic": clock.read_seconds,
         "time.monotonic_ns": clock.read_ns,
         "time.time_ns": lambda: WALL_CLOCK_OFFSET_NS + int(clock.read_seconds() * 1e3) * 10**6,
@@ -64,12 +99,13 @@ def create_simulation(seed, **options):
         simulation = Simulation(seed, clock, **options)
         job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
         stack.enter_context(mock.patch("fidsync.sender.coordinator.jobs.threading", job_threading))
+        stack.enter_context(count_resets(simulation.coverage))
         stack.callback(simulation.kill_coroutines)
         yield simulation
 
 
-def run_simulation(seed, step_count, **options):
-    """Return the violations and the history."""
+def run_simulation(seed, step_count, coverage=None, **options):
+    """Return the violations and the history. Add the counts of rare situations to `coverage`."""
     with create_simulation(seed, **options) as simulation:
         try:
             simulation.run_steps(step_count)
@@ -77,6 +113,8 @@ def run_simulation(seed, step_count, **options):
         except Exception:
             event = history.PromiseViolated("no_internal_error", traceback.format_exc())
             simulation.history.record_event(event)
+        if coverage is not None:
+            coverage.update(simulation.coverage)
         return simulation.find_violations(), simulation.history.read_events()
 
 
@@ -91,7 +129,10 @@ def main():
     sys.stdout.reconfigure(line_buffering=True)
     totals = Counter()
     for seed in range(arguments.seed, arguments.seed + arguments.count):
-        violations, events = run_simulation(seed, arguments.steps, fault_names=arguments.faults)
+        options = choose_small_tasks(seed) if seed % 4 else {}
+        violations, events = run_simulation(
+            seed, arguments.steps, totals, fault_names=arguments.faults, **options
+        )
         totals += create_report(events).totals + Counter({"failed seeds": bool(violations)})
         if violations:
             print(f"seed {seed} FAILED")

@@ -2,12 +2,15 @@
 
 import itertools
 import threading
+from collections import Counter
+from concurrent.futures import Future
 
 from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
 from fidsync.receiver.messages import PutObject
 from fidsync.repository.store.base import compute_checksum
 from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.handlers import HANDLERS as SENDER_HANDLERS
+from fidsync.sender.tasks.messages import ChunkTask, InodeTask
 
 RUNNING_TASK_COUNT = 3
 SLOW_PACK_SECONDS = 0.5
@@ -85,6 +88,52 @@ def yield_control():
         thread.end_step()
 
 
+class BackgroundCall:
+    """A future whose function is a coroutine, which can outlive its caller."""
+
+    def __init__(self, function, start_coroutine, generator):
+        self._future, self._random = Future(), generator
+        self.coroutine = start_coroutine(lambda: self._call_function(function))
+
+    def done(self):
+        if self._random.random() < 0.7:
+            self.coroutine.run_steps(self._random.choice([1, 2, 10]))
+        return self._future.done()
+
+    def result(self):
+        while not self._future.done():
+            self.coroutine.run_steps(1)
+            yield_control()
+        return self._future.result()
+
+    def _call_function(self, function):
+        try:
+            self._future.set_result(function())
+        except Exception as error:
+            self._future.set_exception(error)
+
+
+class JobExecutor:
+    """Like `executor`, but the commits of one backfill job run beside its tasks."""
+
+    def __init__(self, executor, start_coroutine, generator):
+        self._executor, self._start_coroutine, self._random = executor, start_coroutine, generator
+        self._commit = None
+
+    def __getattr__(self, name):
+        return getattr(self._executor, name)
+
+    def submit(self, function):
+        self._commit = BackgroundCall(function, self._start_coroutine, self._random)
+        return self._commit
+
+    def run_tasks(self, tasks):
+        for task, result in self._executor.run_tasks(tasks):
+            if self._commit and not self._commit.coroutine.is_finished:
+                self._executor.coverage["tasks beside a job commit"] += 1
+            yield task, result
+
+
 class LocalExecutor:
     """Executes requests and tasks in this process. Other coroutines can run before each."""
 
@@ -92,6 +141,9 @@ class LocalExecutor:
         self.pack_bytes = 12 << 20
         self.last_request = None
         self.seconds_per_pack = SLOW_PACK_SECONDS
+        self.slot_count = RUNNING_TASK_COUNT
+        self.fills_slots_early = False  # Before the caller sees a result, as the dispatcher does.
+        self.coverage = Counter()
         self._source, self._repository = source, repository
         self._clock, self._random = clock, generator
 
@@ -124,14 +176,23 @@ class LocalExecutor:
 
     def run_tasks(self, tasks, _metadata_task_count=0):
         tasks, running = iter(tasks), []
-        while True:
-            running += itertools.takewhile(
-                bool, itertools.islice(tasks, RUNNING_TASK_COUNT - len(running))
-            )
-            if not running:
-                return
+
+        def fill_slots():
+            new_tasks = itertools.islice(tasks, self.slot_count - len(running))
+            running.extend(itertools.takewhile(bool, new_tasks))
+
+        fill_slots()
+        while running:
             task = running.pop(self._random.randrange(len(running)))
-            if handler := SENDER_HANDLERS.get(type(task)):
-                yield task, handler(TaskContext(task.window, self._source, "fidsync", self), task)
-            else:
-                yield task, self.call(task)
+            if isinstance(task, ChunkTask) and InodeTask in map(type, running):
+                self.coverage["chunk tasks beside an inode task"] += 1
+            result = self._execute_task(task)
+            if self.fills_slots_early:
+                fill_slots()
+            yield task, result
+            fill_slots()
+
+    def _execute_task(self, task):
+        if handler := SENDER_HANDLERS.get(type(task)):
+            return handler(TaskContext(task.window, self._source, "fidsync", self), task)
+        return self.call(task)

@@ -30,6 +30,7 @@ from tests.faults.simulation.client import WORKLOADS, MemoryClient
 from tests.faults.simulation.scheduler import (
     SLOW_PACK_SECONDS,
     Coroutine,
+    JobExecutor,
     LocalExecutor,
     yield_control,
 )
@@ -65,8 +66,11 @@ class Simulation:
         actions=None,
         pack_bytes=None,
         keep_all_seconds=None,
+        slot_count=None,
+        sender_count=2,
         **settings,
     ):
+        """With a `slot_count`, tasks and job commits are scheduled as on a sender."""
         self.history = history.MemoryHistory()
         self.repository_lock = contextlib.nullcontext()
         self.clock = clock
@@ -91,7 +95,7 @@ class Simulation:
             monitoring=MonitoringConfig(generator.choice([10, 300])),
             source=SimpleNamespace(barrier_stops_storage=True, count_retired_shards=lambda: 0),
             paths=PathsConfig(),
-            senders=["sender0", "sender1"],
+            senders=[f"sender{index}" for index in range(sender_count)],
         )
         self.source = MemorySource(
             random.Random(seed), self.history.record_event, self._run_clients
@@ -101,6 +105,9 @@ class Simulation:
         self._repository.chain.initialize()
         self._executor = LocalExecutor(self.source, self._repository, clock, random.Random(seed))
         self._executor.pack_bytes = pack_bytes or generator.choice([1, 1, 20_000, 12 << 20])
+        self.coverage = self._executor.coverage
+        self._has_background_commits = self._executor.fills_slots_early = bool(slot_count)
+        self._executor.slot_count = slot_count or self._executor.slot_count
         self._maintenance = Maintenance(self._repository, 0, threading.Event())
         self._reader = PointReader(self, ParquetTables(), has_only_checked_files=True)
         self.damager = ObjectDamager(self, random.Random(seed))
@@ -179,7 +186,7 @@ class Simulation:
             if (error := args[0].error) and not isinstance(error, FidsyncError):
                 raise error
 
-        return SimpleNamespace(start=lambda: self._jobs.append(self._start_coroutine(run_job)))
+        return SimpleNamespace(start=lambda: self._start_job_coroutine(run_job))
 
     def change_files(self):
         for _ in range(self._random.choice([1, 2, 6])):
@@ -309,7 +316,18 @@ class Simulation:
         def get_executor(*_):
             return self._executor
 
-        return Coordinator(self._config, self.source, self._executor, get_executor, get_executor)
+        def create_job_executor(*_):
+            if not self._has_background_commits:
+                return self._executor
+            return JobExecutor(self._executor, self._start_job_coroutine, self._random)
+
+        return Coordinator(
+            self._config, self.source, self._executor, get_executor, create_job_executor
+        )
+
+    def _start_job_coroutine(self, function):
+        self._jobs.append(self._start_coroutine(function))
+        return self._jobs[-1]
 
     def _start_coroutine(self, function):
         def run_function():
