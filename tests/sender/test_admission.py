@@ -112,3 +112,40 @@ def test_priority_precedes_other_packs_and_metadata_never_waits():
     assert rates[UploadClass.PRIORITY] > 2.5 * rates[UploadClass.WINDOW] > 0
     upload = link.queue.add_upload(UploadClass.METADATA, 8 * BLOCK_BYTES)
     assert upload in link.queue.admit_uploads(link.now)
+
+
+@pytest.mark.parametrize("upload_class", UploadClass)
+@pytest.mark.parametrize("byte_count", [50_000, BLOCK_BYTES])
+def test_operator_limit_bounds_each_class_after_an_idle_period(upload_class, byte_count):
+    queue, rate, waiting_count = AdmissionQueue(), 1e6, 0
+    queue.max_bytes_per_second = rate
+    for now in range(-100, 0):
+        queue.admit_uploads(now)
+    for tick in range(1000):
+        now = tick * TICK_SECONDS
+        for _ in range(6 - waiting_count):
+            queue.add_upload(upload_class, byte_count)
+        admitted = queue.admit_uploads(now)
+        waiting_count = 6 - len(admitted)
+        for upload in admitted:
+            queue.remove_upload(upload, now, is_stored=True)
+        assert queue.stored_bytes <= rate * (now + 0.6)  # Saved, refilled and borrowed bursts.
+    assert queue.stored_bytes >= rate * now - byte_count
+
+
+def test_waiting_upload_starts_when_the_operator_limit_is_removed():
+    queue = AdmissionQueue()
+    queue.max_bytes_per_second = 125
+    upload = queue.add_upload(UploadClass.BACKFILL, BLOCK_BYTES)
+    assert not queue.admit_uploads(0)
+    queue.max_bytes_per_second = None
+    assert queue.admit_uploads(0) == [upload]
+
+
+def test_failed_or_withdrawn_upload_frees_its_capacity():
+    queue = AdmissionQueue()
+    failed, withdrawn, last = (queue.add_upload(UploadClass.WINDOW, BLOCK_BYTES) for _ in range(3))
+    assert queue.admit_uploads(0) == [failed]
+    for upload in (failed, withdrawn):
+        queue.remove_upload(upload, 0, is_stored=False)
+    assert queue.admit_uploads(0) == [last]

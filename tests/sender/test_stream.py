@@ -1,0 +1,85 @@
+"""The order of a window's tasks, and when a backfill job follows, in the simulation."""
+
+import contextlib
+
+import pytest
+
+from fidsync.receiver.messages import OpenBackfill, ReplaceChunks
+from fidsync.sender.tasks.messages import ChunkTask, InodeTask
+from tests.faults.simulation.run import create_simulation
+from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
+from tests.faults.simulation.scheduler import LocalExecutor
+from tests.faults.wrapping import patch_function
+
+SMALL_TASKS = {
+    "fidsync.sender.coordinator.steps._INODES_PER_TASK": (1, 1),
+    "fidsync.sender.coordinator.stream._MIN_TASK_BYTES": 1,
+    "fidsync.sender.coordinator.stream._MAX_TASK_BYTES": 1,
+}
+
+
+@pytest.fixture
+def simulation(request):
+    options = OPTIONS | {"thresholds": SMALL_TASKS, "slot_count": 3} | getattr(request, "param", {})
+    with create_simulation(1, **options) as simulation:
+        simulation.finish_replication()
+        yield simulation
+
+
+@contextlib.contextmanager
+def record_request_types(method_name):
+    def record_request(original, executor, request):
+        request_types.append(type(request))
+        return original(executor, request)
+
+    request_types = []
+    with patch_function(LocalExecutor, method_name, record_request):
+        yield request_types
+
+
+def get_fid(simulation, name):
+    return simulation.client.model.inodes[get_path(name)].fid
+
+
+def write_files(simulation, block_count):
+    for index in range(8):
+        write_blocks(simulation, index, data_seed=index, block_count=block_count)
+
+
+def test_chunk_task_starts_before_the_last_inode_task_ends(simulation):
+    write_files(simulation, block_count=1)
+    with record_request_types("_execute_task") as task_types:
+        assert simulation.run_cycle().last_point.is_complete
+    assert InodeTask in task_types[task_types.index(ChunkTask) :]
+    assert not simulation.find_violations()
+
+
+def test_deferred_small_files_are_replaced_without_a_lookup(simulation):
+    names, execute_operation = "abcd", simulation.client.execute_operation
+    for name in names:
+        write_blocks(simulation, name, data_seed=1)
+    simulation.finish_replication()
+    for name in names:
+        execute_operation("truncate", get_path(name), length=0)
+        execute_operation("write", get_path(name), length=1000, value=2)
+    simulation.source.unreadable_fids = {get_fid(simulation, name) for name in names}
+    assert len(simulation.run_cycle().pending.files.fids) == len(names)
+    simulation.source.unreadable_fids = set()
+    with record_request_types("call") as request_types:
+        simulation.finish_replication()
+    assert ReplaceChunks not in request_types
+    assert not simulation.find_violations()
+
+
+@pytest.mark.parametrize(("block_count", "job_count"), [(6, 0), (30, 1)])
+def test_late_window_after_an_outage_needs_a_job_only_if_it_cannot_complete(
+    simulation, block_count, job_count
+):
+    simulation.run_cycle()
+    write_blocks(simulation, "file", data_seed=1, block_count=block_count)
+    simulation.after_barrier = lambda: simulation.clock.advance_time(15)
+    with record_request_types("call") as request_types:
+        assert not simulation.run_cycle().last_point.is_complete
+        assert OpenBackfill not in request_types
+        assert simulation.run_cycle().last_point.is_complete == (job_count == 0)
+    assert request_types.count(OpenBackfill) == job_count
