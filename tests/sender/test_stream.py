@@ -54,6 +54,15 @@ def test_chunk_task_starts_before_the_last_inode_task_ends(simulation):
     assert not simulation.find_violations()
 
 
+@pytest.mark.parametrize("simulation", [{"sender_count": 4}], indirect=True)
+def test_chunk_tasks_leave_slots_for_inode_tasks_if_most_senders_are_down(simulation):
+    """The budget does not run before the last inode task has ended."""
+    write_files(simulation, block_count=6)
+    with record_request_types("_execute_task") as task_types:
+        assert not simulation.run_cycle().last_point.is_complete
+    assert task_types.count(ChunkTask) < 24  # Half of the blocks.
+
+
 def test_deferred_small_files_are_replaced_without_a_lookup(simulation):
     names, execute_operation = "abcd", simulation.client.execute_operation
     for name in names:

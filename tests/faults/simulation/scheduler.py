@@ -174,6 +174,9 @@ class LocalExecutor:
     def submit(self, function):
         return call_inline(function)
 
+    def count_slots(self):
+        return self.slot_count
+
     def run_tasks(self, tasks, _metadata_task_count=0):
         tasks, running = iter(tasks), []
 

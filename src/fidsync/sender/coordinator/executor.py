@@ -13,6 +13,9 @@ TASKS_PER_SERVER = 3  # One reads, one computes and one uploads.
 
 
 class Executor(Backup, Protocol):
+    def count_slots(self) -> int:
+        """Return how many tasks may run at once on the senders that are available."""
+
     def run_tasks(
         self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0
     ) -> Iterator[tuple[Request[ResultT], ResultT]]:

@@ -92,7 +92,7 @@ class SpanStream:
             while True:
                 # Metadata keeps some slots, and so do the smaller changes that it may yet report.
                 reserved_share = 2 / 3 if waiting else 1 / 3 if unfinished.total() else 0
-                has_slot = self._running_count < self._slot_count * (1 - reserved_share)
+                has_slot = self._running_count < executor.count_slots() * (1 - reserved_share)
                 task = self._take_task() if has_slot else None
                 yield task or (waiting.popleft() if waiting else None)
 
