@@ -63,6 +63,19 @@ def test_chunk_tasks_leave_slots_for_inode_tasks_if_most_senders_are_down(simula
     assert task_types.count(ChunkTask) < 24  # Half of the blocks.
 
 
+@pytest.mark.parametrize("simulation", [{"window_budget_seconds": 2}], indirect=True)
+@pytest.mark.parametrize("has_priority", [False, True])
+def test_small_or_priority_pending_file_precedes_a_large_new_one(simulation, has_priority):
+    if has_priority:
+        simulation.change_path_rules({"priority": [get_path("pending")]})
+    write_blocks(simulation, "pending", data_seed=1, block_count=1)
+    simulation.source.unreadable_fids = {fid := get_fid(simulation, "pending")}
+    assert fid in simulation.run_cycle().pending.files.fids
+    simulation.source.unreadable_fids = set()
+    write_blocks(simulation, "large", data_seed=2, block_count=12)
+    assert list(simulation.run_cycle().pending.files.fids) == [get_fid(simulation, "large")]
+
+
 def test_deferred_small_files_are_replaced_without_a_lookup(simulation):
     names, execute_operation = "abcd", simulation.client.execute_operation
     for name in names:

@@ -66,7 +66,7 @@ def copy_data(
         deferred = spans.filter(is_deferred)
         stream.add_replacements(metadata.entries)
         stream.add_spans(spans.remove(is_deferred), replace(inodes, priority_fids=priority_fids))
-        stream.run_tasks()
+    stream.run_tasks()
 
     result = ChunkResult().merge_results(stream.results)
     remaining, versions = pl.concat([stream.list_remaining_spans(), deferred]), rows

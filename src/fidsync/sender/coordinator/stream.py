@@ -78,10 +78,14 @@ class SpanStream:
     def list_remaining_spans(self) -> pl.DataFrame:
         return pl.concat([self._queue.list_spans(), *self._failed_spans])
 
-    def run_tasks(self, tasks: Sequence[Request[Any]] = ()) -> list[TaskResult]:
+    def run_tasks(
+        self, tasks: Sequence[Request[Any]] = (), has_pending_files: bool = False
+    ) -> list[TaskResult]:
         """Run the inode and reduce `tasks` beside the chunk tasks. Return their results in order.
 
         The results keep only the spans of pending files, which must wait for their older ranges.
+        With `has_pending_files`, no chunk task starts after `tasks`. The next call has the budget,
+        because those files may precede the queued ones.
         """
         executor, results = self._steps.executor, dict[int, TaskResult]()
         waiting, unfinished = collections.deque(tasks), collections.Counter(map(type, tasks))
@@ -89,7 +93,7 @@ class SpanStream:
         self._deadline = math.inf if tasks else executor.read_clock() + self._remaining_seconds
 
         def generate_tasks() -> Iterator[Request[Any] | None]:
-            while True:
+            while unfinished.total() or not has_pending_files:
                 # Metadata keeps some slots, and so do the smaller changes that it may yet report.
                 reserved_share = 2 / 3 if waiting else 1 / 3 if unfinished.total() else 0
                 has_slot = self._running_count < executor.count_slots() * (1 - reserved_share)
@@ -112,7 +116,8 @@ class SpanStream:
             if not unfinished.total():
                 self._queue.sort_spans()
                 self._deadline = executor.read_clock() + self._remaining_seconds
-        self._remaining_seconds = self._deadline - executor.read_clock()
+        if not has_pending_files:
+            self._remaining_seconds = self._deadline - executor.read_clock()
         return [results[id(task)] for task in tasks]
 
     def _take_final_spans(self, inodes: InodeResult) -> InodeResult:

@@ -1,5 +1,6 @@
 """Replicates one window: everything that changed between the base's cut and the plan's cut."""
 
+import functools
 from collections import Counter
 from typing import NamedTuple
 
@@ -152,8 +153,9 @@ def _copy_metadata(
     may_stream = not (
         is_active(walk) or changes.listed_directories or budget.has_job or steps.plan.rollback
     )
+    run_tasks = functools.partial(stream.run_tasks, has_pending_files=state.pending_file_count > 0)
     inodes, recorded = steps.copy_inodes(
-        hints, hints.template.fids, early_tasks, stream.run_tasks if may_stream else None
+        hints, hints.template.fids, early_tasks, run_tasks if may_stream else None
     )
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
     metadata = _compare_changed_directories(steps, state.position, changes, metadata)
