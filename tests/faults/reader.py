@@ -89,6 +89,8 @@ class PointRecorder:
                 rows = self.tables.read_rows(table, point.point_id)
                 if orphan_fids := {row["fid"] for row in rows} - fids:
                     contents.errors.append(f"FIDs {orphan_fids} have {table} rows, but no path")
+        if keys := self.tables.list_duplicate_chunks(point.point_id):
+            contents.errors.append(f"keys {keys} have duplicate chunks rows")
         if not self._damage:
             contents.errors += self._check_exact_subtrees(point.point_id, tree)
         for error in contents.errors:

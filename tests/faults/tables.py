@@ -4,8 +4,9 @@ Versions, resets, extents and pending rows are resolved here, not by fidsync's q
 """
 
 import io
+import itertools
 import stat
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 import polars as pl
@@ -64,10 +65,13 @@ class ParquetTables:
             for row in rows:
                 self._versions[run.table][row[KEY_COLUMNS[run.table][0]]].append(row)
         self._rows_by_run = rows_by_run
-        for rows in self._versions["chunks"].values():
-            versions = [(row["fid"], row["offset"], row["point_id"]) for row in rows]
-            assert len(set(versions)) == len(versions), f"duplicate `chunks` rows: {versions}"
         return lost_runs
+
+    def list_duplicate_chunks(self, point_id):
+        """Return the keys that have several rows of `point_id`, whose order is undefined."""
+        rows = itertools.chain.from_iterable(self._versions["chunks"].values())
+        counts = Counter((row["fid"], row["offset"]) for row in rows if row["point_id"] == point_id)
+        return [key for key, count in counts.items() if count > 1]
 
     def read_rows(self, table, point_id, fids=None):
         """Return the live rows whose first key column is in `fids`, by default all."""
@@ -91,6 +95,9 @@ class ViewTables:
     def load_manifest(self, repository, manifest):
         self._open_view = lambda point_id: repository.open_view(manifest, point_id)
         return []
+
+    def list_duplicate_chunks(self, _point_id):
+        return []  # A view returns one row per key.
 
     def read_rows(self, table, point_id, fids=None):
         view = self._open_view(point_id)

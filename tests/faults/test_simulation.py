@@ -24,6 +24,11 @@ PLANTED_BUGS = {
         bugs.report_parents_of_pending_files_as_exact: "consistency",
         bugs.clear_records_of_pending_files: "pending_records",
     },
+    scenarios.rewrite_a_pending_file: {
+        bugs.stream_spans_of_pending_files: "consistency",
+        bugs.drop_unsent_spans: "consistency",
+        bugs.reset_partly_overwritten_files: "consistency",
+    },
     scenarios.resume_a_superseded_job: {bugs.accept_batches_of_fenced_jobs: "pending_records"},
     scenarios.unlink_in_an_unlisted_directory: {bugs.list_directories_in_a_job: "consistency"},
     scenarios.rename_out_of_an_unlisted_directory: {

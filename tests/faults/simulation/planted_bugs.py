@@ -21,9 +21,9 @@ from fidsync.repository.maintenance import collector, retention, versions
 from fidsync.repository.publication import add_runs
 from fidsync.repository.query.pending import PendingTree
 from fidsync.sender.backlog import limiter
-from fidsync.sender.coordinator import backfill, cut, cycle, sync_requests, window
+from fidsync.sender.coordinator import backfill, cut, cycle, stream, sync_requests, window
 from fidsync.sender.coordinator import walk as walk_module
-from fidsync.sender.tasks import inodes, large_files
+from fidsync.sender.tasks import chunks, inodes, large_files
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.wrapping import patch_function
 
@@ -233,3 +233,25 @@ def copy_excluded_files():
         return original(context, replace(task, exclude_patterns=[]), *arguments)
 
     return patch_function(inodes, "_apply_path_rules", apply_path_rules)
+
+
+def stream_spans_of_pending_files():
+    def take_final_spans(original, span_stream, result):
+        spans = original(span_stream, replace(result, pending_fids=BitMap64())).spans
+        return replace(result, spans=spans)
+
+    return patch_function(stream.SpanStream, "_take_final_spans", take_final_spans)
+
+
+def drop_unsent_spans():
+    def finish_task(original, span_stream, task, result):
+        return original(span_stream, task, replace(result, remaining=[]))
+
+    return patch_function(stream.SpanStream, "_finish_task", finish_task)
+
+
+def reset_partly_overwritten_files():
+    def select_fids(original, rows, _predicate):
+        return original(rows, pl.col("offset") == 0)
+
+    return patch_function(chunks, "select_fids", select_fids)

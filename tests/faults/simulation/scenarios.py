@@ -53,6 +53,19 @@ def change_files_during_a_job(simulation):
     simulation.run_maintenance(UNTIL_END)
 
 
+def rewrite_a_pending_file(simulation):
+    execute_operation, path = simulation.client.execute_operation, get_path("pending")
+    write_blocks(simulation, "overwritten", data_seed=0)
+    simulation.finish_replication()
+    execute_operation("write", get_path("overwritten"), offset=0, length=1000, value=1)
+    write_blocks(simulation, "pending", data_seed=1)
+    simulation.source.unreadable_fids = {simulation.client.model.inodes[path].fid}
+    simulation.run_cycle()
+    simulation.finish_jobs()
+    simulation.source.unreadable_fids = set()
+    write_blocks(simulation, "pending", data_seed=2)
+
+
 def resume_a_superseded_job(simulation):
     simulation.finish_replication()
     open_job(simulation, "file")
