@@ -2,10 +2,14 @@
 
 import contextlib
 
+import polars as pl
 import pytest
 
+from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.receiver.messages import OpenBackfill, ReplaceChunks
+from fidsync.sender.coordinator.pending import SpanQueue
 from fidsync.sender.tasks.messages import ChunkTask, InodeTask
+from fidsync.sender.tasks.spans import SPAN_SCHEMA
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
 from tests.faults.simulation.scheduler import LocalExecutor
@@ -91,6 +95,15 @@ def test_deferred_small_files_are_replaced_without_a_lookup(simulation):
         simulation.finish_replication()
     assert ReplaceChunks not in request_types
     assert not simulation.find_violations()
+
+
+def test_task_boundary_keeps_a_small_file_with_its_final_hole():
+    """The next task would otherwise look up the file's extents to clear the rest of the hole."""
+    ranges = [(0, 1000, True), (1000, MAX_FILE_BYTES - 1000, False)]
+    rows = [(fid, *span, False, 1000, MAX_FILE_BYTES, 1) for fid in (1, 2) for span in ranges]
+    queue = SpanQueue()
+    queue.add_spans(pl.DataFrame(rows, SPAN_SCHEMA, orient="row"))
+    assert queue.take_spans(1).rows() == rows[:2]
 
 
 @pytest.mark.parametrize(("block_count", "job_count"), [(6, 0), (30, 1)])

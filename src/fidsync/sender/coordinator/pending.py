@@ -180,7 +180,9 @@ class SpanQueue:
                 break
             index, offset, length = index + 1, next_offset, next_length
         taken, self._spans = self._spans[: index + 1], self._spans[index + 1 :]
-        if offset + length > end:
+        # The hole after a file's end stays with its last block, which may replace the whole file.
+        is_final_hole = offset + length == MAX_FILE_BYTES and not taken["has_data"][-1]
+        if offset + length > end and not is_final_hole:
             last = taken.tail(1)
             self.cost_bytes += _SPAN_COST_BYTES
             rest = {"offset": end, "length": offset + length - end}
