@@ -19,6 +19,7 @@ from collections import Counter
 from types import SimpleNamespace
 from unittest import mock
 
+from fidsync.repository.maintenance import repair
 from fidsync.sender.coordinator.executor import TASKS_PER_SERVER
 from fidsync.sender.tasks import chunks
 from tests.faults import history
@@ -80,6 +81,15 @@ def count_resets(coverage):
     return patch_function(chunks, "select_fids", select_fids)
 
 
+def patch_claim_wait(simulation):
+    """A repair would otherwise wait in real time for a compaction that is suspended."""
+
+    def rewrite_runs(original, repository, pack_keys, move_rows, stop, _wait_for_claims):
+        return original(repository, pack_keys, move_rows, stop, simulation.wait_for_claims)
+
+    return patch_function(repair, "rewrite_runs", rewrite_runs)
+
+
 @contextlib.contextmanager
 def create_simulation(seed, thresholds=None, **options):
     clock, names = VirtualClock(), random.Random(seed)
@@ -100,6 +110,7 @@ def create_simulation(seed, thresholds=None, **options):
         job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
         stack.enter_context(mock.patch("fidsync.sender.coordinator.jobs.threading", job_threading))
         stack.enter_context(count_resets(simulation.coverage))
+        stack.enter_context(patch_claim_wait(simulation))
         stack.callback(simulation.kill_coroutines)
         yield simulation
 

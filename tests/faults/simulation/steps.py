@@ -228,6 +228,11 @@ class Simulation:
         if self._random.random() < 0.5:
             self.scrub_repository()
 
+    def wait_for_claims(self):
+        self.clock.advance_time(1)
+        if self._compaction and not self._compaction.is_finished:
+            self._compaction.run_steps(1)
+
     def scrub_repository(self):
         if not self.history.read_events(history.ObjectDamaged):
             return
