@@ -7,10 +7,16 @@ import time
 
 import numpy as np
 
-from benchmarks.testbed import SAMPLE_INTERVAL_SECONDS, call_periodically, summarize_ages
+from benchmarks.testbed import (
+    SAMPLE_INTERVAL_SECONDS,
+    TIMEOUT_SECONDS,
+    call_periodically,
+    summarize_ages,
+)
 from fidsync.errors import FidsyncError
 from fidsync.sender.backlog.segments import SEGMENT_RECORD_COUNT
 from fidsync.source.factory import open_source
+from tests.support.waiting import wait_until
 
 LOG_SAMPLE_INTERVAL_SECONDS = 0.5
 
@@ -18,12 +24,12 @@ LOG_SAMPLE_INTERVAL_SECONDS = 0.5
 def record_samples(deployment, path, duration_seconds):
     """Also record a violation if a point is lost or a record is cleared too early.
 
-    The age keeps rising while the store cannot be read. The first point must exist.
+    The age keeps rising while the store cannot be read. Sampling starts with the first point.
     """
     settings, shards = deployment.config.replication, open_source(deployment.config).shards
     cap = settings.backlog_cap_records
     min_records_after_fold = cap - min(SEGMENT_RECORD_COUNT, math.ceil(cap / 4))
-    newest_point = deployment.read_newest_point()
+    newest_point = wait_until(deployment.read_newest_point, TIMEOUT_SECONDS)
 
     def write_sample(**fields):
         file.write(f"{json.dumps({'time': time.time(), **fields})}\n".encode())

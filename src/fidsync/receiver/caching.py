@@ -9,7 +9,13 @@ from typing import NoReturn
 
 from fidsync.config import Config
 from fidsync.errors import FidsyncError
-from fidsync.receiver.peers import DiscardCachedObject, ListLiveObjects, Peers, ReadCachedRanges
+from fidsync.receiver.peers import (
+    AddCachedObject,
+    DiscardCachedObject,
+    ListLiveObjects,
+    Peers,
+    ReadCachedRanges,
+)
 from fidsync.repository.store.base import Store, add_encryption, compute_checksum, open_backend
 from fidsync.repository.store.cache import CachedStore
 from fidsync.rpc.router import Handlers
@@ -31,6 +37,7 @@ def open_cached_store(config: Config, peers: Peers) -> tuple[Store, CachedStore 
 def create_cache_handlers(cache: CachedStore) -> Handlers:
     return {
         ReadCachedRanges: lambda request: cache.read_ranges(request.ranges, peers=None),
+        AddCachedObject: lambda request: cache.add_object(request.key, request.data),
         DiscardCachedObject: lambda request: cache.discard_file(request.key),
     }
 

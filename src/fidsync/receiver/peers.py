@@ -7,6 +7,7 @@ import contextlib
 import ipaddress
 import itertools
 import random
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ import msgspec
 from blake3 import blake3
 
 from fidsync.config import Config, NodeConfig, parse_address
+from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.repository.maintenance.compaction import Claim, CompactionResult, MergeRequest
 from fidsync.repository.store.base import ObjectRange
@@ -24,6 +26,7 @@ from fidsync.telemetry import Total
 
 _TIMEOUT_SECONDS = 1.5  # Within one site.
 _FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads.
+_MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further objects from the store.
 
 
 class LeaderStatus(msgspec.Struct, frozen=True):
@@ -53,6 +56,11 @@ class ReadCachedRanges(BackupSiteRequest[list[bytes]]):
     ranges: list[ObjectRange]
 
 
+class AddCachedObject(BackupSiteRequest[None]):
+    key: str
+    data: memoryview
+
+
 class DiscardCachedObject(BackupSiteRequest[None]):
     key: str
 
@@ -80,6 +88,7 @@ class Peers:
         self._clients = [Client(item, config.backup_tls, _TIMEOUT_SECONDS) for item in addresses]
         self._retry_times = [0.0] * len(addresses)
         self._threads = ThreadPoolExecutor(64)
+        self._transfer_slots = threading.Semaphore(_MAX_TRANSFER_COUNT)
 
     def call(self, index: int, request: Request[ReplyT], deadline_seconds: float | None) -> ReplyT:
         return self._clients[index].call(request, deadline_seconds)
@@ -109,6 +118,13 @@ class Peers:
             for items, reply in zip(ranges_by_host.values(), replies, strict=True)
             for item, data in zip(items, reply or [], strict=False)
         }
+
+    def send_object(self, key: str, data: Buffer) -> None:
+        host = self.select_host(key)
+        if host != self.host and self._transfer_slots.acquire(blocking=False):
+            request = AddCachedObject(key, memoryview(data))
+            transfer = self._threads.submit(self._call_host, host, request)
+            transfer.add_done_callback(lambda _: self._transfer_slots.release())
 
     def discard_object(self, key: str) -> None:
         if (host := self.select_host(key)) != self.host:

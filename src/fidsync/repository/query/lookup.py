@@ -1,6 +1,8 @@
 """Finding the versions of a batch of keys in all runs of a table."""
 
 import dataclasses
+import functools
+import itertools
 from collections.abc import Iterator
 
 import numpy as np
@@ -75,20 +77,25 @@ def _search_runs(
     yield from scanner.blocks.search_runs(
         table, [item for item in spans if item[0].block_index], ranges
     )
-    for run, span in spans:
-        if not run.block_index:
-            yield from _search_row_groups(scanner, run, ranges[span], point_id)
+    # A large window has hundreds of these, and each can cost two reads from another host.
+    searches = (
+        functools.partial(_search_row_groups, scanner, run, ranges[span], point_id)
+        for run, span in spans
+        if not run.block_index
+    )
+    yield from itertools.chain(*scanner.store.call_concurrently(*searches))
 
 
 def _search_row_groups(
     scanner: Scanner, run: Run, ranges: KeyRanges, point_id: int
-) -> Iterator[pl.DataFrame]:
+) -> list[pl.DataFrame]:
     fids = drop_duplicates(ranges.fids)
     if (run_fids := run.fids) is not None and not any(map(run_fids.__contains__, fids.tolist())):
-        return
-    reader = scanner.open_run(run)
+        return []
+    reader, frames = scanner.open_run(run), []
     for index in ranges.find_overlapping(reader.first_keys, reader.last_keys).tolist():
         if (group := reader.groups[index]).min_point_id <= point_id:
             cached = scanner.read_group(run, group)
             if match_fids(clip_fids(fids, cached.fids), cached.fids).any():
-                yield select_fids(cached.decode_rows(), fids)
+                frames.append(select_fids(cached.decode_rows(), fids))
+    return frames

@@ -56,7 +56,7 @@ class Scanner:
     def __init__(self, store: Store) -> None:
         self.blocks = BlockReader(store)
         self.small_runs = SmallRunMerger(store)
-        self._store = store
+        self.store = store
         self._readers = RunCache[RunReader](
             _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
         )
@@ -88,7 +88,7 @@ class Scanner:
         return run_set
 
     def open_run(self, run: Run) -> RunReader:
-        return self._readers.get(run) or self._readers.put(run, RunReader(self._store, run))
+        return self._readers.get(run) or self._readers.put(run, RunReader(self.store, run))
 
     def open_small_runs(self, runs: Iterable[Run]) -> None:
         """Read their footers at once. A scan otherwise waits for hundreds of them in turn."""
@@ -101,7 +101,7 @@ class Scanner:
             run for run in runs if run.level <= LAST_UNSORTED_LEVEL and not self._readers.get(run)
         )
         calls = (functools.partial(open_run, run) for run in runs)
-        self._store.call_concurrently(*itertools.islice(calls, _MAX_OPENED_RUN_COUNT))
+        self.store.call_concurrently(*itertools.islice(calls, _MAX_OPENED_RUN_COUNT))
 
     def read_group(self, run: Run, group: RowGroup) -> CachedGroup:
         return self._groups.get(run, group.index) or self._groups.put(
@@ -135,7 +135,7 @@ class Scanner:
                 functools.partial(self._read_groups, *item, use_cache)
                 for item in groups_by_run.items()
             )
-            frames += map(filter_rows, itertools.chain(*self._store.call_concurrently(*reads)))
+            frames += map(filter_rows, itertools.chain(*self.store.call_concurrently(*reads)))
             heads = [table.slice_range(frame, None, end) for frame in frames]
             frames = [
                 frame.slice(head.height)

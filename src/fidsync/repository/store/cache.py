@@ -47,6 +47,9 @@ class Peers(Protocol):
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         """Return those of the clipped `ranges` that another host is preferred for, and has read."""
 
+    def send_object(self, key: str, data: Buffer) -> None:
+        """Add a new object to the cache of its preferred host, in the background."""
+
     def discard_object(self, key: str) -> None: ...
 
 
@@ -68,11 +71,11 @@ class CachedStore(Store):
 
     def put(self, key: str, data: Buffer) -> None:
         self._store.put(key, data)
-        self._add_object(key, data)
+        self._distribute_object(key, data)
 
     def create(self, key: str, data: Buffer) -> bool:
         if is_created := self._store.create(key, data):
-            self._add_object(key, data)
+            self._distribute_object(key, data)
         return is_created
 
     def fsync_object(self, key: str) -> None:
@@ -158,11 +161,11 @@ class CachedStore(Store):
                 validate_range(key, item[1], 1, len(data))
                 found[item] = data[item[1] : item[1] + item[2]]
             if len(data) <= _REQUEST_COST_BYTES:
-                self._add_object(key, data)
+                self.add_object(key, data)
                 del ranges_by_key[key]
         for key in filter(_is_cached, ranges_by_key):
             if whole_object := found.get((key, 0, _MAX_OBJECT_BYTES)):
-                self._add_object(key, whole_object)
+                self.add_object(key, whole_object)
             else:
                 self._count_misses(key, len(ranges_by_key[key]))
         return found
@@ -180,7 +183,12 @@ class CachedStore(Store):
         with self._lock:
             self._miss_counts[key] = 0
 
-    def _add_object(self, key: str, data: Buffer) -> None:
+    def _distribute_object(self, key: str, data: Buffer) -> None:
+        if self._peers and _is_cached(key):
+            self._peers.send_object(key, data)
+        self.add_object(key, data)
+
+    def add_object(self, key: str, data: Buffer) -> None:
         if _is_cached(key):
             self._access_disk(lambda: self._write_file(key, lambda: data))
 
