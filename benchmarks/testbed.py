@@ -110,6 +110,7 @@ class Testbed(Cluster):
                 event.get("task_type", event["message"]),
             )
             for node in self.select_nodes("sender")
+            if node.get_pid()
             for event in self.read_events(node, *messages)
             if event.get("task_type") != "ReduceTask"  # It runs beside the inode tasks.
         )
