@@ -15,13 +15,13 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.receiver.messages import ReduceResult, ReduceTask
 from fidsync.receiver.tasks import TaskOutput, encode_frame
-from fidsync.repository.format.runs import read_run
+from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import put_redundant
 
 _MAX_BUFFERED_ROWS = 500_000
-_CONCURRENT_READ_COUNT = 4  # A catch-up has a run per log segment, and each costs two requests.
+_CONCURRENT_READ_COUNT = 8  # A catch-up has a run per log segment.
 
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
@@ -73,7 +73,10 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
 
     The task's range bounds the size of its runs, but not the number of entries in the base.
     """
-    read_weights = functools.partial(read_run, repository.store, start=task.start, end=task.end)
+
+    def read_weights(run: Run) -> pl.DataFrame:
+        return repository.scanner.open_run(run).read_range(task.start, task.end)
+
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
         weights = WEIGHTS.concat_rows(list(executor.map(read_weights, task.weight_runs)))
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))

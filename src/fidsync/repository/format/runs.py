@@ -258,6 +258,12 @@ class RunReader:
             self.first_keys = encode_row_keys([group.first_row_key for group in self.groups])
             self.last_keys = encode_row_keys([group.last_row_key for group in self.groups])
 
+    def read_range(self, start: Key | None, end: Key | None) -> pl.DataFrame:
+        table = TABLES[self.run.table]
+        if groups := [group for group in self.groups if group.overlaps_range(start, end)]:
+            return table.slice_range(self.read_groups(groups), start, end)
+        return table.schema.to_frame()
+
     def read_groups(self, groups: Sequence[RowGroup]) -> pl.DataFrame:
         return self.decode_rows(groups, self.fetch_groups(groups))
 
@@ -375,12 +381,9 @@ def read_run(
     store: Store, run: Run, start: Key | None = None, end: Key | None = None
 ) -> pl.DataFrame:
     """Return the rows with `start <= key < end`, reading only the row groups that hold them."""
-    table = TABLES[run.table]
     if run.overlaps_range(start, end):
-        reader = RunReader(store, run)
-        if groups := [group for group in reader.groups if group.overlaps_range(start, end)]:
-            return table.slice_range(reader.read_groups(groups), start, end)
-    return table.schema.to_frame()
+        return RunReader(store, run).read_range(start, end)
+    return TABLES[run.table].schema.to_frame()
 
 
 def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
