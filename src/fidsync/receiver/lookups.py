@@ -21,7 +21,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
-_PENDING_PAGE_FILE_COUNT = 20_000
+_PENDING_PAGE_FILE_COUNT = 100_000
 _MIN_PATCHED_FILE_BYTES = 64 << 10
 _MIN_PATCHED_FILE_COUNT = 100
 _PROBED_FILE_BYTES = 8 << 20
@@ -84,8 +84,13 @@ def list_job_ranges(repository: Repository, request: messages.ListJobRanges) -> 
     priority_fids = view.manifest.pending.priority_fids
     if request.is_priority:
         fids = slice_fids(priority_fids, request.start_fid, MAX_FID)
+    elif view.point_id == view.manifest.last_point_id:
+        # A scan would also read the resolved rows, of which an initial sync leaves millions.
+        fids = slice_fids(
+            view.manifest.pending.job.fids - priority_fids, request.start_fid, MAX_FID
+        )
     else:
-        # Unlike the manifest's sets, the table has the files that later windows deleted.
+        # After a takeover, only the table has the files that later windows deleted.
         fids = BitMap64()
         for page in view.scan_table(PENDING, (request.start_fid,)):
             fids |= to_bitmap(page["fid"].filter(page["length"] > 0)) - priority_fids

@@ -34,7 +34,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
 
 _PAGE_FID_COUNT = 500_000
-_MAX_MEASURED_ROWS = 100_000
+_MAX_MEASURED_FILE_COUNT = 100_000
 
 _LITERAL_PATH = re.compile(r"(/[^/*?[\\ ]+)+/?")
 
@@ -66,11 +66,14 @@ def measure_pending_data(
     repository: Repository, request: messages.MeasurePendingData
 ) -> messages.PendingData | None:
     def measure_point(manifest: Manifest) -> messages.PendingData | None:
-        view, rows = repository.open_view(manifest, request.point_id), PENDING.schema.to_frame()
-        for page in view.scan_table(PENDING):
-            rows = rows.vstack(page)
-            if len(rows) > _MAX_MEASURED_ROWS or (page["reason"] != PendingReason.DEFERRED).any():
-                return None
+        view, pending = repository.open_view(manifest, request.point_id), manifest.pending
+        if (job := manifest.backfill) and job.point_id == request.point_id:
+            pending = repository.open_plan_view(job.job_id).manifest.pending
+        if view.point.unread_file_count or len(pending.files.fids) > _MAX_MEASURED_FILE_COUNT:
+            return None
+        rows = view.read_rows(PENDING, pending.files.fids)
+        if (rows["reason"] != PendingReason.DEFERRED).any():
+            return None
         ranges = merge_ranges(rows.filter("has_data"))
         open_ranges = ranges.filter(is_in_bitmap(view.point.open_fids))
         return messages.PendingData(int(ranges["length"].sum()), int(open_ranges["length"].sum()))
