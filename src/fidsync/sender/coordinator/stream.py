@@ -61,14 +61,17 @@ class SpanStream:
         """`spans` has all spans of its files."""
         if spans.is_empty():
             return
-        self._predecessors.update(inodes.predecessors)
+        fids, predecessors = to_bitmap(spans["fid"]), dict(inodes.predecessors)
         if self._replacements:
-            self._replacements = [pl.concat(self._replacements)]
-            pairs = self._replacements[0].filter(is_in_bitmap(to_bitmap(spans["fid"]), "new_fid"))
-            self._predecessors |= {new: Predecessor(old) for new, old in pairs.iter_rows()}
+            # Sorting is free from the second call on. A catch-up has millions of rows.
+            self._replacements = [pairs := pl.concat(self._replacements).sort("new_fid")]
+            start, end = map(pairs["new_fid"].search_sorted, [fids.min(), fids.max() + 1])
+            pairs = pairs[start:end].filter(is_in_bitmap(fids, "new_fid"))
+            predecessors |= {new: Predecessor(old) for new, old in pairs.iter_rows()}
+        self._predecessors |= predecessors
         self._searched_fids |= select_searched_files(
             spans,
-            inodes.searched_fids | BitMap64(self._predecessors),
+            inodes.searched_fids | BitMap64(predecessors),
             MAX_PREDECESSOR_SEARCHES - len(self._searched_fids),
         )
         self.spans.append(spans)
