@@ -12,7 +12,6 @@ from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.messages import FidPage, IncludedInodes, OrphanInodes, SelectInodes
 from fidsync.receiver.selection import select_inodes
 from fidsync.repository.format.tables import PARENTS
-from fidsync.sender.coordinator.budget import LinkShare
 from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sender.state import SourceState
 from tests.faults.model import STRIPE_BYTES
@@ -47,7 +46,7 @@ def test_smallest_change_passes_a_job_that_needs_the_whole_link(simulation):
     simulation.client.execute_operation("create", get_path("note"))
     simulation.client.execute_operation("write", length=7)
     simulation.client.execute_operation("close")
-    with mock.patch.object(JobSupervisor, "get_link_share", return_value=LinkShare(100, True)):
+    with mock.patch.object(JobSupervisor, "get_link_share", return_value=100):
         manifest = simulation.run_cycle()
     assert list(manifest.pending.later.fids) == [get_fid(simulation, "large")]
     assert manifest.last_point.stats.data_bytes == 7

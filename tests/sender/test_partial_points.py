@@ -1,10 +1,11 @@
 """Neither a large file nor a failed one delays the protection of other subtrees."""
 
+import math
 import random
 
 import pytest
 
-from fidsync.sender.coordinator.budget import LinkShare, compute_link_share
+from fidsync.sender.coordinator.budget import compute_link_share
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import (
@@ -97,12 +98,12 @@ def test_stopped_storage_server_leaves_only_its_files_pending(cluster, client):
 @pytest.mark.parametrize(
     ("remaining_bytes", "window_bytes", "expected"),
     [
-        (5000, 100, LinkShare(400)),  # The rest of a quarter, and 2 s.
-        (5000, 500, LinkShare(5, is_exhausted=True)),
-        (11_120, 100, LinkShare(100)),  # What the job can spare.
-        (13_000, 100, LinkShare(5, is_exhausted=True)),
-        (20_000, 100, LinkShare(400)),
-        (30_000, 100, LinkShare()),  # The job misses the objective even with the whole link.
+        (5000, 100, 400),  # The rest of a quarter, and 2 s.
+        (5000, 500, 5),
+        (11_120, 100, 100),  # What the job can spare.
+        (13_000, 100, 5),
+        (20_000, 100, 400),
+        (30_000, 100, math.inf),  # The job misses the objective even with the whole link.
     ],
 )
 def test_link_share_of_a_window(remaining_bytes, window_bytes, expected):

@@ -35,6 +35,7 @@ WALL_CLOCK_OFFSET_NS = 1_800_000_000 * 10**9
 # With these, a few small files make several tasks, batches and levels.
 THRESHOLDS = {
     "fidsync.sender.coordinator.pending._SPAN_COST_BYTES": 512 << 10,
+    "fidsync.sender.coordinator.pending._SMALL_FILE_SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.coordinator.steps._INODES_PER_TASK": (8, 8),
     "fidsync.sender.coordinator.sync_requests._POLL_SECONDS": 0,
     "fidsync.repository.maintenance.levels.FANOUT": 2,

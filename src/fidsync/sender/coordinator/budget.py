@@ -16,23 +16,18 @@ _SHORT_JOB_SHARE = 1 / 8  # Of the objective.
 _MIN_LINK_SECONDS = 0.05  # Per window, so that no job delays the smallest changes.
 
 
-class LinkShare(NamedTuple):
-    """The bytes outside the priority paths that one window may send beside a job."""
-
-    max_bytes: float = math.inf
-    is_exhausted: bool = False  # Small files, which are otherwise always sent, count too.
-
-
 class Budget(NamedTuple):
     settings: ReplicationConfig
     cut_interval_seconds: float
     has_job: bool
-    link_share: LinkShare = LinkShare()
+    max_span_bytes: float = math.inf  # Beside a job, outside the priority paths.
     elapsed_seconds: float = 0.0  # Between the previous cut and this one.
 
     @property
     def small_file_seconds(self) -> float:
-        return 0 if self.link_share.is_exhausted else self.settings.window_budget_seconds
+        """It grows with the window, because a deferred small file costs several times more."""
+        seconds = min(self.elapsed_seconds * _INTERVAL_SHARE, _MAX_CATCH_UP_SECONDS)
+        return max(seconds, self.settings.window_budget_seconds)
 
     @property
     def data_seconds(self) -> float:
@@ -59,22 +54,22 @@ def compute_link_share(
     window_bytes: int,
     elapsed_seconds: float,
     objective_seconds: float,
-) -> LinkShare:
-    """Return the next window's share of the link, beside a job with `remaining_bytes` to send.
+) -> float:
+    """Return the next window's `max_span_bytes`, beside a job with `remaining_bytes` to send.
 
     The job and the windows have sent `job_bytes` and `window_bytes` in `elapsed_seconds`.
     """
     if not job_bytes or not elapsed_seconds:
-        return LinkShare()
+        return math.inf
     if elapsed_seconds * (1 + remaining_bytes / job_bytes) < objective_seconds * _SHORT_JOB_SHARE:
-        return LinkShare()  # Deferring files would only cause another job.
+        return math.inf  # Deferring files would only cause another job.
     bytes_per_second = (job_bytes + window_bytes) / elapsed_seconds
     if remaining_bytes > bytes_per_second * (objective_seconds - elapsed_seconds):
-        return LinkShare()  # A deferred file would wait too long for the next job.
+        return math.inf  # A deferred file would wait too long for the next job.
     max_bytes = job_bytes * _MAX_WINDOW_BYTES_PER_JOB_BYTE - window_bytes
     max_bytes += bytes_per_second * _INITIAL_LINK_SECONDS
     # While jobs follow each other, the newest complete point reaches twice their duration in age.
     capacity_bytes = bytes_per_second * (objective_seconds / 2 - elapsed_seconds)
     if remaining_bytes <= capacity_bytes:
         max_bytes = min(max_bytes, capacity_bytes - _JOB_BYTES_MARGIN * remaining_bytes)
-    return LinkShare(max(max_bytes, bytes_per_second * _MIN_LINK_SECONDS), max_bytes <= 0)
+    return max(max_bytes, bytes_per_second * _MIN_LINK_SECONDS)

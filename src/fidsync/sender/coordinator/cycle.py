@@ -206,7 +206,7 @@ class Coordinator:
             self._config.replication,
             self.controller.cut_interval_seconds,
             has_job=base.backfill is not None,
-            link_share=self.jobs.get_link_share(),
+            max_span_bytes=self.jobs.get_link_share(),
             elapsed_seconds=(cut_time_ns - previous_time_ns) / 1e9,
         )
 

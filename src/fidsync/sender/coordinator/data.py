@@ -62,7 +62,7 @@ def copy_data(
         )
         if budget.has_job:
             limited = spans.filter(~is_deferred & ~is_in_bitmap(priority_fids))
-            is_deferred |= is_in_bitmap(select_excess_files(limited, budget.link_share.max_bytes))
+            is_deferred |= is_in_bitmap(select_excess_files(limited, budget.max_span_bytes))
         deferred = spans.filter(is_deferred)
         stream.add_replacements(metadata.entries)
         stream.add_spans(spans.remove(is_deferred), replace(inodes, priority_fids=priority_fids))

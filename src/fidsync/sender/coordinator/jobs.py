@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from fidsync.repository.publication import StalePlanError
 from fidsync.repository.store.base import ObjectMissingError
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.sender.coordinator.backfill import BackfillJob, abandon_job
-from fidsync.sender.coordinator.budget import LinkShare, compute_link_share
+from fidsync.sender.coordinator.budget import compute_link_share
 from fidsync.sender.coordinator.executor import Executor
 from fidsync.sender.errors import log_error
 from fidsync.sender.messages import PausedError
@@ -119,9 +120,9 @@ class JobSupervisor:
         if running := self._running:
             running.window_bytes += byte_count
 
-    def get_link_share(self) -> LinkShare:
+    def get_link_share(self) -> float:
         if not (running := self._running) or running.is_stopped:
-            return LinkShare()
+            return math.inf
         return compute_link_share(
             running.job.remaining_bytes,
             running.predecessor_bytes + running.job.sent_bytes,

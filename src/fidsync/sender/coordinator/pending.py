@@ -17,6 +17,7 @@ from fidsync.receiver.messages import Predecessor
 from fidsync.receiver.tasks import WindowId, decode_frame, encode_frame
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING, PendingReason
 from fidsync.sender.admission import UploadClass
+from fidsync.sender.tasks.actions import MAX_REWRITTEN_FILE_BYTES
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.originals import MIN_SEARCHED_BYTES
 from fidsync.sender.tasks.spans import DATA_BYTES, SPAN_SCHEMA, clip_to_sizes, count_data_bytes
@@ -25,6 +26,7 @@ MAX_PREDECESSOR_SEARCHES = 32
 
 # The work of a task, as bytes of data: that of a span itself, and of the tombstones for a hole.
 _SPAN_COST_BYTES = 32 << 10
+_SMALL_FILE_SPAN_COST_BYTES = 1 << 10  # Such a file is usually replaced without a lookup.
 _HOLE_BYTES_PER_COST_BYTE = 16 << 10
 _MAX_TASKS_PER_HOLE = 64
 _EAGERLY_SORTED_SPAN_COUNT = 50_000  # A longer queue is sorted whenever it has grown by an eighth.
@@ -165,7 +167,7 @@ class SpanQueue:
         """Remove about `task_bytes` of work. No block is divided."""
         if len(self._spans) < _EAGERLY_SORTED_SPAN_COUNT + 8 * sum(map(len, self._unsorted)):
             self.sort_spans()
-        head = self._spans.head(task_bytes // _SPAN_COST_BYTES + 1)
+        head = self._spans.head(task_bytes // _SMALL_FILE_SPAN_COST_BYTES + 1)
         costs = self._estimate_costs(head)
         index = min(int(costs.cumsum().searchsorted(task_bytes)), len(head) - 1)
         fid, offset, length, has_data = head.row(index)[:4]
@@ -196,7 +198,9 @@ class SpanQueue:
 
     def _estimate_costs(self, spans: pl.DataFrame) -> NDArray[np.float64]:
         data_bytes = spans["length"].to_numpy() * spans["has_data"].to_numpy()
-        costs = self._measure_holes(spans) / self._hole_divisor + data_bytes + _SPAN_COST_BYTES
+        is_small = spans["file_size"].to_numpy() <= MAX_REWRITTEN_FILE_BYTES
+        span_bytes = np.where(is_small, _SMALL_FILE_SPAN_COST_BYTES, _SPAN_COST_BYTES)
+        costs = self._measure_holes(spans) / self._hole_divisor + data_bytes + span_bytes
         return np.asarray(costs, np.float64)
 
     @staticmethod

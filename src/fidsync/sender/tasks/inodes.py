@@ -190,8 +190,7 @@ def _replace_files(
     deadline = context.backup.read_clock() + max_seconds
     # Chunk tasks copy the remaining files, and find an unreadable one.
     with contextlib.suppress(UnreadableFileError, NotAdmittedError):
-        batches = context.split_batches(chunks, deadline, min_pack_count=_MIN_PACK_COUNT)
-        for batch in batches if max_seconds else ():
+        for batch in context.split_batches(chunks, deadline, min_pack_count=_MIN_PACK_COUNT):
             data = context.read_data(batch)
             batch = batch.with_columns(hash_chunks(data, batch["length"]))
             stored.append(context.write_pack(batch, data, UploadClass.SMALL_FILES, deadline))
