@@ -148,6 +148,15 @@ def add_hold(repository: Repository, request: messages.AddHold) -> int:
     return repository.add_hold(request.label, request.point_id)
 
 
+def count_committed_runs(request: object) -> int:
+    match request:
+        case messages.Publish(runs=runs, run_lists=run_lists):
+            return len(runs) * (1 + len(run_lists))  # No list is longer than `runs`.
+        case messages.CommitBackfill(batch=batch):
+            return len(batch.runs)
+    return 0
+
+
 def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) -> None:
     """Detect a repository that lost objects, or was rolled back, while the plan was open."""
     if keys := _list_output_keys(repository, plan_id, runs):
@@ -158,9 +167,11 @@ def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) ->
 
 def _list_output_keys(repository: Repository, plan_id: int, runs: Sequence[Run]) -> set[str]:
     def list_new_packs(run: Run) -> list[str]:
-        pack_keys = read_pack_usage(repository.store, run)["pack_key"]
-        return pack_keys.filter(pack_keys.str.starts_with(get_plan_prefix(plan_id))).to_list()
+        pack_keys = set(run.pack_key_range or ())
+        if len(pack_keys) > 1:
+            pack_keys = set(read_pack_usage(repository.store, run)["pack_key"])
+        return [key for key in pack_keys if key.startswith(get_plan_prefix(plan_id))]
 
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        pack_keys = executor.map(list_new_packs, [run for run in runs if run.pack_key_range])
+        pack_keys = executor.map(list_new_packs, runs)
         return {*(run.object_key for run in runs), *itertools.chain.from_iterable(pack_keys)}

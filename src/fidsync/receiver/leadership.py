@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = MAX_CLOCK_LEAD_NS / 2e9
 _MAX_OPERATION_SECONDS = 5.0  # A leader whose store access takes longer is replaced.
+_SECONDS_PER_COMMITTED_RUN = 0.01
 _MAX_MAINTENANCE_SILENCE_SECONDS = 10.0
 
 
@@ -63,7 +64,7 @@ class Leadership:
         self._probe_storage = probe_storage
         self._committer = LocalCommitter(repository)
         self._has_failed = False
-        self._start_times: list[float] = []  # Of the operations in progress.
+        self._deadlines: list[float] = []  # Of the operations in progress.
         self._maintenance_time = time.monotonic()
         # Every receiver asks every second, and the answer rarely differs.
         self._has_merge = cachetools.cached(
@@ -94,16 +95,20 @@ class Leadership:
             time.sleep(_POLL_SECONDS)
 
     @contextlib.contextmanager
-    def watch_operation(self) -> Iterator[None]:
-        """This receiver is unhealthy while the block is overdue, and after a store error in it."""
-        self._start_times.append(start_time := time.monotonic())
+    def watch_operation(self, run_count: int = 0) -> Iterator[None]:
+        """This receiver is unhealthy while the block is overdue, and after a store error in it.
+
+        A large commit has more time. The compactions of another leader would conflict with it.
+        """
+        seconds = _MAX_OPERATION_SECONDS + run_count * _SECONDS_PER_COMMITTED_RUN
+        self._deadlines.append(deadline := time.monotonic() + seconds)
         try:
             yield
         except StoreError as error:
             self._has_failed |= not error.is_request_specific
             raise
         finally:
-            self._start_times.remove(start_time)
+            self._deadlines.remove(deadline)
 
     def _get_status(self, request: GetLeaderStatus) -> LeaderStatus:
         now, chain = time.monotonic(), self._repository.chain
@@ -111,7 +116,7 @@ class Leadership:
             self.maintenance_totals, self._maintenance_time = request.maintenance_totals, now
         is_healthy = (
             not self._has_failed
-            and now - min(self._start_times, default=math.inf) < _MAX_OPERATION_SECONDS
+            and now < min(self._deadlines, default=math.inf)
             and now - self._maintenance_time < _MAX_MAINTENANCE_SILENCE_SECONDS
         )
         clock = chain.last_read_sequence, chain.read_clock()

@@ -16,6 +16,7 @@ from fidsync.memory import retain_freed_buffers
 from fidsync.processes import ErrorReporter
 from fidsync.receiver import messages
 from fidsync.receiver.caching import clean_cache, create_cache_handlers, open_cached_store
+from fidsync.receiver.commits import count_committed_runs
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
 from fidsync.receiver.peers import Peers
@@ -102,12 +103,14 @@ class Receiver:
         return True
 
     def _handle_request(self, handler: Callable[[Repository, Any], object], request: Any) -> object:
-        is_commit = isinstance(request, messages.LEADER_REQUEST_TYPES)
+        watch: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+        if isinstance(request, messages.LEADER_REQUEST_TYPES):
+            watch = self.leadership.watch_operation(count_committed_runs(request))
         try:
             with (
                 telemetry.measure("request", type(request).__name__),
                 telemetry.measure("handler"),
-                self.leadership.watch_operation() if is_commit else contextlib.nullcontext(),
+                watch,
             ):
                 return handler(self.repository, request)
         except (StoreError, CorruptDataError) as error:

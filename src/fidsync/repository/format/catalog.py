@@ -4,6 +4,7 @@ New items are inline. Once there are enough, they move to an immutable page, so 
 little however large the repository is. Removing an item clears a bit in the page's reference.
 """
 
+import functools
 import threading
 from collections.abc import Callable, Iterator, MutableMapping, Sequence, Set
 from typing import Any, TypeVar
@@ -154,15 +155,16 @@ class Catalog:
         return [run for page in pages for run in page if run] + manifest.inline_runs
 
     def add_runs(self, manifest: Manifest, added_runs: Sequence[Run], plan_id: int) -> Manifest:
-        runs, pages = [*manifest.inline_runs, *added_runs], list(manifest.run_pages)
+        def write_page(page_runs: list[Run]) -> RunPage:
+            key, checksum = self._write_page(manifest, page_runs, plan_id, "runs")
+            min_point_id, flags = min(run.min_point_id for run in page_runs), "1" * RUNS_PER_PAGE
+            return RunPage(key=key, checksum=checksum, live_flags=flags, min_point_id=min_point_id)
+
+        runs, writes = [*manifest.inline_runs, *added_runs], []
         while len(runs) >= RUNS_PER_PAGE:
-            key, checksum = self._write_page(manifest, runs[:RUNS_PER_PAGE], plan_id, "runs")
-            min_point_id = min(run.min_point_id for run in runs[:RUNS_PER_PAGE])
-            flags = "1" * RUNS_PER_PAGE
-            pages.append(
-                RunPage(key=key, checksum=checksum, live_flags=flags, min_point_id=min_point_id)
-            )
+            writes.append(functools.partial(write_page, runs[:RUNS_PER_PAGE]))
             del runs[:RUNS_PER_PAGE]
+        pages = manifest.run_pages + self._store.call_concurrently(*writes)
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
     def remove_runs(self, manifest: Manifest, keys: Set[str]) -> Manifest:
