@@ -43,6 +43,8 @@ logger = logging.getLogger(__name__)
 
 _COMMIT_INTERVAL_SECONDS = 1.0
 _PACKS_PER_TASK = 10  # Fewer on a slow link, because a failure loses the running tasks.
+# Each task writes a run. A page of small files must not become hundreds of them.
+_MIN_TASK_BYTES_PER_PAGE_SPAN = 128
 
 
 class BackfillJob:
@@ -96,7 +98,7 @@ class BackfillJob:
                 size = min(max(queue.cost_bytes // self._slot_count, pack_bytes), max_bytes)
                 task = create_chunk_task(
                     self._window,
-                    queue.take_spans(size),
+                    queue.take_spans(max(size, len(spans) * _MIN_TASK_BYTES_PER_PAGE_SPAN)),
                     {},
                     searched_fids,
                     UploadClass.BACKFILL,
