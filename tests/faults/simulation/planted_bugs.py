@@ -229,8 +229,8 @@ def ignore_recheck_fids():
 
 
 def copy_excluded_files():
-    def apply_path_rules(original, context, task, *arguments):
-        return original(context, replace(task, exclude_patterns=[]), *arguments)
+    def apply_path_rules(original, task, *arguments):
+        return original(replace(task, exclude_patterns=[]), *arguments)
 
     return patch_function(inodes, "_apply_path_rules", apply_path_rules)
 
