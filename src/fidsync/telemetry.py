@@ -16,6 +16,7 @@ _DELAYS_PER_SAMPLE = 5
 _RECENT_SAMPLE_COUNT = 10
 _TEST_SLEEP_SECONDS = 0.003
 _MAX_PEER_LOAD_AGE_SECONDS = 20.0
+_MAX_EVENT_COUNT = 1000
 
 _Key = tuple[str, str, str]
 
@@ -52,14 +53,18 @@ class _Timer:
     active_count: int = 0
     update_time: float = 0.0
 
-    def advance(self, added_count: int) -> None:
-        now = time.monotonic()
+    def advance(self, now: float, added_count: int) -> None:
+        if self.active_count:  # Threads can append their events out of order.
+            now = max(now, self.update_time)
         self.seconds += self.active_count * (now - self.update_time)
         self.busy_seconds += bool(self.active_count) * (now - self.update_time)
         self.active_count, self.update_time = self.active_count + added_count, now
 
 
 _timers = collections.defaultdict[_Key, _Timer](_Timer)
+# The key, the time, the change of the active count, and the added count and seconds. Operations
+# take no lock, because a holder that lost the GIL would stall every call of the process.
+_events = collections.deque[tuple[_Key, float, int, int, float]]()
 _lock = threading.Lock()
 _samples = collections.deque[tuple[float, list[Total]]](maxlen=_RECENT_SAMPLE_COUNT)
 _peer_loads: dict[str, tuple[float, Load]] = {}  # With the time of the reply.
@@ -67,28 +72,38 @@ _peer_loads: dict[str, tuple[float, Load]] = {}  # With the time of the reply.
 
 @contextlib.contextmanager
 def measure(kind: str, name: str = "", server: str = "", count: int = 1) -> Iterator[None]:
-    with _lock:
-        timer = _timers[kind, name, server]
-        timer.count += count
-        timer.advance(1)
+    _add_event((kind, name, server), 1, count)
     try:
         yield
     finally:
-        with _lock:
-            timer.advance(-1)
+        _add_event((kind, name, server), -1, 0)
 
 
 def add_count(kind: str, name: str = "", count: int = 1, seconds: float = 0.0) -> None:
-    with _lock:
-        timer = _timers[kind, name, ""]
+    _add_event((kind, name, ""), 0, count, seconds)
+
+
+def _add_event(key: _Key, active_count: int, count: int, seconds: float = 0.0) -> None:
+    _events.append((key, time.monotonic(), active_count, count, seconds))
+    if len(_events) > _MAX_EVENT_COUNT and not _lock.locked():
+        with _lock:
+            _apply_events()
+
+
+def _apply_events() -> None:
+    for _ in range(len(_events)):
+        key, event_time, active_count, count, seconds = _events.popleft()
+        timer = _timers[key]
+        timer.advance(event_time, active_count)
         timer.count += count
         timer.seconds += seconds
 
 
 def read_totals() -> list[Total]:
     with _lock:
+        _apply_events()
         for timer in _timers.values():
-            timer.advance(0)
+            timer.advance(time.monotonic(), 0)
         return [Total(*key, t.count, t.seconds, t.busy_seconds) for key, t in _timers.items()]
 
 
