@@ -27,7 +27,7 @@ def repository(tmp_path):
 
 
 def read_status(repository):
-    backup = BackupObserver(repository).handlers[GetBackupStatus](GetBackupStatus(10))
+    backup = BackupObserver(repository, lambda: True).handlers[GetBackupStatus](GetBackupStatus(10))
     backup = replace(backup, point_age_seconds=1)  # The test's cuts date from 1970.
     return build_status(
         includes_primary=False, source=None, shards={}, nodes=[RECEIVER], backup=backup

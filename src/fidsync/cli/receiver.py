@@ -33,7 +33,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     reduce_thread_switch_interval()
     receiver = Receiver(config, node)
     start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
-    receiver.run(BackupObserver(receiver.repository).handlers, maintenance.supervise_process)
+    observer = BackupObserver(receiver.repository, lambda: receiver.leadership.is_leader)
+    receiver.run(observer.handlers, maintenance.supervise_process)
 
 
 def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:

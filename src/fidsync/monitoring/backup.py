@@ -114,12 +114,13 @@ class PointAgeTracker:
 class BackupObserver:
     """Provides the `handlers` that a receiver serves beside its own."""
 
-    def __init__(self, repository: Repository) -> None:
+    def __init__(self, repository: Repository, is_leader: Callable[[], bool]) -> None:
         self.handlers: Handlers = {
             GetBackupStatus: self._get_status,
             ListPendingSubtrees: self._list_pending_subtrees,
         }
         self._repository = repository
+        self._is_leader = is_leader
         self._age_tracker = PointAgeTracker()
         self._pending_observer = PendingObserver(repository)
         self._lock = threading.Lock()  # Those two must see manifests in order.
@@ -174,9 +175,14 @@ class BackupObserver:
             damage=_summarize_damage(manifest),
             inconsistency=inconsistency,
             pending=pending,
-            repository_bytes=self._repository_bytes.get_result(manifest.sequence, deadline),
-            link_usage=self._link_usage.get_result(manifest.sequence, deadline),
         )
+        # Nodes poll all receivers while the leader is slow, which must not multiply these queries.
+        if self._is_leader():
+            status = msgspec.structs.replace(
+                status,
+                repository_bytes=self._repository_bytes.get_result(manifest.sequence, deadline),
+                link_usage=self._link_usage.get_result(manifest.sequence, deadline),
+            )
         return advance_ages(status, measurement_time)
 
     def _list_pending_subtrees(self, _request: ListPendingSubtrees) -> list[Subtree] | None:

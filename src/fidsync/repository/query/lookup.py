@@ -16,6 +16,7 @@ from fidsync.repository.query.run_set import Tier, is_small
 from fidsync.repository.query.scanner import Scanner
 
 MIN_MERGING_RANGE_COUNT = 4  # Fewer lookups, as of a path, decode only the row groups they need.
+_CONCURRENT_SEARCH_COUNT = 8  # Other requests need the store's threads too.
 
 
 def lookup_versions(
@@ -83,7 +84,8 @@ def _search_runs(
         for run, span in spans
         if not run.block_index
     )
-    yield from itertools.chain(*scanner.store.call_concurrently(*searches))
+    while batch := list(itertools.islice(searches, _CONCURRENT_SEARCH_COUNT)):
+        yield from itertools.chain(*scanner.store.call_concurrently(*batch))
 
 
 def _search_row_groups(
