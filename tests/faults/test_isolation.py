@@ -9,9 +9,17 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import MAX_FID, ROOT_FID, slice_fids
 from fidsync.changelog.records import RecordType
 from fidsync.receiver.handlers import HANDLERS
-from fidsync.receiver.messages import FidPage, IncludedInodes, OrphanInodes, SelectInodes
+from fidsync.receiver.messages import (
+    FidPage,
+    IncludedInodes,
+    ListJobRanges,
+    MeasurePendingData,
+    OrphanInodes,
+    SelectInodes,
+)
 from fidsync.receiver.selection import select_inodes
 from fidsync.repository.format.tables import PARENTS
+from fidsync.repository.query.view import View
 from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sender.state import SourceState
 from tests.faults.model import STRIPE_BYTES
@@ -219,3 +227,16 @@ def test_lost_entry_of_a_deleted_file_leaves_no_parents_row(simulation):
     simulation.scrub_repository()
     with repository.open_point() as view:
         assert view.read_rows(PARENTS, BitMap64(fids))["fid"].to_list() == fids[:1]
+
+
+def test_new_job_finds_its_ranges_without_a_scan(simulation):
+    simulation.finish_replication()
+    open_job(simulation, "checkpoint")
+    job = simulation.repository.read_manifest().backfill
+    with mock.patch.object(View, "scan_table", side_effect=AssertionError):
+        page, data = (
+            HANDLERS[type(request)](simulation.repository, request)
+            for request in (ListJobRanges(job.job_id, 0, False), MeasurePendingData(job.point_id))
+        )
+    assert list(page.fids) == [get_fid(simulation, "checkpoint")]
+    assert data.total_bytes > 0

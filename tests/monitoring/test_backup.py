@@ -120,3 +120,10 @@ def test_job_rate_is_not_measured_from_a_recent_start(batches, expected_rates):
         )
         rates.append(observer.read_status(manifest).bytes_per_second)
     assert rates == expected_rates
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_only_the_leader_runs_expensive_queries(repository, monkeypatch, is_leader):
+    monkeypatch.setattr(cache.CachedQuery, "get_result", get_result := Mock(return_value=None))
+    BackupObserver(repository, lambda: is_leader).handlers[GetBackupStatus](GetBackupStatus(1))
+    assert get_result.called == is_leader

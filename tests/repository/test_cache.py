@@ -117,3 +117,10 @@ def test_only_old_unused_files_are_deleted(backend, directory):
     new_path.touch()
     store.delete_unused_objects(used_key.__eq__)
     assert set(directory.iterdir()) == {new_path, directory / used_key.replace("/", "+")}
+
+
+def test_new_runs_enter_the_cache_of_the_preferred_host(backend, directory):
+    preferred = CachedStore(backend, directory / "preferred")
+    peers = mock.Mock(send_object=preferred.add_object, read_ranges=lambda _ranges: {})
+    history = publish_history(CachedStore(backend, directory / "writer", peers))
+    assert count_run_reads(backend, history, preferred) == 0

@@ -5,7 +5,8 @@ import random
 
 import pytest
 
-from fidsync.sender.coordinator.budget import compute_link_share
+from fidsync.config import ReplicationConfig
+from fidsync.sender.coordinator.budget import Budget, compute_link_share
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import (
@@ -109,3 +110,9 @@ def test_stopped_storage_server_leaves_only_its_files_pending(cluster, client):
 def test_link_share_of_a_window(remaining_bytes, window_bytes, expected):
     job_bytes = 1000 - window_bytes
     assert compute_link_share(remaining_bytes, job_bytes, window_bytes, 10, 300) == expected
+
+
+@pytest.mark.parametrize(("elapsed_seconds", "expected"), [(1, 3), (30, 15), (21_600, 60)])
+def test_late_window_has_more_time_for_small_files(elapsed_seconds, expected):
+    budget = Budget(ReplicationConfig(), 1, True, max_span_bytes=0, elapsed_seconds=elapsed_seconds)
+    assert budget.small_file_seconds == expected
