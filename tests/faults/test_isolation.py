@@ -232,10 +232,11 @@ def test_lost_entry_of_a_deleted_file_leaves_no_parents_row(simulation):
 def test_new_job_finds_its_ranges_without_a_scan(simulation):
     simulation.finish_replication()
     open_job(simulation, "checkpoint")
-    job = simulation.repository.read_manifest().backfill
+    repository = simulation.open_repository()
+    job = repository.read_manifest().backfill
     with mock.patch.object(View, "scan_table", side_effect=AssertionError):
         page, data = (
-            HANDLERS[type(request)](simulation.repository, request)
+            HANDLERS[type(request)](repository, request)
             for request in (ListJobRanges(job.job_id, 0, False), MeasurePendingData(job.point_id))
         )
     assert list(page.fids) == [get_fid(simulation, "checkpoint")]
