@@ -97,7 +97,7 @@ def _search_row_groups(
     reader, frames = scanner.open_run(run), []
     for index in ranges.find_overlapping(reader.first_keys, reader.last_keys).tolist():
         if (group := reader.groups[index]).min_point_id <= point_id:
-            cached = scanner.read_group(run, group)
-            if match_fids(clip_fids(fids, cached.fids), cached.fids).any():
-                frames.append(select_fids(cached.decode_rows(), fids))
+            group_fids = scanner.read_group_fids(run, group)
+            if match_fids(clip_fids(fids, group_fids), group_fids).any():
+                frames.append(select_fids(scanner.read_group(run, group).decode_rows(), fids))
     return frames

@@ -14,6 +14,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import FidsyncError
+from fidsync.repository.format.arrays import Fids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import PENDING, Key, Table
@@ -32,6 +33,7 @@ RECEIVER_ROW_CACHE_BYTES = 48 << 20
 _FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
 _ROW_CACHE_BYTES = 256 << 20
 _CHILD_FID_CACHE_BYTES = 256 << 20
+_GROUP_FID_CACHE_BYTES = 128 << 20
 _CACHED_RUN_SET_COUNT = 4
 _MAX_OPENED_RUN_COUNT = 512
 
@@ -62,6 +64,7 @@ class Scanner:
         )
         self.resize_row_cache(_ROW_CACHE_BYTES)
         self._child_fids = RunCache[BitMap64](_CHILD_FID_CACHE_BYTES, _measure_bitmap)
+        self._group_fids = RunCache[Fids](_GROUP_FID_CACHE_BYTES, lambda fids: fids.nbytes + 512)
         self._run_sets = cachetools.LRUCache[object, RunSet](_CACHED_RUN_SET_COUNT)
         self._used_run_sets = weakref.WeakSet[RunSet]()  # Cached, or held by a view.
         self._lock = threading.Lock()
@@ -83,7 +86,7 @@ class Scanner:
                 self._used_run_sets.add(run_set)
                 checksums = set[str]().union(*(item.checksums for item in self._used_run_sets))
             caches = self._readers, self._groups, self._child_fids, self.small_runs.tables
-            for cache in (*caches, self.blocks.indexes, self.blocks.filters):
+            for cache in (*caches, self._group_fids, self.blocks.indexes, self.blocks.filters):
                 cache.retain_runs(checksums)
         return run_set
 
@@ -107,6 +110,12 @@ class Scanner:
         return self._groups.get(run, group.index) or self._groups.put(
             run, CachedGroup(lambda: self.open_run(run), group), group.index
         )
+
+    def read_group_fids(self, run: Run, group: RowGroup) -> Fids:
+        """These outlive the cached rows, so a lookup fetches a group in vain at most once."""
+        if (fids := self._group_fids.get(run, group.index)) is None:
+            fids = self._group_fids.put(run, self.read_group(run, group).fids, group.index)
+        return fids
 
     def read_child_fids(self, run: Run, group: RowGroup) -> BitMap64:
         """Return the `fid` column of a row group of `entries`."""
