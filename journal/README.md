@@ -16,6 +16,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The duration of a window on the lab workload](window-latency.md)
 - [Where a sender's time goes](sender-throughput.md)
 - [Blocking TLS sockets against Flight, gRPC and asyncio](transport-comparison.md)
+- [Streaming the window](streaming.md)
 - [Controls that sustained slowness](feedback-loops.md)
 - [Hung servers](hung-servers.md)
 - [Adding and retiring source servers](server-changes.md)

@@ -6,13 +6,15 @@ A model's review of release 0.2 listed seven loops in which a delay caused more 
 
 | Loop | State |
 |---|---|
-| Latency was taken for bandwidth, and packs stayed at 1 MiB | The size is a function of the last upload, and a small upload can only raise it. |
-| Late small files need chunk lookups, and late uploads are discarded | Open. Without the upload deadline, a window would not end after the link slows down suddenly. |
+| Latency was taken for bandwidth, and packs stayed at 1 MiB | One admission queue measures the rate, and latency raises its limit. |
+| Late small files need chunk lookups, and late uploads are discarded | A whole file replaces its chunks without a lookup, and admitted uploads finish. A limit of 20 s remains: without it, a test's window did not end after the link fell to 25 kB/s. |
 | The data budget ignored how late a window was | A late window continues for up to half of its delay, if it can then be complete. |
 | Publications raced compactions | [The leader](backup-site.md) commits both. |
 | A slow collector appeared dead, so others started | Only the leader collects. |
 | A fixed cost above 2 s shrank a job's tasks | Their size follows that of a pack. |
-| Coordinating slows a sender, which then yields the lease | Open. |
+| Coordinating slows a sender, which then yields the lease | The coordinator gets fewer tasks. |
+
+The link share beside a job and both hedging rules remain. [Many machines](many-machines.md#loops-that-it-found) showed further loops.
 
 The budget grows with the delay, and not with the cut interval. With cuts 120 s apart, a longer window would only delay the
 partial point, because a job gets the whole link anyway.

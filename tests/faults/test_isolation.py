@@ -48,12 +48,11 @@ def start_writing(simulation, name, block_count, data_seed):
 
 
 def test_smallest_change_passes_a_job_that_needs_the_whole_link(simulation):
+    write_blocks(simulation, "log", data_seed=3, block_count=1)
     simulation.finish_replication()
     open_job(simulation, "checkpoint")
     write_blocks(simulation, "large", data_seed=2)
-    simulation.client.execute_operation("create", get_path("note"))
-    simulation.client.execute_operation("write", length=7)
-    simulation.client.execute_operation("close")
+    simulation.client.execute_operation("write", get_path("log"), offset=108_192, length=7)
     with mock.patch.object(JobSupervisor, "get_link_share", return_value=100):
         manifest = simulation.run_cycle()
     assert list(manifest.pending.later.fids) == [get_fid(simulation, "large")]

@@ -21,7 +21,8 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
-_PENDING_PAGE_FILE_COUNT = 100_000
+_PENDING_PAGE_FILE_COUNT = 20_000
+_MIN_JOB_PAGE_ROW_COUNT = 100_000  # A job's tasks wait for each page.
 _MIN_PATCHED_FILE_BYTES = 64 << 10
 _MIN_PATCHED_FILE_COUNT = 100
 _PROBED_FILE_BYTES = 8 << 20
@@ -76,7 +77,7 @@ def list_window_ranges(repository: Repository, request: messages.ListWindowRange
     readable = unowned - pending.unreadable_fids
     for preferred in (pending.priority_fids, request.changed_fids, readable, unowned):
         fids |= take_first_fids((preferred & unowned) - fids, _PENDING_PAGE_FILE_COUNT - len(fids))
-    return _read_pending_page(view, fids, None)
+    return _read_pending_page(view, fids)
 
 
 def list_job_ranges(repository: Repository, request: messages.ListJobRanges) -> PendingPage:
@@ -96,11 +97,23 @@ def list_job_ranges(repository: Repository, request: messages.ListJobRanges) -> 
             fids |= to_bitmap(page["fid"].filter(page["length"] > 0)) - priority_fids
             if len(fids) > _PENDING_PAGE_FILE_COUNT:
                 break
-    next_fid = fids[_PENDING_PAGE_FILE_COUNT] if len(fids) > _PENDING_PAGE_FILE_COUNT else None
-    return _read_pending_page(view, take_first_fids(fids, _PENDING_PAGE_FILE_COUNT), next_fid)
+        return _read_pending_page(view, fids)
+    return _read_pending_page(view, fids, _MIN_JOB_PAGE_ROW_COUNT)
 
 
-def _read_pending_page(view: View, fids: BitMap64, next_fid: int | None) -> PendingPage:
-    rows = view.read_rows(PENDING, fids).filter(pl.col("length") > 0)
+def read_pending_rows(view: View, fids: BitMap64, row_count: int) -> tuple[pl.DataFrame, BitMap64]:
+    """Read batches of `fids` until there are `row_count` rows. Also return the unread FIDs."""
+    rows = PENDING.schema.to_frame()
+    while True:
+        batch = take_first_fids(fids, _PENDING_PAGE_FILE_COUNT)
+        rows, fids = rows.vstack(view.read_rows(PENDING, batch)), fids - batch
+        if not fids or len(rows) >= row_count:
+            return rows, fids
+
+
+def _read_pending_page(view: View, fids: BitMap64, min_row_count: int = 0) -> PendingPage:
+    rows, unread_fids = read_pending_rows(view, fids, min_row_count)
+    rows, fids = rows.filter(pl.col("length") > 0), fids - unread_fids
     priority_fids = fids & view.manifest.pending.priority_fids
+    next_fid = unread_fids.min() if unread_fids else None
     return PendingPage(fids, encode_frame(rows), priority_fids, next_fid)

@@ -15,6 +15,7 @@ from fidsync.changelog.ranges import merge_ranges
 from fidsync.errors import CorruptDataError
 from fidsync.patterns import compile_patterns
 from fidsync.receiver import messages
+from fidsync.receiver.lookups import read_pending_rows
 from fidsync.receiver.messages import FidPage
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.damage import Damage
@@ -34,7 +35,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
 
 _PAGE_FID_COUNT = 500_000
-_MAX_MEASURED_FILE_COUNT = 100_000
+_MAX_MEASURED_ROWS = 100_000
 
 _LITERAL_PATH = re.compile(r"(/[^/*?[\\ ]+)+/?")
 
@@ -69,10 +70,10 @@ def measure_pending_data(
         view, pending = repository.open_view(manifest, request.point_id), manifest.pending
         if (job := manifest.backfill) and job.point_id == request.point_id:
             pending = repository.open_plan_view(job.job_id).manifest.pending
-        if view.point.unread_file_count or len(pending.files.fids) > _MAX_MEASURED_FILE_COUNT:
+        if view.point.unread_file_count or len(pending.files.fids) > _MAX_MEASURED_ROWS:
             return None
-        rows = view.read_rows(PENDING, pending.files.fids)
-        if (rows["reason"] != PendingReason.DEFERRED).any():
+        rows, unread_fids = read_pending_rows(view, pending.files.fids, _MAX_MEASURED_ROWS)
+        if unread_fids or (rows["reason"] != PendingReason.DEFERRED).any():
             return None
         ranges = merge_ranges(rows.filter("has_data"))
         open_ranges = ranges.filter(is_in_bitmap(view.point.open_fids))

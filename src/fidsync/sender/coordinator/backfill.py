@@ -35,6 +35,7 @@ from fidsync.sender.coordinator.pending import (
     select_searched_files,
     select_spans,
 )
+from fidsync.sender.tasks.actions import MAX_REWRITTEN_FILE_BYTES
 from fidsync.sender.tasks.context import Backup
 from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
@@ -44,7 +45,7 @@ logger = logging.getLogger(__name__)
 _COMMIT_INTERVAL_SECONDS = 1.0
 _PACKS_PER_TASK = 10  # Fewer on a slow link, because a failure loses the running tasks.
 # Each task writes a run. A page of small files must not become hundreds of them.
-_MIN_TASK_BYTES_PER_PAGE_SPAN = 128
+_MIN_TASK_BYTES_PER_SMALL_SPAN = 128
 
 
 class BackfillJob:
@@ -88,7 +89,8 @@ class BackfillJob:
             spans = merge_spans(rows, SPAN_SCHEMA.to_frame())
             self.remaining_bytes -= count_data_bytes(rows) - count_data_bytes(spans)
             searched_fids = select_searched_files(spans, BitMap64())
-            queue = SpanQueue()
+            small_spans = spans.filter(pl.col("file_size") <= MAX_REWRITTEN_FILE_BYTES)
+            queue, min_bytes = SpanQueue(), len(small_spans) * _MIN_TASK_BYTES_PER_SMALL_SPAN
             queue.add_spans(spans)
             while queue.cost_bytes:
                 # The last tasks shrink, so that all senders finish together. Below one pack, their
@@ -98,7 +100,7 @@ class BackfillJob:
                 size = min(max(queue.cost_bytes // self._slot_count, pack_bytes), max_bytes)
                 task = create_chunk_task(
                     self._window,
-                    queue.take_spans(max(size, len(spans) * _MIN_TASK_BYTES_PER_PAGE_SPAN)),
+                    queue.take_spans(max(size, min(min_bytes, _PACKS_PER_TASK * pack_bytes))),
                     {},
                     searched_fids,
                     UploadClass.BACKFILL,
