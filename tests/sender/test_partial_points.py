@@ -2,11 +2,15 @@
 
 import math
 import random
+import time
+from unittest.mock import Mock
 
 import pytest
 
-from fidsync.config import ReplicationConfig
+from fidsync.config import MonitoringConfig, ReplicationConfig
+from fidsync.receiver.messages import PendingData
 from fidsync.sender.coordinator.budget import Budget, compute_link_share
+from fidsync.sender.coordinator.jobs import JobSupervisor
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import (
@@ -116,3 +120,16 @@ def test_link_share_of_a_window(remaining_bytes, window_bytes, expected):
 def test_late_window_has_more_time_for_small_files(elapsed_seconds, expected):
     budget = Budget(ReplicationConfig(), 1, True, max_span_bytes=0, elapsed_seconds=elapsed_seconds)
     assert budget.small_file_seconds == expected
+
+
+def test_commit_between_two_measurements_does_not_replace_a_job():
+    remaining_bytes = iter([100, 50])
+
+    def measure_data(request):
+        byte_count = next(remaining_bytes)
+        return PendingData(byte_count, open_bytes=byte_count * (request.point_id == 1))
+
+    config = Mock(monitoring=MonitoringConfig())
+    supervisor = JobSupervisor(config, None, Mock(call=measure_data), None, None)
+    running = Mock(start_time=time.monotonic(), may_advance=True)
+    assert not supervisor._is_cheaper(running, Mock(point_id=1), point_id=2)

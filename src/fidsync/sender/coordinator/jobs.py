@@ -161,11 +161,13 @@ class JobSupervisor:
         running.may_advance &= elapsed_seconds < self._config.monitoring.max_point_age_seconds
         if not running.may_advance or point_id == job.point_id:
             return False
+        # In the other order, a batch that commits between the calls would look like a saving.
+        new = self._uplink.call(MeasurePendingData(point_id))
         old = self._uplink.call(MeasurePendingData(job.point_id))
         if not old or old.open_bytes <= _MIN_SAVED_FRACTION * old.total_bytes:
             running.may_advance = False
             return False
-        if not (new := self._uplink.call(MeasurePendingData(point_id))):
+        if not new:
             return False
         saved_bytes = min(old.total_bytes - new.total_bytes, old.open_bytes - new.open_bytes)
         return saved_bytes > _MIN_SAVED_FRACTION * old.total_bytes
