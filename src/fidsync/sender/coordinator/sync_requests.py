@@ -19,6 +19,7 @@ class _Entry:
     snapshot_name: str | None = None  # Of the newest cut that began after the request.
     min_point_id: int | None = None  # Of the first such cut after which no resync was running.
     reply: SyncReply | None = None
+    has_repeated_cut: bool = False
 
 
 class SyncRequests:
@@ -66,6 +67,12 @@ class SyncRequests:
         """Call before the cut begins."""
         for entry in self._list_unanswered():
             entry.snapshot_name = snapshot_name
+
+    def repeat_cut(self) -> None:
+        """Call if the backup has closed the open plan, as it does when it finds damage."""
+        for entry in self._list_unanswered():
+            if not entry.has_repeated_cut:
+                entry.snapshot_name, entry.has_repeated_cut = None, True
 
     def send_replies(
         self, position: ResumePosition, complete_point_id: int, job: Backfill | None
