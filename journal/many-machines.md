@@ -88,3 +88,48 @@ One machine with 128 GB holds about two minutes of the lab workload, and its 32 
 5. Does a backlog of 800 million records drain in bounded memory?
 
 The load rises in steps, and the machines for 400,000 changes/s are added only if 160,000 are sustained.
+
+## Method
+
+Up to 106 virtual machines with 428 cores, as two deployments: one with 8 shards, and one with 32. The store was SeaweedFS
+4.18, which passes `fidsync check`: one master and filer, 12 to 26 volume servers with two replicas, and a gateway on each
+receiver's host. It did not fsync, and its power loss dropped no writes. [Performance](../docs/performance.md#many-machines)
+has the last runs.
+
+The machines were much slower than a real site. Round trips within one took over 2 ms, and up to a quarter of a machine's
+CPU time was often stolen. Beside the load, writing 1 KB took 40 to 100 ms, and 4 MiB 200 to 400 ms. A barrier took 15 to
+50 ms with 8 shards, and 70 to 350 ms with 32.
+
+## Runs that failed
+
+Nodes were restarted with new code during both, so they are not results. Both backups equalled their sources afterwards.
+
+| Load | What happened |
+|---|---|
+| The lab workload, 10 million files | The clients reached only 31,000 to 35,000 changes/s. At 20,000, for 32 minutes, the sampled age had a median of 56 s and a maximum of 234. With the fixes below and `window_budget_seconds = 10`, it was 27 and 43 s for 105 s. Then the store was full. |
+| Small files at 160,000 changes/s, from 7 million files | The median age was 52 s and the maximum 126 s, for 7 minutes. Then the store was full. Once it had grown, 121 million records were published in 217 s, but 4.9 million small files were deferred. Complete points were still minutes old after 18 minutes. |
+
+I sized the stores for about 2 minutes of garbage. On the lab workload, deleted data returned after about 7 minutes, because
+one merge of `chunks` into level 2 took 26 to 110 s. SeaweedFS then kept up to 30% more until its vacuum.
+
+Not run: 100 million files, 400,000 changes/s, and 800 million records.
+
+## Loops that it found
+
+Each was seen in timings or stack samples. The fixes were deployed during the runs, and **none was timed by itself**.
+
+| Loop | State |
+|---|---|
+| A late window had the same 3 s for small files, and none beside a slow job. Deferred files were copied 300 per task, which wrote thousands of runs, which slowed every lookup. | The time grows with the window, small files have an equal share beside a job, and tasks are larger. A stream of small files can now take half of a job's link. |
+| Opening a job scanned `pending`, which had 19 million resolved rows: 13 s. Measuring it stalled each cycle for 9 s. | The manifest's FID sets are looked up. |
+| A publication of thousands of runs took over 5 s, so its leader was replaced. Publications then took 22 and 42 s, probably from conflicts with the new leader. | A large commit has more time, and writes its pages concurrently. |
+| While the leader was slow, nodes polled all receivers, and all 16 measured the link usage. | Only the leader does. |
+| A compacted run was cached by its writer, but lookups asked another host, which read the store. | The writer sends it there. |
+| 11% of the receivers' handler samples waited for the lock of the telemetry. | It has none. |
+| Lookups in level 0 fetch row groups from other hosts, run by run. One took 11 s. | Reduced: searches are concurrent, and the FIDs are cached. Routing by key range is not built. |
+| A window beside a job defers files. The next one has twice the data, misses its budget and opens another job. | Open. The estimate for extending a window includes the slow small spans, and is too low. |
+| Every node polls every node and shard: 1,700 calls/s with 32 of each. Probes add up to 300. | Open |
+| Each reduce task reads a part of most weight runs, so its cost grows with the backlog: 15 s at 121 million records. | Reduced by caching the footers. It would still dominate at 800 million. |
+
+`verify --against-source` took 20 minutes for 23 million files. One host lists the chunks for all, and the check of the parent index
+reads the store without a cache.
