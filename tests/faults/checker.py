@@ -312,7 +312,7 @@ def check_damage(events, _config):
     destroyed_keys, lost_keys = set(), defaultdict(set)
     for read in events[history.PointRead]:
         lost_keys[read.point_id].update(read.lost_keys)
-    listing, ok_status, loss_times = None, None, {}
+    listing, ok_statuses, loss_times = None, [], {}
     types = history.ObjectDamaged, history.PointRead, history.PointsListed, history.StatusReturned
     for event in merge_events(events, *types):
         match event:
@@ -324,18 +324,20 @@ def check_damage(events, _config):
                     if key not in destroyed_keys:
                         yield f"point {point_id} lacks object {key}, which no fault destroyed"
             case history.StatusReturned(start_ns, state="ok") if listing:
-                ok_status = event if listing.time_ns < start_ns else ok_status
+                if listing.time_ns < start_ns:
+                    ok_statuses.append((event, listing))
             case history.PointsListed():
                 # `status` ran between two listings, so it is judged by what they have in common.
-                if ok_status:
-                    old_id, new_id = listing.complete_point_id, event.complete_point_id
-                    if old_id == new_id and listing.is_damaged and event.is_damaged:
+                while ok_statuses and ok_statuses[0][0].time_ns < event.start_ns:
+                    ok_status, previous = ok_statuses.pop(0)
+                    old_id, new_id = previous.complete_point_id, event.complete_point_id
+                    if old_id == new_id and previous.is_damaged and event.is_damaged:
                         yield f"{ok_status}, although point {new_id} was known to be damaged"
                     for key in lost_keys[old_id] & lost_keys[new_id] & loss_times.keys():
                         seconds = count_healthy_seconds(events, loss_times[key], ok_status.start_ns)
                         if seconds > DAMAGE_DETECTION_SECONDS:
                             yield f"{ok_status}, {seconds:.0f} s after the loss of {key}"
-                listing, ok_status = event, None
+                listing = event
 
 
 def check_primary_protection(events, config):

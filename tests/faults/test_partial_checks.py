@@ -179,6 +179,17 @@ CASES = {
         [create_status(11, "lagging")],
         [create_status(11, "ok")],
     ),
+    "ok during a slow listing, despite recorded damage": (
+        "damage",
+        [
+            *COMPLETE,
+            create_listing(10, is_damaged=True),
+            replace(create_listing(13, is_damaged=True), start_ns=11 * SECOND),
+            create_status(12, "ok"),
+        ],
+        [create_listing(14)],
+        [create_listing(14, is_damaged=True)],
+    ),
     "damage stays undetected": (
         "damage",
         [*COMPLETE, *PACK_LOSS, create_listing(12), create_listing(51)],
