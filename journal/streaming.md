@@ -54,3 +54,9 @@ Three attempts on machines with 64 GB ended for lack of memory: the trial keeps 
 object in it. In the best one, the pending files fell from 35,893 to 2,416 in the 35 s after the faults. The machine then
 began to swap, and the trial violated `recovery`. Its four senders sent 300 to 400 MB/s, little more than the load writes.
 None reached the final `verify`. It needs about 100 GB.
+
+## A false violation
+
+In the campaign from seed 51000, trial 51009 reported that `status` was `ok` while the newest point was damaged. A backfill job had
+completed an intact point 130 ms before that reply. The checker compared it with a listing that had begun before the call and was
+recorded after it. It now uses the first listing that begins after the reply, and judges every reply instead of the last between two listings.
