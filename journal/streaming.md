@@ -59,4 +59,5 @@ None reached the final `verify`. It needs about 100 GB.
 
 In the campaign from seed 51000, trial 51009 reported that `status` was `ok` while the newest point was damaged. A backfill job had
 completed an intact point 130 ms before that reply. The checker compared it with a listing that had begun before the call and was
-recorded after it. It now uses the first listing that begins after the reply, and judges every reply instead of the last between two listings.
+recorded after it. It now skips such a listing if a newer complete point was submitted before the reply, and judges every reply instead
+of the last between two listings. My first correction skipped all such listings, which another model found too weak.

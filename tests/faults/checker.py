@@ -328,8 +328,15 @@ def check_damage(events, _config):
                     ok_statuses.append((event, listing))
             case history.PointsListed():
                 # `status` ran between two listings, so it is judged by what they have in common.
-                while ok_statuses and ok_statuses[0][0].time_ns < event.start_ns:
-                    ok_status, previous = ok_statuses.pop(0)
+                for ok_status, previous in list(ok_statuses):
+                    if ok_status.time_ns < event.start_ns:
+                        ok_statuses.remove((ok_status, previous))
+                    elif any(
+                        manifest.complete_point_id > event.complete_point_id
+                        and manifest.time_ns < ok_status.time_ns
+                        for manifest in events[history.ManifestSubmitted]
+                    ):
+                        continue  # The listing has read an older manifest than `status` may have.
                     old_id, new_id = previous.complete_point_id, event.complete_point_id
                     if old_id == new_id and previous.is_damaged and event.is_damaged:
                         yield f"{ok_status}, although point {new_id} was known to be damaged"

@@ -187,8 +187,8 @@ CASES = {
             replace(create_listing(13, is_damaged=True), start_ns=11 * SECOND),
             create_status(12, "ok"),
         ],
-        [create_listing(14)],
-        [create_listing(14, is_damaged=True)],
+        [create_event(history.ManifestSubmitted, 11, "cut8", 3, [9], 3)],
+        [create_event(history.ManifestSubmitted, 13, "cut8", 3, [9], 3)],
     ),
     "damage stays undetected": (
         "damage",
