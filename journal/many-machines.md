@@ -127,7 +127,7 @@ Each was seen in timings or stack samples. The fixes were deployed during the ru
 | A compacted run was cached by its writer, but lookups asked another host, which read the store. | The writer sends it there. |
 | 11% of the receivers' handler samples waited for the lock of the telemetry. | It has none. |
 | Lookups in level 0 fetch row groups from other hosts, run by run. One took 11 s. | Reduced: searches are concurrent, and the FIDs are cached. Routing by key range is not built. |
-| A window beside a job defers files. The next one has twice the data, misses its budget and opens another job. | Open. The estimate for extending a window includes the slow small spans, and is too low. |
+| A window beside a job defers files. The next one has twice the data, misses its budget and opens another job. | Reduced [after these runs](streaming.md#the-lab-trial-with-seed-35000-still-fails). The estimate for extending a window includes the slow small spans, and is too low. |
 | Every node polls every node and shard: 1,700 calls/s with 32 of each. Probes add up to 300. | Open |
 | Each reduce task reads a part of most weight runs, so its cost grows with the backlog: 15 s at 121 million records. | Reduced by caching the footers. It would still dominate at 800 million. |
 

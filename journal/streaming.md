@@ -55,6 +55,10 @@ object in it. In the best one, the pending files fell from 35,893 to 2,416 in th
 began to swap, and the trial violated `recovery`. Its four senders sent 300 to 400 MB/s, little more than the load writes.
 None reached the final `verify`. It needs about 100 GB.
 
+At 20,000 changes/s the same seed violated `recovery` once, without a lack of memory, and then took about 80 s to a complete point.
+Jobs and windows alternated: a window beside a job defers files, so the next has twice the data and opens another job. That window may
+now continue for its whole delay, instead of half. The next run passed, and recovered in 12 s. These are single runs, whose faults differed.
+
 ## A false violation
 
 In the campaign from seed 51000, trial 51009 reported that `status` was `ok` while the newest point was damaged. A backfill job had

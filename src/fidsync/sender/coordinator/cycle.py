@@ -182,6 +182,7 @@ class Coordinator:
         assert base.plan_id is not None
         steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
         budget = self._create_budget(base, plan.cut.time_ns)
+        budget = budget._replace(has_pending_files=base.pending_file_count > 0)
         request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()
         with telemetry.measure("step", "publish"):
