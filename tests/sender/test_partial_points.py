@@ -135,7 +135,7 @@ def test_commit_between_two_measurements_does_not_replace_a_job():
     assert not supervisor._is_cheaper(running, Mock(point_id=1), point_id=2)
 
 
-def test_window_with_pending_files_may_continue_for_its_whole_delay():
+def test_window_after_a_job_may_continue_for_its_whole_delay():
     budget = Budget(ReplicationConfig(), 1, has_job=False, elapsed_seconds=11)
     assert budget.data_seconds + budget.catch_up_seconds == 5
-    assert budget.data_seconds + budget._replace(has_pending_files=True).catch_up_seconds == 10
+    assert budget.data_seconds + budget._replace(follows_job=True).catch_up_seconds == 10

@@ -22,7 +22,7 @@ class Budget(NamedTuple):
     has_job: bool
     max_span_bytes: float = math.inf  # Beside a job, outside the priority paths.
     elapsed_seconds: float = 0.0  # Between the previous cut and this one.
-    has_pending_files: bool = False
+    follows_job: bool = False
 
     @property
     def small_file_seconds(self) -> float:
@@ -41,7 +41,7 @@ class Budget(NamedTuple):
         """A late window has more data. It may go on for this long if that makes it complete."""
         delay_seconds = self.elapsed_seconds - self.cut_interval_seconds
         # After a job, it also has the data of the window before it. Otherwise another job follows.
-        delay_seconds *= 1 + self.has_pending_files
+        delay_seconds *= 1 + self.follows_job
         seconds = min(delay_seconds * _INTERVAL_SHARE, _MAX_CATCH_UP_SECONDS) - self.data_seconds
         return 0 if self.has_job else seconds
 

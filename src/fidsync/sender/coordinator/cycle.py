@@ -75,6 +75,7 @@ class Coordinator:
         self._plan_errors: dict[str | None, MissingRecordsError] = {}  # By the base's cut.
         self._failure_count = 0  # Of the open plan.
         self._needs_job = False  # The last window left ranges that it could have read.
+        self._had_job = False  # The last window ran beside a job.
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
@@ -181,13 +182,13 @@ class Coordinator:
     ) -> ReplicationState:
         assert base.plan_id is not None
         steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
-        budget = self._create_budget(base, plan.cut.time_ns)
-        budget = budget._replace(has_pending_files=base.pending_file_count > 0)
+        budget = self._create_budget(base, plan.cut.time_ns)._replace(follows_job=self._had_job)
         request, failed_file_count = replicate_window(steps, base, self._source, budget)
         publication_start_time = time.monotonic()
         with telemetry.measure("step", "publish"):
             state = self._uplink.call(self._bound_request(request))
         self.jobs.count_window_bytes(request.stats.sent_bytes)
+        self._had_job = budget.has_job
         self._needs_job = state.pending_file_count > failed_file_count
         logger.info(
             "window published",
