@@ -50,7 +50,7 @@ caused a needless lookup.
 
 ## The lab trial with seed 35000 still fails
 
-Three attempts on machines with 64 GB ended for lack of memory: the trial keeps the source, the repository and every deleted
+Four attempts on machines with 64 GB ended for lack of memory: the trial keeps the source, the repository and every deleted
 object in it. In the best one, the pending files fell from 35,893 to 2,416 in the 35 s after the faults. The machine then
 began to swap, and the trial violated `recovery`. Its four senders sent 300 to 400 MB/s, little more than the load writes.
 None reached the final `verify`. It needs about 100 GB.
