@@ -58,6 +58,7 @@ None reached the final `verify`. It needs about 100 GB.
 At 20,000 changes/s the same seed violated `recovery` once, without a lack of memory, and then took about 80 s to a complete point.
 Jobs and windows alternated: a window beside a job defers files, so the next has twice the data and opens another job. That window may
 now continue for its whole delay, instead of half. The next run passed, and recovered in 12 s. These are single runs, whose faults differed.
+That run extended every window with pending files. With only the window after a job extended, one run gave no result within 220 s.
 
 ## A false violation
 
