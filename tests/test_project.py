@@ -42,6 +42,9 @@ def test_unexpected_skip_fails(tmp_path):
         ("expected", f"def test(): pytest.skip({EXPECTED_REASON!r})"),
         ("function", "def test(): pytest.skip('no program')"),
         ("module", "pytest.importorskip('absent_module')"),
+        ("strict", "@pytest.mark.xfail(strict=True)\ndef test(): assert False"),
+        ("lenient", "@pytest.mark.xfail\ndef test(): assert False"),
+        ("imperative", "def test(): pytest.xfail('not run')"),
     ]:
         (tmp_path / f"test_{name}.py").write_text(f"import pytest\n{statement}")
     options = ["-p", "tests.support.strict_skips", "--continue-on-collection-errors"]
@@ -53,7 +56,7 @@ def test_unexpected_skip_fails(tmp_path):
         text=True,
     )
     assert result.returncode == 1
-    assert "1 failed, 1 skipped, 1 error" in result.stdout
+    assert "3 failed, 1 skipped, 1 xfailed, 1 error" in result.stdout
 
 
 def test_journal_index_lists_every_entry():
