@@ -9,12 +9,12 @@ to stop. Steps are discovered as they run, so new request types are covered with
 import collections
 import contextvars
 import errno
-import importlib
 import inspect
 import itertools
 import logging
 import math
 import os
+import pkgutil
 import random
 import signal
 import sys
@@ -69,13 +69,11 @@ def call_in_thread(function):
 
 # Module, constant and value. A step otherwise needs 25,000 inodes per sender to have more tasks
 # than senders, and the volumes that lose power sync too slowly for log writes on the event loop.
-# Tasks otherwise use threads only after large uploads.
 RARE_PATH_THRESHOLDS = [
     ("fidsync.sender.coordinator.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
     ("fidsync.sender.coordinator.steps", "_INODES_PER_TASK", (1, 6)),
-    ("fidsync.sender.uplink", "call_inline", call_in_thread),
+    ("fidsync.sender.uplink.Uplink", "submit", staticmethod(call_in_thread)),
     ("fidsync.sender.tasks.context", "_MIN_PIPELINED_BATCH_BYTES", 1),
-    ("fidsync.sender.tasks.inodes", "_MIN_SLOW_LOOKUP_COUNT", 1),
     ("fidsync.sim.segments", "_MAX_INLINE_SYNC_SECONDS", math.inf),
 ]
 
@@ -417,7 +415,7 @@ class Probes:
 def override_thresholds(package_name):
     for module_name, name, value in RARE_PATH_THRESHOLDS:
         if module_name.startswith(package_name):
-            module = importlib.import_module(module_name)
+            module = pkgutil.resolve_name(module_name)
             assert hasattr(module, name), f"{module_name} has no constant {name}"
             setattr(module, name, value)
 
