@@ -51,6 +51,10 @@ class Matcher:
                     return not rule.is_negated
         return self.is_matched
 
+    def matches_path(self, names: Sequence[bytes], is_directory: bool) -> bool:
+        parent = functools.reduce(Matcher.enter_directory, names[:-1], self)
+        return bool(names) and parent.matches_name(names[-1], is_directory)
+
     def match_file_names(self, names: Sequence[bytes]) -> list[int]:
         """Return the indexes of the matches. A name that fits no pattern runs no Python code."""
         if self.is_matched:

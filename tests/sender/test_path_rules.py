@@ -1,5 +1,11 @@
 """Excluded paths, and changes that cross their boundary."""
 
+import pytest
+
+from fidsync.errors import ConfigurationError
+from fidsync.receiver.confirmation import find_confirming_point
+from fidsync.receiver.messages import FindExactPoint
+from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import MANUAL_CUTS, assert_backup_equals_source, sync_cluster
@@ -68,3 +74,39 @@ def test_sync_refuses_excluded_paths(create_cluster):
         error = cluster.run("sync", "--path", path, expected_exit_code=2).stderr
         assert f"{path!r} is excluded" in error
     cluster.run("sync", "--path", "/", "--path", "/run", "--path", "/run/scratch")
+
+
+def test_sync_confirms_only_the_replicated_target_of_a_symlink(create_cluster):
+    cluster = create_cluster({"paths": {"exclude": ["/scratch"]}}, storage_nodes=1)
+    sync_cluster(cluster)
+    cluster.kill_node("sender0")
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/scratch", "/home", "/runs", "/runs/42"):
+            client.mkdir(path)
+        for path in ("/scratch/a", "/runs/42/exact", "/runs/42/pending", "/runs/b", "/home/b"):
+            client.write_file(path, b"data")
+        client.set_unreadable("/runs/42/pending")
+        for name, target in {
+            "latest": "../runs/42",
+            "output": "./latest/pending",
+            "active": "../scratch",
+            "absolute": "/runs",
+            "dangling": "absent",
+            "loop": "loop",
+        }.items():
+            client.symlink(target, f"/home/{name}")
+    cluster.start_nodes()
+    point_id = sync_cluster(cluster, b"/home/latest/exact")
+    repository = Repository.open(cluster.config.repository)
+    for path in (b"/home/latest/pending", b"/home/latest", b"/home/output"):
+        assert find_confirming_point(repository, FindExactPoint([path], point_id)) is None
+    for path, expected_error in {
+        b"/home/active/a": "'/scratch/a' is excluded",
+        b"/home/absolute/b": "cannot resolve",
+        b"/home/dangling": "'/home/absent' does not exist",
+        b"/home/loop": "too many levels",
+        b"/deleted": "does not exist",
+    }.items():
+        with pytest.raises(ConfigurationError, match=expected_error):
+            sync_cluster(cluster, path)
+    assert "`..`" in cluster.run("sync", "--path", "/home/latest/../b", expected_exit_code=2).stderr

@@ -1,6 +1,5 @@
 """`fidsync sync`."""
 
-import functools
 import os
 import posixpath
 from typing import Annotated
@@ -12,7 +11,8 @@ from fidsync.cli.output import print_json, print_line
 from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
 from fidsync.config import Config, load_config
 from fidsync.errors import ConfigurationError
-from fidsync.patterns import Matcher, compile_patterns
+from fidsync.patterns import compile_patterns
+from fidsync.repository.query.resolution import normalize_path, split_path
 from fidsync.sender.client import request_sync
 
 
@@ -34,9 +34,7 @@ def run_command(
 ) -> None:
     """Wait until a cut that begins after this call is published as a recovery point."""
     config = load_config(config_path)
-    encoded_paths = [
-        os.fsencode(posixpath.normpath(posixpath.join("/", path))) for path in paths or []
-    ]
+    encoded_paths = [os.fsencode(posixpath.join("/", path)) for path in paths or []]
     if paths:
         _require_replicated_paths(config, encoded_paths)
     point_id = request_sync(config, timeout, hold, encoded_paths)
@@ -49,15 +47,19 @@ def run_command(
 
 
 def _require_replicated_paths(config: Config, paths: list[bytes]) -> None:
-    """Nothing is pending under an absent or excluded path, so it would be reported as protected."""
+    """Refuse a path without waiting for a cut. The receiver checks it again in the point."""
     root_matcher = compile_patterns(config.paths.exclude)
     with open_source_state(config) as (source, state):
         excluded_fids = state.read_controls().excluded_fids
         for path in paths:
             fid = resolve_target(source, os.fsdecode(path))
-            *parent_names, name = path.lstrip(b"/").split(b"/")
-            matcher = functools.reduce(Matcher.enter_directory, parent_names, root_matcher)
-            is_matched = name and matcher.matches_name(name, is_directory(source, path, fid))
+            if b".." in path.split(b"/") and source.resolve_path(normalize_path(path)) != fid:
+                raise ConfigurationError(
+                    f"path {os.fsdecode(path)!r} has both a symlink and `..`; give it without `..`"
+                )
+            is_matched = root_matcher.matches_path(
+                split_path(path), is_directory(source, path, fid)
+            )
             if is_matched or fid in excluded_fids:
                 cause = "paths.exclude" if is_matched else "`fidsync exclude`"
                 raise ConfigurationError(

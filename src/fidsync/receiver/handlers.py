@@ -4,18 +4,10 @@ from collections.abc import Callable
 from typing import Any
 
 from fidsync.receiver import commits, extents, lookups, messages, predecessors
+from fidsync.receiver.confirmation import find_confirming_point
 from fidsync.receiver.reduce import reduce_weights
 from fidsync.receiver.selection import measure_pending_data, select_inodes
-from fidsync.repository.query.pending import find_exact_point
 from fidsync.repository.repository import Repository
-
-
-def _find_exact_point(repository: Repository, request: messages.FindExactPoint) -> int | None:
-    _, point = repository.chain.apply_to_newest(
-        lambda manifest: find_exact_point(repository, manifest, request.paths, request.min_point_id)
-    )
-    return point.point_id if point else None
-
 
 HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.GetManifest: commits.read_state,
@@ -24,7 +16,7 @@ HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.OpenBackfill: commits.open_backfill,
     messages.CommitBackfill: commits.commit_backfill,
     messages.AddHold: commits.add_hold,
-    messages.FindExactPoint: _find_exact_point,
+    messages.FindExactPoint: find_confirming_point,
     messages.PutObject: commits.put_object,
     messages.GetObject: lambda repository, request: repository.store.get(request.key),
     messages.ListKeys: lambda repository, request: repository.store.list_keys(request.prefix),
