@@ -72,3 +72,21 @@ def test_status_names_an_uncounted_link_until_it_is_removed(cluster, tmp_path):
         assert not (tmp_path / "restored/other/uncounted").exists()
         client.unlink("/other/uncounted")
     assert not list_inconsistencies(cluster)
+
+
+def test_entry_includes_a_file_whose_link_is_still_excluded(create_cluster, tmp_path):
+    """Both parents are on mds1, so only the links in the inodes of mds0 return to /scratch."""
+    cluster = create_cluster({"replication": MANUAL_CUTS, "paths": {"exclude": ["/scratch"]}})
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/scratch", "/results"):
+            client.mkdir(path, shard_index=1)
+        client.mkdir("/scratch/run", shard_index=0)
+        client.write_file("/scratch/run/old", b"old")
+    with lose_unpublished_changes(cluster) as client:
+        client.rename("/scratch/run", "/results/run")
+    cluster.run("restore", "--point", sync_cluster(cluster), tmp_path / "first")
+    assert (tmp_path / "first/results/run/old").read_bytes() == b"old"
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/results/run/new", b"new")
+    cluster.run("restore", "--point", sync_cluster(cluster), tmp_path / "second")
+    assert (tmp_path / "second/results/run/new").read_bytes() == b"new"

@@ -23,6 +23,7 @@ HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.LookupInodes: lookups.lookup_inodes,
     messages.LookupAncestors: lookups.lookup_ancestors,
     messages.CheckLinkCounts: lookups.check_link_counts,
+    messages.CheckLinks: lookups.check_links,
     messages.ListWindowRanges: lookups.list_window_ranges,
     messages.ListJobRanges: lookups.list_job_ranges,
     messages.MeasurePendingData: measure_pending_data,

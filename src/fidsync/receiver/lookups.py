@@ -2,6 +2,7 @@
 
 import stat
 import threading
+from collections.abc import Callable
 
 import polars as pl
 from blake3 import blake3
@@ -13,8 +14,8 @@ from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap,
 from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
 from fidsync.receiver import messages
 from fidsync.receiver.messages import PendingPage
-from fidsync.receiver.tasks import encode_frame
-from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, PENDING
+from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, PARENTS, PENDING
 from fidsync.repository.query.links import read_links, select_miscounted_fids
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -59,13 +60,29 @@ def lookup_ancestors(repository: Repository, request: messages.LookupAncestors) 
 
 
 def check_link_counts(repository: Repository, request: messages.CheckLinkCounts) -> BitMap64:
+    return _check_names(repository, request, select_miscounted_fids)
+
+
+def check_links(repository: Repository, request: messages.CheckLinks) -> BitMap64:
+    def select_mislinked_fids(view: View, fids: BitMap64) -> BitMap64:
+        names, links = view.read_rows(PARENTS, fids), decode_frame(request.links)
+        return to_bitmap(names.join(links, PARENTS.key_columns, "anti")["fid"])
+
+    return _check_names(repository, request, select_mislinked_fids)
+
+
+def _check_names(
+    repository: Repository,
+    request: messages.CheckLinkCounts | messages.CheckLinks,
+    select_invalid_fids: Callable[[View, BitMap64], BitMap64],
+) -> BitMap64:
     base = repository.open_plan_view(request.window.plan_id).manifest
     runs = [replace(run, epoch=base.epoch) for run in request.runs]
     manifest = replace(base, inline_runs=[*base.inline_runs, *runs])
     point_id = request.window.point_id
     view = View(repository.catalog, repository.scanner, manifest, base.epoch, point_id)
     try:
-        return select_miscounted_fids(view, request.fids)
+        return select_invalid_fids(view, request.fids)
     except LOSS_ERRORS:  # A lost parent index must not stop replication.
         return request.fids
 

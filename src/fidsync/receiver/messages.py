@@ -111,7 +111,10 @@ LEADER_REQUEST_TYPES = GetManifest, OpenPlan, Publish, OpenBackfill, CommitBackf
 
 
 class FindExactPoint(CrossSiteRequest[int | None]):
-    """Return the newest point from `min_point_id` on in which nothing of `paths` is pending."""
+    """Return the newest point from `min_point_id` on in which nothing of `paths` is pending.
+
+    Symlinks are followed. A path that is absent or excluded in that point is an error.
+    """
 
     paths: list[bytes]
     min_point_id: int
@@ -160,6 +163,15 @@ class CheckLinkCounts(Request[BitMap64]):
     window: WindowId
     runs: list[Run]
     fids: BitMap64
+
+
+class CheckLinks(Request[BitMap64]):
+    """Like `CheckLinkCounts`, but return the `fids` that have a name which `links` lacks."""
+
+    window: WindowId
+    runs: list[Run]
+    fids: BitMap64
+    links: bytes
 
 
 class HashRanges(Request[bytes]):

@@ -1,7 +1,6 @@
 """Searches of the backup for the inodes that a window must read although no record names them."""
 
 import contextlib
-import functools
 import re
 from collections.abc import Callable, Iterable
 
@@ -119,7 +118,10 @@ def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage
     is_sufficient = matcher.includes_matches(
         compile_patterns(p for p in old_patterns if p not in paths)
     )
-    if is_sufficient and all(damage.repaired_point_id for damage in view.manifest.damage):
+    position = view.manifest.position
+    # Below an unread directory, a path can be absent although its files have rows.
+    has_all_entries = position is not None and not position.unread_fids
+    if is_sufficient and has_all_entries and all(d.repaired_point_id for d in view.manifest.damage):
         return FidPage(BitMap64(filter(None, (_resolve_path(view, p) for p in paths))), None)
     return _scan_included(view, patterns, start_fid)
 
@@ -127,9 +129,14 @@ def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage
 def _scan_included(view: View, patterns: list[str], start_fid: int) -> FidPage:
     page = _collect_fids(
         view.scan_table(INODES, (start_fid,)),
-        lambda rows: rows.filter(rows["data_version"].is_null()),
+        lambda rows: rows.filter(rows["data_version"].is_null(), rows["skip_reason"].is_null()),
     )
-    linked_paths = LinkedPaths(functools.partial(read_links, view), page.fids)
+
+    def read_unambiguous_links(fids: BitMap64) -> pl.DataFrame:
+        """A directory with several names gets no path, so no pattern matches its files."""
+        return read_links(view, fids).filter(is_in_bitmap(page.fids) | pl.col("fid").is_unique())
+
+    linked_paths = LinkedPaths(read_unambiguous_links, page.fids)
     return FidPage(page.fids - linked_paths.select_excluded(patterns), page.next_fid)
 
 

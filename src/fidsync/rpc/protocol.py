@@ -28,7 +28,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, U
 logger = logging.getLogger(__name__)
 
 # Decoders ignore unknown fields, so any change of a message requires a new version.
-PROTOCOL_NAME = "fidsync/3"
+PROTOCOL_NAME = "fidsync/4"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0

@@ -98,6 +98,11 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     relinked_fids: BitMap64 = default_to_empty()  # Unchecked candidates, stored by release 0.2.
     skipped_file_counts: dict[str, int] = {}  # By the `skip_reason` of their `inodes` rows.
     orphan_base_point_id: int = 0  # The search for inodes without a link reads only later rows.
+    # Of the scan for included files without data, or None after its end. With the default, a
+    # repository of release 0.1 or 0.2 is scanned once.
+    next_audited_fid: int | None = 0
+    # They have a name that is not among their links in the source, so no pattern excludes them.
+    mislinked_fids: BitMap64 = default_to_empty()
 
     @property
     def applied_patterns(self) -> list[str]:

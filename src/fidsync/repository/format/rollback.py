@@ -24,4 +24,4 @@ class RollbackProgress(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     rollback: Rollback
     next_fid: int | None = 0  # In the backup's `inodes` table. None after its end.
     absent_fids: BitMap64 = default_to_empty()  # Other servers may still have names for these.
-    next_included_fid: int | None = None  # Of the search for files that have left excluded paths.
+    next_included_fid: int | None = None  # Stored by release 0.2. The audit does that search.

@@ -45,6 +45,11 @@ class Budget(NamedTuple):
         seconds = min(delay_seconds * _INTERVAL_SHARE, _MAX_CATCH_UP_SECONDS) - self.data_seconds
         return 0 if self.has_job else seconds
 
+    def get_inode_limit(self, pending_file_count: int) -> int:
+        """A scan that ran far ahead of the link would only make the pending sets grow."""
+        max_count = self.settings.walk_inodes_per_window
+        return 0 if self.has_job and pending_file_count >= max_count else max_count
+
     def get_walk_seconds(self, is_background: bool) -> float:
         """A comparison in the background must not delay complete points by much."""
         min_seconds = self.settings.window_budget_seconds / (6 if is_background else 1)

@@ -7,14 +7,15 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
-from fidsync.receiver.messages import PendingInodes, RecentInodes, ReplicationState
+from fidsync.receiver.messages import FidPage, PendingInodes, RecentInodes, ReplicationState
 from fidsync.repository.format.position import ResumePosition, Walk
+from fidsync.sender.coordinator.audit import advance_audit, has_outdated_paths
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.inclusion import IncludedFiles, find_included_files
 from fidsync.sender.coordinator.migration import MigrationEffects, find_migration_effects
 from fidsync.sender.coordinator.rebuild import Rebuild, select_rebuild
 from fidsync.sender.coordinator.steps import InodeHints, WindowSteps
-from fidsync.sender.coordinator.walk import add_subtrees, get_walk, is_active
+from fidsync.sender.coordinator.walk import add_subtrees, get_walk
 from fidsync.sender.tasks.messages import InodeTask, ScanResult
 from fidsync.source.interface import Snapshot
 
@@ -33,6 +34,7 @@ class Changes(NamedTuple):
     rebuild: Rebuild
     walk: Walk
     included: IncludedFiles
+    audit: FidPage
     hints: InodeHints
     listed_directories: BitMap64  # Compared by listing. It can include other inodes.
     unread_fids: BitMap64  # Earlier windows could not read these inodes.
@@ -77,7 +79,7 @@ def find_changes(
     if may_have_restarted:
         unrecorded_fids |= dirty.directories
 
-    compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
+    compared_fids = unrecorded_fids | rebuild.fids | plan.unlogged_fids
     compared_fids |= plan.excluded_fids
     unread_fids, uncleared_fids = BitMap64(), BitMap64()
     if base:
@@ -93,12 +95,12 @@ def find_changes(
             compared_fids |= steps.select_inodes(PendingInodes(BitMap64([ROOT_FID])))
     included = find_included_files(steps, base, budget)
     walk = add_subtrees(walk, BitMap64(), included.fids)
-    fids = (dirty.fids | compared_fids) - (dirty.created & dirty.removed)
-    # In these cases the backup can lack the data of a file that a record merely names.
-    if not base or is_active(walk) or unread_fids or state.damage:
-        compared_fids = fids
-    elif base.exclude_patterns:
-        compared_fids |= fids - dirty.directories - dirty.removed
+    audit = advance_audit(steps, state, budget)
+    fids = (dirty.fids | compared_fids | audit.fids) - (dirty.created & dirty.removed)
+    # An outdated entry looks like a missing link. The audit that follows applies the final set.
+    mislinked_fids = BitMap64()
+    if base and not has_outdated_paths(plan, state):
+        mislinked_fids = base.mislinked_fids
 
     template = InodeTask(
         window=steps.window,
@@ -106,7 +108,6 @@ def find_changes(
         created_fids=dirty.created,
         truncated_fids=dirty.truncated,
         written_fids=dirty.written - plan.excluded_fids,
-        compared_fids=compared_fids,
         tracked_fids=fids - base.unread_fids if base and not plan.rollback else BitMap64(),
         open_fids=plan.cut.open_fids,
         growing_fids=growing_fids,
@@ -116,6 +117,7 @@ def find_changes(
         unverified_range=rebuild.unverified_range,
         exclude_patterns=plan.exclude_patterns,
         priority_patterns=plan.priority_patterns,
+        mislinked_fids=mislinked_fids,
         walk_point_id=walk.start_point_id,
         has_skipped_files=bool(base and base.skipped_file_counts),
         max_data_seconds=budget.small_file_seconds,
@@ -128,6 +130,7 @@ def find_changes(
         rebuild=rebuild,
         walk=walk,
         included=included,
+        audit=audit,
         hints=InodeHints(template, rebuild.has_lost_inodes),
         listed_directories=migration.add_striped_directories(
             scan.flagged_directories | unrecorded_fids

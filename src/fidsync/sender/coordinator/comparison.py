@@ -1,27 +1,20 @@
 """One window's share of comparing what rolled-back servers hold with the backup.
 
 A cursor passes over the backup's FIDs, and the window reads those of these servers. The walk lists
-the directories among them, and so finds the inodes that the backup lacks. With path rules, a
-second pass then finds the files that an undone rename has moved out of an excluded path.
+the directories among them, and so finds the inodes that the backup lacks.
 """
-
-from collections.abc import Callable
 
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
-from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
+from fidsync.changelog.fid import MAX_FID, slice_fids
 from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.receiver.messages import (
     AllInodes,
-    FidPage,
-    IncludedInodes,
-    InodeSelection,
     ReplicationState,
-    SelectInodes,
 )
-from fidsync.repository.format.position import ResumePosition, Walk
+from fidsync.repository.format.position import Walk
 from fidsync.repository.format.rollback import RollbackProgress
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.changes import Changes
@@ -44,18 +37,20 @@ def add_comparison(
         progress = RollbackProgress(
             rollback=plan.rollback,
             absent_fids=progress.absent_fids if progress else BitMap64(),
-            next_included_fid=0 if progress and progress.next_included_fid is not None else None,
         )
     if not progress or not base:
         return changes, None
 
-    max_count = budget.settings.walk_inodes_per_window
-    is_ahead = budget.has_job and state.pending_file_count >= max_count
-    fids, next_progress = _select_share(
-        steps, snapshot, base, progress, 0 if is_ahead else max_count, budget
+    server_names = progress.rollback.server_names
+    page = steps.select_page(
+        AllInodes(),
+        progress.next_fid,
+        budget.get_inode_limit(state.pending_file_count),
+        budget.get_walk_seconds(is_background=False),
+        lambda fids: snapshot.select_stored_fids(fids, server_names),
     )
     links = steps.lookup_ancestors(progress.absent_fids).filter(is_in_bitmap(progress.absent_fids))
-    fids, template = fids | to_bitmap(links["fid"]), changes.hints.template
+    fids, template = page.fids | to_bitmap(links["fid"]), changes.hints.template
 
     reused_fids = BitMap64()  # A record may create one of these although the backup has it.
     if progress.next_fid is not None:
@@ -66,7 +61,6 @@ def add_comparison(
     template = replace(
         template,
         fids=template.fids | fids,
-        compared_fids=template.fids | fids,
         created_fids=template.created_fids - reused_fids,
         written_fids=template.written_fids - reused_fids,
         unverified_range=(0, MAX_FILE_BYTES),
@@ -78,7 +72,7 @@ def add_comparison(
         rebuild=changes.rebuild._replace(fids=changes.rebuild.fids | fids),
         listed_directories=changes.listed_directories | to_bitmap(links["parent_fid"]),
     )
-    return changes, next_progress
+    return changes, replace(progress, next_fid=page.next_fid)
 
 
 def advance_comparison(
@@ -91,60 +85,10 @@ def advance_comparison(
     if progress.rollback.metadata_servers:
         absent_fids = inodes.absent_fids - (changes.dirty.fids - changes.rebuild.fids)
         absent_fids -= inodes.unknown_fids & (changes.hints.template.fids - changes.rebuild.fids)
-    has_cursor = progress.next_fid is not None or progress.next_included_fid is not None
-    is_active = has_cursor or walk.missing_fids or absent_fids
+    is_active = progress.next_fid is not None or walk.missing_fids or absent_fids
     return replace(progress, absent_fids=absent_fids) if is_active else None
 
 
 def is_comparing_shard(changes: Changes) -> bool:
     progress = changes.hints.template.rollback
     return bool(progress and progress.rollback.metadata_servers)
-
-
-def _select_share(
-    steps: WindowSteps,
-    snapshot: Snapshot,
-    base: ResumePosition,
-    progress: RollbackProgress,
-    max_count: int,
-    budget: Budget,
-) -> tuple[BitMap64, RollbackProgress]:
-    rollback, patterns = progress.rollback, steps.plan.exclude_patterns
-    limits = max_count, budget.get_walk_seconds(False)
-    if progress.next_fid is not None:
-        page = _select_page(
-            steps,
-            AllInodes(),
-            progress.next_fid,
-            *limits,
-            lambda fids: snapshot.select_stored_fids(fids, rollback.server_names),
-        )
-        if rollback.metadata_servers and (patterns or base.exclude_patterns):
-            progress = replace(progress, next_included_fid=0)
-        return page.fids, replace(progress, next_fid=page.next_fid)
-    has_outdated_paths = progress.absent_fids or (base.walk and base.walk.missing_fids)
-    if progress.next_included_fid == 0 and has_outdated_paths:
-        return BitMap64(), progress
-    selection = IncludedInodes(patterns, has_unknown_renames=True)
-    page = _select_page(steps, selection, progress.next_included_fid, *limits)
-    return page.fids, replace(progress, next_included_fid=page.next_fid)
-
-
-def _select_page(
-    steps: WindowSteps,
-    selection: InodeSelection,
-    next_fid: int | None,
-    max_count: int,
-    max_seconds: float,
-    filter_fids: Callable[[BitMap64], BitMap64] = lambda fids: fids,
-) -> FidPage:
-    fids, deadline = BitMap64(), steps.executor.read_clock() + max_seconds
-    while next_fid is not None and len(fids) < max_count:
-        page = steps.executor.call(SelectInodes(steps.plan_id, selection, next_fid))
-        fids |= filter_fids(page.fids)
-        next_fid = page.next_fid
-        if steps.executor.read_clock() > deadline:
-            break
-    if len(fids) > max_count:
-        return FidPage(take_first_fids(fids, max_count), fids[max_count])
-    return FidPage(fids, next_fid)

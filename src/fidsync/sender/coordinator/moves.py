@@ -2,7 +2,7 @@
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.ancestors import derive_values, read_ancestor_links
+from fidsync.changelog.ancestors import LinkReader, derive_values, read_ancestor_links
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.matching import match_directories
 from fidsync.patterns import compile_patterns
@@ -14,7 +14,7 @@ from fidsync.source.interface import Snapshot
 
 def find_moved_subtrees(
     steps: WindowSteps,
-    snapshot: Snapshot,
+    read_links: LinkReader,
     directories: BitMap64,
     walk: Walk,
     old_patterns: list[str],
@@ -40,7 +40,8 @@ def find_moved_subtrees(
 
     missing_fids = select_descendants(walk.subtree_fids & walk.missing_fids)
     if old_patterns:
-        new_links = read_ancestor_links(snapshot.list_links, directories)
+        missing_fids |= select_descendants(walk.missing_fids)
+        new_links = read_ancestor_links(read_links, directories)
         pattern_pairs = [(old_patterns, new_patterns)]
         if (applied_patterns := steps.plan.exclude_patterns) != new_patterns:
             # The search for included files skips what these excluded at the old path.
@@ -50,7 +51,7 @@ def find_moved_subtrees(
             missing_fids |= BitMap64(
                 fid
                 for fid in directories - missing_fids
-                if fid in new and not new[fid].includes_matches(old[fid])
+                if not new.get(fid, compile_patterns([])).includes_matches(old[fid])
             )
     return select_descendants(walk.subtree_fids), missing_fids
 

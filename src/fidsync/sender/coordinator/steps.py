@@ -13,18 +13,27 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.ancestors import LinkReader
 from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
 from fidsync.changelog.dirty import union_dirty_sets
-from fidsync.changelog.fid import MAX_FID, slice_fids, take_spread_fids, union_bitmaps
+from fidsync.changelog.fid import (
+    MAX_FID,
+    slice_fids,
+    take_first_fids,
+    take_spread_fids,
+    union_bitmaps,
+)
 from fidsync.receiver.messages import (
     CheckLinkCounts,
+    CheckLinks,
+    FidPage,
     InodeSelection,
     LookupAncestors,
     ReduceResult,
     ReduceTask,
     SelectInodes,
 )
-from fidsync.receiver.tasks import TaskResult, WindowId, decode_frame
+from fidsync.receiver.tasks import TaskResult, WindowId, decode_frame, encode_frame
 from fidsync.repository.format.position import Entry, Plan
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import INODES, PARENTS
@@ -120,6 +129,25 @@ class WindowSteps:
             fids |= page.fids
         return fids
 
+    def select_page(
+        self,
+        selection: InodeSelection,
+        next_fid: int | None,
+        max_count: int,
+        max_seconds: float,
+        filter_fids: Callable[[BitMap64], BitMap64] = lambda fids: fids,
+    ) -> FidPage:
+        fids, deadline = BitMap64(), self.executor.read_clock() + max_seconds
+        while next_fid is not None and len(fids) < max_count:
+            page = self.executor.call(SelectInodes(self.plan_id, selection, next_fid))
+            fids |= filter_fids(page.fids)
+            next_fid = page.next_fid
+            if self.executor.read_clock() > deadline:
+                break
+        if len(fids) > max_count:
+            return FidPage(take_first_fids(fids, max_count), fids[max_count])
+        return FidPage(fids, next_fid)
+
     def lookup_ancestors(self, fids: BitMap64) -> pl.DataFrame:
         """Return the base's links to `fids` and to their ancestors."""
         parts = self._partition_fids(fids, _INODES_PER_TASK)
@@ -132,6 +160,20 @@ class WindowSteps:
         requests = (
             CheckLinkCounts(self.window, [run for run in runs if run.overlaps_fids(part)], part)
             for part in self._partition_fids(fids, _LINK_COUNTS_PER_REQUEST)
+        )
+        return union_bitmaps(map(self.executor.call, requests))
+
+    def select_mislinked(self, fids: BitMap64, runs: list[Run], read_links: LinkReader) -> BitMap64:
+        """Return the `fids` with a name in the point that `runs` create that `read_links` omits."""
+        runs = [run for run in runs if run.table == PARENTS.name]
+        requests = (
+            CheckLinks(
+                self.window,
+                [run for run in runs if run.overlaps_fids(part)],
+                part,
+                encode_frame(read_links(part)),
+            )
+            for part in self._partition_fids(fids, _INODES_PER_TASK)
         )
         return union_bitmaps(map(self.executor.call, requests))
 
@@ -160,7 +202,6 @@ class WindowSteps:
 
     def compare_inodes(self, hints: InodeHints, metadata: Metadata, fids: BitMap64) -> Metadata:
         fids = fids - metadata.inodes.fids
-        hints = hints._replace(template=replace(hints.template, compared_fids=fids))
         return metadata.add_inodes(self.copy_inodes(hints, fids)[0]) if fids else metadata
 
     def compare_directories(

@@ -97,8 +97,11 @@ class SyncRequests:
                     snapshot_name = snapshot_names.get(complete_point_id, "")
                     if snapshot_name or not entry.request.keep_snapshot:
                         entry.reply = SyncReply(complete_point_id, snapshot_name)
-            # What a job or the comparison after a rollback has left needs another cut.
-            if (self._job and not job) or (position.rollback and cut_name != self._cut_name):
+            # What a job, an audit or the comparison after a rollback has left needs another cut.
+            is_scanning = position.rollback or (
+                position.next_audited_fid is not None and not position.walk
+            )
+            if (self._job and not job) or (is_scanning and cut_name != self._cut_name):
                 for entry in self._list_unanswered():
                     entry.snapshot_name = None
             self._job, self._cut_name = job, cut_name

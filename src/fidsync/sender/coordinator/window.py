@@ -38,6 +38,7 @@ from fidsync.sender.coordinator.pending import create_inode_rows
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
 from fidsync.sender.coordinator.stream import SpanStream
 from fidsync.sender.coordinator.walk import add_subtrees, advance_walk, is_active, visit_inodes
+from fidsync.sender.tasks.context import read_trusted_links
 from fidsync.sender.tasks.messages import InodeResult
 from fidsync.source.interface import Snapshot, Source
 
@@ -69,7 +70,15 @@ def replicate_window(
 
     inodes = metadata.inodes
     rollback = advance_comparison(rollback, changes, walk, inodes)
-    unlisted_fids = walk.missing_fids | BitMap64([ROOT_FID] if rollback else [])
+    if not walk.missing_fids:  # A full walk has ended, even if a `resync` continues.
+        walk = replace(walk, start_point_id=None)
+    suspect_fids = _select_link_suspects(plan, changes, metadata)
+    old_mislinked_fids = base.mislinked_fids if base else BitMap64()
+    mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, suspect_fids)
+    next_audited_fid = 0 if mislinked_fids - old_mislinked_fids else changes.audit.next_fid
+    # The audit starts after a full walk, whose pending directories keep points partial until then.
+    is_auditing = next_audited_fid is not None and not walk.start_point_id
+    unlisted_fids = walk.missing_fids | BitMap64([ROOT_FID] if rollback or is_auditing else [])
     reasons = {
         PendingReason.UNREADABLE: inodes.unreadable_fids,
         PendingReason.UNAVAILABLE: inodes.unread_fids,
@@ -93,7 +102,6 @@ def replicate_window(
         skipped_counts[reason] += change
     dangling_fids = base.dangling_fids - metadata.reused_fids if base else BitMap64()
     parent_fids = base.dangling_parent_fids - metadata.listed_directories if base else BitMap64()
-    suspect_fids = _select_link_suspects(plan, changes, metadata)
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -116,6 +124,8 @@ def replicate_window(
         dangling_parent_fids=parent_fids | metadata.dangling_parent_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
+        next_audited_fid=next_audited_fid,
+        mislinked_fids=mislinked_fids,
     )
     return WindowResult(
         Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
@@ -161,8 +171,7 @@ def _copy_metadata(
     metadata = _compare_changed_directories(steps, state.position, changes, metadata)
 
     walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
-    # A walk that ran far ahead of the link would only make the pending sets grow.
-    if not budget.has_job or state.pending_file_count < budget.settings.walk_inodes_per_window:
+    if budget.get_inode_limit(state.pending_file_count):
         walk, metadata = advance_walk(steps, hints, walk, metadata, budget)
 
     ignored_directories = changes.listed_directories | metadata.listed_directories
@@ -187,16 +196,19 @@ def _follow_moved_directories(
     hints, dirty, walk = changes.hints, changes.dirty, changes.walk
     directories = metadata.inodes.directories - metadata.inodes.absent_fids
     renamed_fids = dirty.renamed
+    old_patterns = state.position.exclude_patterns if state.position else []
     if steps.plan.lists_changed_inodes:
         renamed_fids = metadata.entries.unlinked_fids
         if is_active(walk) or state.damage:  # The base can lack the entry that was removed.
             renamed_fids = renamed_fids | metadata.entries.linked_fids
         if walk.start_point_id:  # Both parents can be unlisted.
             renamed_fids = directories - metadata.inodes.found_directories
-    moved_fids = (directories & renamed_fids) - dirty.created
-    old_patterns = state.position.exclude_patterns if state.position else []
+            if old_patterns:  # The walk of a found directory skips those below it that have rows.
+                renamed_fids = directories
+    moved_fids = (directories & renamed_fids) - dirty.created - BitMap64([ROOT_FID])
     patterns = old_patterns, changes.included.point_patterns
-    walk = add_subtrees(walk, *find_moved_subtrees(steps, snapshot, moved_fids, walk, *patterns))
+    read_links = functools.partial(read_trusted_links, snapshot, hints.template.mislinked_fids)
+    walk = add_subtrees(walk, *find_moved_subtrees(steps, read_links, moved_fids, walk, *patterns))
     if state.pending_file_count:
         excluded_fids = find_excluded_pending(steps, snapshot, moved_fids)
         metadata = steps.compare_inodes(hints, metadata, excluded_fids)
@@ -255,6 +267,24 @@ def _select_link_suspects(plan: Plan, changes: Changes, metadata: Metadata) -> B
     if plan.lists_changed_inodes or is_comparing_shard(changes):
         fids |= metadata.inodes.fids
     return fids - metadata.inodes.absent_fids
+
+
+def _find_mislinked(
+    steps: WindowSteps,
+    snapshot: Snapshot,
+    base: ResumePosition | None,
+    changes: Changes,
+    metadata: Metadata,
+    suspect_fids: BitMap64,
+) -> BitMap64:
+    """Windows match `paths.exclude` against an inode's links, but a restore against its entries."""
+    fids = base.mislinked_fids if base else BitMap64()
+    if steps.plan.exclude_patterns:
+        fids = fids | suspect_fids | to_bitmap(steps.lookup_ancestors(changes.audit.fids)["fid"])
+    read_links = functools.partial(read_trusted_links, snapshot, BitMap64())
+    return steps.select_mislinked(
+        fids - metadata.inodes.absent_fids, metadata.entries.runs, read_links
+    )
 
 
 def _list_dangling_entries(base: ResumePosition | None, metadata: Metadata) -> list[Entry]:

@@ -40,8 +40,11 @@ def has_action(action: Action) -> pl.Expr:
 
 
 def select_lookup_fids(task: InodeTask, inodes: pl.DataFrame) -> BitMap64:
-    """Return the FIDs whose action depends on their row in the base."""
-    fids = (task.compared_fids - task.written_fids) | (
+    """Return the FIDs whose action depends on their row in the base.
+
+    Only a file whose data is replaced gets a `data_version` without a lookup.
+    """
+    fids = (task.fids - task.written_fids) | (
         task.written_fids & select_fids(inodes, ~_is_replaceable(task, task.truncated_fids))
     )
     if task.exclude_patterns:
@@ -96,10 +99,10 @@ def choose_actions(
         .then(int(Action.REPLACE_DATA))
         .otherwise(int(Action.COPY_RANGES))
     )
-    is_current = pl.lit(False)
-    if base["layout_id"].count():
-        is_current = is_in_bitmap(task.tracked_fids - task.damaged_fids)
-        is_current &= pl.col("point_id") >= (task.walk_point_id or 1)
+    # Pending ranges are copied from the newest snapshot. Unless the base's row has the version of
+    # that snapshot, its `tail_hash` may describe other bytes than the stored ones.
+    is_current = is_in_bitmap(task.tracked_fids - task.damaged_fids - task.unverified_fids)
+    is_current &= pl.col("point_id") >= (task.walk_point_id or 1)
     return (
         rows.lazy()
         .select(
@@ -109,7 +112,7 @@ def choose_actions(
             "data_version_base",
             action=action,
             layout_id_base=pl.when(is_current).then("layout_id_base"),
-            tail_hash_base="tail_hash",
+            tail_hash_base=pl.when(is_current).then("tail_hash"),
             fingerprint_base="fingerprint",
         )
         .filter(~has_action(Action.SKIP))

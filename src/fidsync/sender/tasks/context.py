@@ -22,7 +22,7 @@ from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sender.admission import UploadClass
 from fidsync.source.errors import UnreadableFileError
-from fidsync.source.interface import Source
+from fidsync.source.interface import Snapshot, Source
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -159,6 +159,13 @@ def read_readable_files(fids: BitMap64, read_files: Callable[[BitMap64], T]) -> 
             if unreadable_fids == fids:
                 raise
             unreadable_fids |= _find_unreadable_files(fids - unreadable_fids, read_files)
+
+
+def read_trusted_links(
+    snapshot: Snapshot, mislinked_fids: BitMap64, fids: BitMap64
+) -> pl.DataFrame:
+    """A mislinked or unreadable inode gets no link, so no pattern matches it or a file below it."""
+    return read_readable_files(fids - mislinked_fids, snapshot.list_links)[0]
 
 
 def _find_unreadable_files(fids: BitMap64, read_files: Callable[[BitMap64], object]) -> BitMap64:

@@ -1,6 +1,7 @@
 """The inode task: reads each dirty FID once from the snapshot, and writes what differs."""
 
 import contextlib
+import functools
 import stat
 from concurrent.futures import Future
 
@@ -30,7 +31,12 @@ from fidsync.sender.tasks.actions import (
     has_action,
     select_lookup_fids,
 )
-from fidsync.sender.tasks.context import NotAdmittedError, TaskContext, read_readable_files
+from fidsync.sender.tasks.context import (
+    NotAdmittedError,
+    TaskContext,
+    read_readable_files,
+    read_trusted_links,
+)
 from fidsync.sender.tasks.large_files import inspect_files
 from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
@@ -55,14 +61,17 @@ def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
 
 def restrict_task(task: InodeTask, fids: BitMap64) -> InodeTask:
     sets = {name: fids & old for name, old in asdict(task).items() if isinstance(old, BitMap64)}
+    del sets["mislinked_fids"]
     return replace(task, **sets)
 
 
 def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
     unread_fids = context.snapshot.select_unavailable(task.fids)
     # Reading paths takes one call per tree level, so it runs beside the read of the inodes.
-    has_rules = task.exclude_patterns or task.priority_patterns
-    paths = context.start_call(_read_paths, context, task.fids - unread_fids) if has_rules else None
+    paths = None
+    if task.exclude_patterns or task.priority_patterns:
+        read_links = functools.partial(read_trusted_links, context.snapshot, task.mislinked_fids)
+        paths = context.start_call(LinkedPaths, read_links, task.fids - unread_fids)
     try:
         inodes, unreadable_fids = read_readable_files(
             task.fids - unread_fids, context.snapshot.read_inodes
@@ -83,10 +92,6 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
     unread_fids |= unreadable_fids
     result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), paths, inodes)
     return replace(result, fids=task.fids, unread_fids=unread_fids, unreadable_fids=unreadable_fids)
-
-
-def _read_paths(context: TaskContext, fids: BitMap64) -> LinkedPaths:
-    return LinkedPaths(lambda f: read_readable_files(f, context.snapshot.list_links)[0], fids)
 
 
 def _select_included(task: InodeTask, paths: _Paths, files: pl.DataFrame) -> BitMap64:

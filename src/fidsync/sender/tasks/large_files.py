@@ -6,7 +6,7 @@ from typing import NamedTuple
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import to_bitmap
 from fidsync.receiver.messages import Predecessor
 from fidsync.repository.format.tables import CONTENTS
 from fidsync.sender.tasks.context import TaskContext, call_inline
@@ -40,8 +40,7 @@ def inspect_files(
     search = context.start_call(find_predecessors, context, searched_fids)
     listing = context.start_call(list_spans, context.snapshot, task, files, pending_fids)
     hashed_files, unchanged_tails = hash_tails(context, files)
-    is_trusted = ~is_in_bitmap(task.damaged_fids | task.unverified_fids)
-    spans = subtract_spans(listing.result(), unchanged_tails.filter(is_trusted))
+    spans = subtract_spans(listing.result(), unchanged_tails)
     hashed_files = update_fingerprints(context, hashed_files, spans)
 
     def finish_spans() -> list[pl.DataFrame]:

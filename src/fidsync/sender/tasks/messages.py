@@ -75,7 +75,6 @@ class InodeTask(Request[InodeResult], kw_only=True):
     created_fids: BitMap64  # Not in the backup.
     truncated_fids: BitMap64  # Presumably, all their data is new.
     written_fids: BitMap64  # Presumably, some of their data is new.
-    compared_fids: BitMap64  # Their attributes and data may or may not differ.
     tracked_fids: BitMap64  # The base has their version of the previous cut, unless it is walked.
     open_fids: BitMap64  # They will probably be appended to again.
     growing_fids: BitMap64  # Open, and changed on a storage server.
@@ -85,6 +84,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     unverified_range: tuple[int, int]  # Offset and length.
     exclude_patterns: list[str]
     priority_patterns: list[str]
+    mislinked_fids: BitMap64  # Not a subset: it also applies to the ancestors of `fids`.
     walk_point_id: int | None  # The `start_point_id` of a full walk.
     has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
