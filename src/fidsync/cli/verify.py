@@ -21,6 +21,7 @@ from fidsync.cli.recovery_options import (
     show_progress,
     warn_of_paths,
 )
+from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.hosts.command import digest_command
@@ -31,6 +32,7 @@ from fidsync.recovery.verification.checkpoint import (
     Comparison,
 )
 from fidsync.recovery.verification.compare import SnapshotHandle, SourceComparer
+from fidsync.recovery.verification.resync import resync_inodes
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.sharing import verify_on_hosts
 from fidsync.recovery.verification.verify import Verification, Verifier
@@ -111,6 +113,12 @@ def run_command(
         if is_repair and config_path and scrubber.checkpoint.damaged_fids:
             with hold_new_snapshot() as (_, snapshot):
                 verifier.repair_chunks(verification, snapshot.open_snapshot())
+        if is_repair and config_path and is_against_source:
+            with open_source_state(config := load_config(config_path)) as (_, state):
+                report_progress("Resyncing the differences", 0, None)
+                verification.resynced_point_id = resync_inodes(
+                    config, state, verifier.problem_fids, timeout_seconds
+                )
         return verification
 
     digest = digest_command(
@@ -165,6 +173,8 @@ def _print_verification(verification: Verification) -> None:
             f"(inodes: {problem.inode_count:,})"
         )
         _print_paths(problem.paths)
+    if verification.resynced_point_id:
+        print_line(f"These inodes were resynced in point {verification.resynced_point_id}.")
 
 
 def _print_paths(paths: list[bytes]) -> None:

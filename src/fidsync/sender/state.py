@@ -120,8 +120,8 @@ class SourceState:
 
         self.update_controls(get_changes)
 
-    def request_resync(self, fid: int) -> None:
-        request = {uuid.uuid4().hex: fid}
+    def request_resync(self, *fids: int) -> None:
+        request = {uuid.uuid4().hex: fid for fid in fids}
         self.update_controls(lambda old: {"resync_requests": old.resync_requests | request})
 
     def complete_resync_requests(self, request_ids: list[str]) -> None:

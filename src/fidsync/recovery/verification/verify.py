@@ -66,6 +66,7 @@ class Verification(msgspec.Struct, kw_only=True):
     damaged_copies: list[str] = []  # Of objects whose other copy is intact.
     orphan_inode_count: int = 0
     compared_point_ids: list[int] = []  # Each inode and chunk was compared with the source in one.
+    resynced_point_id: int | None = None  # It follows a resync of the inodes of `problems`.
 
     @property
     def is_intact(self) -> bool:
@@ -86,6 +87,7 @@ class Verifier:
         self._pool = pool
         self._report_progress = report_progress
         self._errors: dict[str, str] = {}  # By the key of each damaged copy.
+        self.problem_fids = BitMap64()
 
     def check_backup(self) -> Verification:
         """Check the checkpoint's point, or the objects of all points and the tree of the newest."""
@@ -105,6 +107,7 @@ class Verifier:
             if is_readable:
                 problems |= check_structure(create_handle(self._repository, view), self._pool)
             orphan_fids = problems.pop(ORPHAN_DESCRIPTION, ())
+            self.problem_fids = union_bitmaps(problems.values())
             lost_keys = self._list_lost_keys()
             return Verification(
                 point_id=view.point_id,

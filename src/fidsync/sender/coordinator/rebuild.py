@@ -28,6 +28,8 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
     base, plan = state.position, steps.plan
     old_cursors = base.rebuild_cursors if base else {}
     retried_fids = base.unverified_fids if base else BitMap64()
+    # A request that names a file does not trust its `data_version`.
+    retried_fids = retried_fids | BitMap64(plan.resync_requests.values())
     fids = {table.name: BitMap64() for table in (ENTRIES, INODES, CHUNKS, PENDING)}
     cursors: dict[str, int | None] = {}
     for damage in state.damage:
