@@ -90,17 +90,20 @@ def repair_manifests(repository: Repository) -> Manifest:
     return record_losses(repository, lost_keys) if lost_keys else newest
 
 
-def record_losses(repository: Repository, keys: set[str]) -> Manifest:
-    """Commit a manifest that needs neither a lost page nor one of `keys`, which can be garbage."""
+def record_losses(repository: Repository, suspect_keys: set[str]) -> Manifest:
+    """Commit a manifest that needs no lost page, and none of `suspect_keys` that is lost.
+
+    `suspect_keys` can be garbage.
+    """
     catalog = repository.catalog
 
     def update(base: Manifest) -> Manifest:
-        manifest = base
+        manifest, keys = base, _confirm_losses(repository, base, suspect_keys)
         if any(reference.key in keys for reference in base.fid_sets) or base.lost_keys:
             # A set that this process still has in memory is stored again.
-            fid_sets = (item for item in base.fid_sets if item.key not in keys | base.lost_keys)
+            fid_sets = (item for item in base.fid_sets if item.key not in keys)
             manifest = replace(base, fid_sets=frozenset(fid_sets), lost_keys=frozenset())
-        manifest = remove_lost_objects(catalog, manifest, keys | catalog.find_lost_pages(base))
+        manifest = remove_lost_objects(catalog, manifest, keys)
         if _has_lost_fids(base.position) or _has_lost_fids(base.pending):
             manifest = _rebuild_position(repository, close_writers(manifest), min(base.lost_keys))
         if manifest == base and not any(_needs_objects(repository, i, keys) for i in base.open_ids):
@@ -110,6 +113,24 @@ def record_losses(repository: Repository, keys: set[str]) -> Manifest:
         return replace(close_writers(manifest), compactions=[])
 
     return repository.chain.commit(update, allow_loss=True)
+
+
+def _confirm_losses(repository: Repository, base: Manifest, suspect_keys: set[str]) -> set[str]:
+    """Return the lost pages and FID sets of `base`, and `suspect_keys` less its intact objects.
+
+    Each is read again, because the storage may have been absent until `base` was read.
+    """
+    catalog = repository.catalog
+    unreadable_keys = catalog.find_lost_pages(base) | base.lost_keys
+    checksums = catalog.list_objects(remove_lost_objects(catalog, base, unreadable_keys))
+    checksums |= {page.key: page.checksum for page in (*base.point_pages, *base.run_pages)}
+    keys = suspect_keys | unreadable_keys
+    intact_keys = {
+        key for key in keys & checksums.keys() if repair_copies(repository, key, checksums[key])
+    }
+    if transient_keys := intact_keys & unreadable_keys:
+        raise StoreError(f"a read of object {min(transient_keys)} failed, although it is intact")
+    return keys - intact_keys
 
 
 def _needs_objects(repository: Repository, sequence: int, keys: set[str]) -> bool:

@@ -1,4 +1,8 @@
-"""A store that keeps each object in a file."""
+"""A store that keeps each object in a file.
+
+`ENOENT` for a path can also mean that the file system is not mounted at that instant. So an object
+counts as missing only if a lookup fails relative to a descriptor of the verified root directory.
+"""
 
 import contextlib
 import errno
@@ -29,6 +33,8 @@ from fidsync.repository.store.nfs import check_mount_options
 _MISSING_ERRNOS = (errno.ENOENT, errno.ESTALE)
 # File systems report a bad sector, a failed checksum or a corrupt inode with these.
 _MEDIA_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
+# A repository has at least one of these, and an empty mount point has neither.
+_MANIFEST_DIRECTORIES = ("manifests", "copies/manifests")
 _MAX_WRITE_ATTEMPTS = 100
 _DELETE_THREAD_COUNT = 8
 
@@ -37,6 +43,7 @@ class DirectoryStore(Store):
     def __init__(self, root: Path) -> None:
         self.url = str(root)
         self._root = root
+        self._is_repository = False  # Whether `root` has ever had one of `_MANIFEST_DIRECTORIES`.
         self._reserve = reserve.Reserve(root, functools.partial(self._write_file, overwrite=True))
 
     def initialize(self) -> None:
@@ -78,7 +85,10 @@ class DirectoryStore(Store):
 
     def get(self, key: str) -> bytes:
         with self._translate_errors("read", key):
-            return self._get_path(key).read_bytes()
+            with contextlib.suppress(FileNotFoundError):
+                return self._get_path(key).read_bytes()
+            with open(key, "rb", opener=self._open_object) as file:
+                return file.read()
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         return self._read_ranges(ranges, is_clipped=False)
@@ -91,7 +101,7 @@ class DirectoryStore(Store):
         for key, key_ranges in itertools.groupby(ranges, itemgetter(0)):
             with self._translate_errors("read", key):
                 # A `Path` and a file object would cost more than a cached read.
-                descriptor = os.open(f"{self.url}/{validate_key(key)}", os.O_RDONLY)
+                descriptor = self._open_object(key, os.O_RDONLY)
                 try:
                     size = os.fstat(descriptor).st_size
                     for _, offset, length in key_ranges:
@@ -104,9 +114,8 @@ class DirectoryStore(Store):
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
         directory = prefix[: prefix.rfind("/") + 1]
         try:
-            with self._translate_errors("list", prefix), os.scandir(self._root / directory) as scan:
-                entries = filter(_may_be_object, scan)
-                keys = [directory + entry.name + "/" * entry.is_dir() for entry in entries]
+            with self._translate_errors("list", prefix):
+                keys = self._list_directory(directory)
         except ObjectMissingError:
             return
         for key in sorted(keys):
@@ -118,8 +127,12 @@ class DirectoryStore(Store):
 
     def delete(self, key: str) -> None:
         path = self._get_path(key)
-        with self._translate_errors("delete", key):
-            path.unlink(missing_ok=True)
+        with (
+            self._translate_errors("delete", key),
+            contextlib.suppress(FileNotFoundError),
+            self._open_root() as root_descriptor,
+        ):
+            os.unlink(key, dir_fd=root_descriptor)
         with contextlib.suppress(OSError):  # Stop at the first directory that is not empty.
             for directory in path.parents[: max(key.count("/") - 1, 0)]:
                 directory.rmdir()
@@ -138,6 +151,54 @@ class DirectoryStore(Store):
     def _get_path(self, key: str) -> Path:
         return self._root / validate_key(key)
 
+    @contextlib.contextmanager
+    def _open_root(self) -> Iterator[int]:
+        """Yield a descriptor of the root. Raises `StoreError` if it is no longer a repository."""
+        with contextlib.ExitStack() as stack:
+            was_repository = self._is_repository
+            try:
+                descriptor = os.open(self.url, os.O_PATH | os.O_DIRECTORY)
+            except FileNotFoundError:
+                if was_repository:
+                    raise self._create_unmounted_error() from None
+                raise
+            stack.callback(os.close, descriptor)
+            if any(_has_entry(descriptor, name) for name in _MANIFEST_DIRECTORIES):
+                self._is_repository = True
+            elif was_repository:
+                raise self._create_unmounted_error()
+            yield descriptor
+
+    def _create_unmounted_error(self) -> StoreError:
+        return StoreError(
+            f"{self.url} is not a repository any more; check that its file system is mounted"
+        )
+
+    def _open_object(self, key: str, flags: int) -> int:
+        validate_key(key)
+        if self._is_repository:
+            with contextlib.suppress(FileNotFoundError):
+                return os.open(f"{self.url}/{key}", flags)
+        with self._open_root() as root_descriptor:
+            return os.open(key, flags, dir_fd=root_descriptor)
+
+    def _list_directory(self, directory: str) -> list[str]:
+        """Return the keys in `directory`, and its subdirectories with a final slash."""
+        with self._open_root() as root_descriptor:
+            flags = os.O_RDONLY | os.O_DIRECTORY
+            descriptor = os.open(directory or ".", flags, dir_fd=root_descriptor)
+        try:
+            with os.scandir(descriptor) as scan:
+                entries = (entry for entry in scan if _may_be_object(descriptor, entry))
+                return [directory + entry.name + "/" * entry.is_dir() for entry in entries]
+        finally:
+            os.close(descriptor)
+
+    def _is_deleted(self, key: str) -> bool:
+        with contextlib.suppress(OSError), self._open_root() as root_descriptor:
+            return not _has_entry(root_descriptor, key)
+        return False
+
     def _get_required_owner(self) -> tuple[int, int] | None:
         """A command that runs as root must not create files that the receivers cannot read."""
         status = self._root.stat()
@@ -150,8 +211,8 @@ class DirectoryStore(Store):
             try:
                 for directory in reversed(path.parents[: key.count("/")]):
                     # `exist_ok` raises if the directory is removed just after the call.
-                    with contextlib.suppress(FileExistsError):
-                        directory.mkdir(mode=0o700)
+                    with contextlib.suppress(FileExistsError), self._open_root() as root_descriptor:
+                        os.mkdir(directory.relative_to(self._root), 0o700, dir_fd=root_descriptor)
                     if owner:
                         os.chown(directory, *owner, follow_symlinks=False)
                     # Also if it existed: its creator may not have synced it yet.
@@ -172,8 +233,8 @@ class DirectoryStore(Store):
         except OSError as error:
             message = f"cannot {operation} {key} in repository {self.url}: {error.strerror}"
             # A replaced file is stale too. A renewed pin must not appear to be missing.
-            is_deleted = os.path.exists(self._root) and not os.path.exists(self._root / key)
-            if error.errno == errno.ENOENT or (error.errno == errno.ESTALE and is_deleted):
+            is_deleted = error.errno in _MISSING_ERRNOS and self._is_deleted(key)
+            if operation != "write" and (error.errno == errno.ENOENT or is_deleted):
                 raise ObjectMissingError(message) from error
             if error.errno in reserve.NO_SPACE_ERRNOS:
                 raise reserve.StoreFullError(f"{message} (backup disk full)") from error
@@ -181,10 +242,21 @@ class DirectoryStore(Store):
             raise (MediaError if is_media_error else StoreError)(message) from error
 
 
-def _may_be_object(entry: os.DirEntry[str]) -> bool:
+def _has_entry(directory_descriptor: int, path: str) -> bool:
+    """Unlike `os.path.exists`, this raises every error other than `ENOENT`."""
+    try:
+        os.stat(path, dir_fd=directory_descriptor)
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def _may_be_object(directory_descriptor: int, entry: os.DirEntry[str]) -> bool:
     """Reject what only other programs create, such as `.nfs0001`, `.snapshot` or `lost+found`."""
     if entry.name.startswith(".") or not entry.name.isascii():
         return False
     if entry.is_symlink():
-        return os.path.isfile(entry)
-    return not entry.is_dir() or os.access(entry, os.R_OK)
+        with contextlib.suppress(OSError):
+            return entry.is_file()
+        return False
+    return not entry.is_dir() or os.access(entry.name, os.R_OK, dir_fd=directory_descriptor)
