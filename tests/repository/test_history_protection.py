@@ -1,6 +1,7 @@
 """Neither an operator's mistake nor the primary site can remove history."""
 
 import contextlib
+import functools
 import time
 from datetime import UTC, datetime, timedelta
 
@@ -16,14 +17,16 @@ from fidsync.receiver import messages
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.repository import locks
 from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
+from fidsync.repository.format.packs import hash_chunks, read_chunk_data
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.repository.maintenance.repack import move_chunks
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum
-from fidsync.repository.store.redundancy import get_copy_key
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from fidsync.rpc.client import Client
 from tests.repository.model import (
     FIDS,
@@ -31,9 +34,11 @@ from tests.repository.model import (
     History,
     Window,
     create_maintenance,
+    list_runs,
     read_state,
     read_table,
 )
+from tests.repository.test_scrub import list_pack_keys
 from tests.support.waiting import wait_until
 
 DAY = timedelta(days=1)
@@ -199,7 +204,7 @@ def test_primary_cannot_have_live_objects_collected_as_its_packs(primary):
     repository = primary.repository
     with repository.open_point(POINT_IDS[-1]) as view:
         row = read_table(view, CHUNKS).head(1).drop("fid", "pack_key")
-    keys = pl.DataFrame({"pack_key": repository.store.list_keys("data/")})
+    keys = pl.DataFrame({"pack_key": list_pack_keys(repository.store)})
     rows = keys.with_row_index("fid", 1).join(row, how="cross")
     point_id = primary.publish_rows(CHUNKS, rows)
     create_maintenance(repository).collect_garbage()
@@ -208,6 +213,71 @@ def test_primary_cannot_have_live_objects_collected_as_its_packs(primary):
     for _ in range(12):  # Compacts only `chunks`, so the other tables keep their objects.
         primary.publish_rows(CHUNKS, rows.select("fid", "offset", deleted=True))
     primary.check_history()
+
+
+def test_primary_cannot_name_objects_outside_the_data_of_writers(primary):
+    manifest_key = get_manifest_key(primary.repository.read_manifest().sequence)
+    with primary.repository.open_point(POINT_IDS[-1]) as view:
+        rows = read_table(view, CHUNKS).with_columns(pack_key=pl.lit(manifest_key))
+    for send_request in (
+        lambda: primary.publish_rows(CHUNKS, rows),
+        lambda: primary.put_object("data/000000999999", b"blocks a directory"),
+        lambda: primary.call(messages.GetObject(manifest_key)),
+        lambda: primary.call(messages.ListKeys("data/../../")),
+        lambda: primary.call(messages.ListKeys(f"{primary.config.repository}/")),
+    ):
+        with pytest.raises(FidsyncError, match="outside data/"):
+            send_request()
+
+
+def test_collector_deletes_only_packs_for_a_forged_run(repository):
+    history, maintenance = History(repository), create_maintenance(repository)
+    history.publish_windows()
+    with repository.open_point() as view:
+        location = read_table(view, CHUNKS).row(0, named=True) | {"resets_file": False}
+    window = Window(repository)
+    forged_keys = [*map(get_manifest_key, range(20)), *repository.store.list_keys("data/")]
+    for fid, key in enumerate([*forged_keys, "data/000000000001/../a.pack"]):
+        window.set_chunk(fid, 0, b"data", location=location | {"pack_key": key})
+    window.publish()
+    maintenance.collect_garbage()
+    keys = {run.object_key for run in window.runs}
+    repository.chain.commit(lambda manifest: repository.catalog.remove_runs(manifest, keys))
+    maintenance.collect_garbage()
+    history.states[2] = history.states[1]
+    history.check_points(Repository(repository.store))
+
+
+def test_collector_subtracts_only_the_pack_usage_that_it_has_added(repository):
+    """A backfill job can commit one object twice, with descriptors of different sections."""
+    history, maintenance = History(repository), create_maintenance(repository)
+    history.publish_windows()
+    runs = list_runs(repository)
+    with repository.open_point() as view:
+        rows = read_table(view, CHUNKS)
+    key, pack_key = generate_key(1, "parquet"), pl.lit(generate_key(1, "pack"))
+    first, first_data = encode_run(CHUNKS, rows.with_columns(pack_key=pack_key), key)
+    second, second_data = encode_run(CHUNKS, rows, key)
+    section = replace(second.pack_usage, offset=second.pack_usage.offset + len(first_data))
+    second = replace(second, pack_usage=section)
+    put_redundant(repository.store, key, first_data + second_data)
+    for added in ([first], [first, second], []):
+        repository.chain.commit(lambda base, added=added: replace(base, inline_runs=runs + added))
+        maintenance.collect_garbage(is_idle=False)
+    maintenance.collect_garbage()
+    history.check_points()
+
+
+def test_forged_row_with_the_location_of_a_chunk_does_not_truncate_its_copy(repository):
+    window = Window(repository)
+    window.set_chunk(2, 0, b"original")
+    rows = read_table(repository.open_view(window.publish(), None), CHUNKS)
+    lengths = pl.Series("length", [1])
+    forged = rows.with_columns(lengths, hash_chunks(b"o", lengths), fid=pl.col("fid") - 1)
+    store, is_selected = repository.store, pl.Series([True, True])
+    read_chunks = functools.partial(read_chunk_data, store)
+    moved, _ = move_chunks(store, forged.vstack(rows), is_selected, read_chunks, 9)
+    assert read_chunks(moved) == [b"o", b"original"]
 
 
 def test_primary_cannot_publish_rows_of_an_earlier_point(primary):

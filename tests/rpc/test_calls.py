@@ -201,5 +201,6 @@ def test_large_request_survives_slow_link(create_cluster):
     cluster.set_link(bytes_per_second=2e6)
     config, data = cluster.config, bytes(16 << 20)
     client = Client(config.receivers[0].address, config.primary_tls, timeout_seconds=2)
-    client.call(PutObject("data/slow", compute_checksum(data), memoryview(data)))
-    assert open_store(config.repository).get("data/slow") == data
+    key = "data/000000001000/slow.pack"
+    client.call(PutObject(key, compute_checksum(data), memoryview(data)))
+    assert open_store(config.repository).get(key) == data

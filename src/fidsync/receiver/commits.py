@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
@@ -13,7 +13,13 @@ from fidsync.encoding import decode_msgpack
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver import messages
 from fidsync.receiver.messages import ReplicationState
-from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, get_plan_prefix
+from fidsync.repository.format.manifest import (
+    DATA_PREFIX,
+    Manifest,
+    get_plan_prefix,
+    is_data_key,
+    is_pack_key,
+)
 from fidsync.repository.format.runs import Run, read_pack_usage, read_run
 from fidsync.repository.format.tables import PENDING, WEIGHTS
 from fidsync.repository.publication import StalePlanError, get_open_plan
@@ -64,9 +70,18 @@ def read_state(repository: Repository, request: messages.GetManifest) -> Replica
     return summarize_manifest(repository.open_plan_view(request.plan_id).manifest)
 
 
+def get_object(repository: Repository, request: messages.GetObject) -> bytes:
+    _check_key(request.key)
+    return repository.store.get(request.key)
+
+
+def list_keys(repository: Repository, request: messages.ListKeys) -> list[str]:
+    _check_key(request.prefix, lambda prefix: is_data_key(f"{prefix}0"))
+    return repository.store.list_keys(request.prefix)
+
+
 def put_object(repository: Repository, request: messages.PutObject) -> None:
-    if not request.key.startswith(DATA_PREFIX):
-        raise FidsyncError(f"object key {request.key!r} is outside {DATA_PREFIX}")
+    _check_key(request.key)
     verify_checksum(request.key, request.data, request.checksum)
 
     def create_object(key: str) -> None:
@@ -92,6 +107,7 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
     runs = list(request.runs)
     try:
         for key, checksum in request.run_lists.items():
+            _check_key(key)
             verify_checksum(key, data := repository.store.get(key), checksum)
             runs += decode_msgpack(data, list[Run], f"object {key}")
         _check_outputs(repository, request.plan_id, runs)
@@ -157,6 +173,11 @@ def count_committed_runs(request: object) -> int:
     return 0
 
 
+def _check_key(key: str, is_valid: Callable[[str], bool] = is_data_key) -> None:
+    if not is_valid(key):
+        raise FidsyncError(f"object key {key!r} is malformed or outside {DATA_PREFIX}")
+
+
 def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) -> None:
     """Detect a repository that lost objects, or was rolled back, while the plan was open."""
     if keys := _list_output_keys(repository, plan_id, runs):
@@ -167,9 +188,12 @@ def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) ->
 
 def _list_output_keys(repository: Repository, plan_id: int, runs: Sequence[Run]) -> set[str]:
     def list_new_packs(run: Run) -> list[str]:
+        _check_key(run.object_key)
         pack_keys = set(run.pack_key_range or ())
         if len(pack_keys) > 1:
             pack_keys = set(read_pack_usage(repository.store, run)["pack_key"])
+        for key in pack_keys:
+            _check_key(key, is_pack_key)
         return [key for key in pack_keys if key.startswith(get_plan_prefix(plan_id))]
 
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:

@@ -23,7 +23,7 @@ FORMAT_VERSION = 2
 DATA_PREFIX = "data/"
 MANIFEST_PREFIX = "manifests/"
 
-_DATA_KEY_PATTERN = re.compile(DATA_PREFIX + r"[0-9]{12}/[\w.-]*\w")
+_DATA_KEY_PATTERN = re.compile(DATA_PREFIX + r"[0-9]{12}/[a-z0-9_.-]*[a-z0-9]")
 _SEQUENCE_PATTERN = re.compile(r"[a-z]+/([0-9]{12})[./]")
 
 
@@ -215,6 +215,15 @@ def generate_key(plan_id: int, suffix: str) -> str:
 
 def find_data_keys(text: str) -> set[str]:
     return set(_DATA_KEY_PATTERN.findall(text))
+
+
+def is_data_key(key: str) -> bool:
+    """Return whether a writer can have generated `key`. No two such keys name the same file."""
+    return bool(_DATA_KEY_PATTERN.fullmatch(key))
+
+
+def is_pack_key(key: str) -> bool:
+    return key.endswith(".pack") and is_data_key(key)
 
 
 def parse_sequence(key: str) -> int | None:

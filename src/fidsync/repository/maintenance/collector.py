@@ -24,6 +24,7 @@ from fidsync.repository.format.manifest import (
     MANIFEST_PREFIX,
     Manifest,
     get_plan_prefix,
+    is_pack_key,
     parse_sequence,
 )
 from fidsync.repository.format.runs import Run, read_pack_usage
@@ -175,7 +176,8 @@ class _Pass:
 
     def _count_changed_runs(self) -> list[pl.DataFrame]:
         """Mark the runs of the roots as counted. Return the changes that remain to be added."""
-        runs = (self._state.counted_runs | self._roots.runs).values()
+        # Two descriptors can have one key. Only the usage that was added may be subtracted.
+        runs = (self._roots.runs | self._state.counted_runs).values()
         frames: list[pl.DataFrame] = []
         self._unreadable_runs.clear()
         # In key order, the inputs and outputs of a compaction cancel before they fill a batch.
@@ -254,14 +256,16 @@ class _Pass:
         for run in self._unreadable_runs:
             first_key, last_key = run.pack_key_range or ("", "")
             is_kept |= (packs["pack_key"] >= first_key) & (packs["pack_key"] <= last_key)
-        self._delete_objects(packs["pack_key"].filter(~is_kept))
+        # The primary site writes the pack usage of its runs, so the ledger can hold any string.
+        self._delete_objects(filter(is_pack_key, packs["pack_key"].filter(~is_kept)))
         return packs.filter(is_kept)
 
     def _may_delete(self, key: str) -> bool:
         """The objects of an open writer are found again when its prefix is listed."""
         sequence = parse_sequence(key)
         return (
-            sequence is not None
+            key.startswith(DATA_PREFIX)
+            and sequence is not None
             and sequence <= self._roots.newest.sequence
             and sequence not in self._open_ids
             and key not in self._roots.object_keys

@@ -34,7 +34,8 @@ MAX_GOAL_SEGMENTS = 8
 MIN_REMEMBERED_CHUNK_BYTES = 16 << 10
 MAX_REMEMBERED_MOVES = 250_000
 
-_CHUNK_ID_COLUMNS = ["pack_key", "frame_offset", "offset_in_frame"]
+# With the hash, a forged row for a prefix of a chunk cannot redirect the rows of the whole chunk.
+_CHUNK_ID_COLUMNS = ["pack_key", "frame_offset", "offset_in_frame", "hash"]
 
 logger = logging.getLogger(__name__)
 
