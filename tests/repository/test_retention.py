@@ -97,6 +97,32 @@ def test_each_hour_keeps_its_last_complete_point_and_a_later_partial_one(reposit
         assert set(range(len(points))) - expired_ids == expected_ids
 
 
+@pytest.mark.parametrize(
+    ("period_ns", "retention"),
+    [(HOUR_NS, RetentionConfig(0, 86400, 0)), (DAY_NS, RetentionConfig(0, 0, 30 * 86400))],
+)
+def test_last_point_of_a_period_is_kept_if_the_source_is_then_idle(
+    repository, monkeypatch, period_ns, retention
+):
+    point_ids = [1, 2, 2, 2, 3, 3, 4]  # The period ends between the cuts of point 2.
+    for index, point_id in enumerate(point_ids):
+        clock_ns = period_ns + (index - 3) * 10**9
+        monkeypatch.setattr(repository.chain, "read_clock", clock_ns.__int__)
+        Window(repository, time_ns=index).publish(point_id=point_id)
+        prune_points(repository, retention)
+    assert [point.point_id for point in repository.list_points()] == [2, 4]
+
+
+def test_hour_with_only_partial_points_keeps_the_complete_point_before_it(repository):
+    template = Window(repository).publish().newest_point
+    points = [
+        replace(template, point_id=index, clock_ns=index * HOUR_NS, pending_file_count=count)
+        for index, count in enumerate([0, 0, 1, 1, 1, 0])
+    ]
+    expired = select_expired_points(points, (), RetentionConfig(0, 5400, 0))
+    assert [point.point_id for point in expired] == [0, 2, 3]
+
+
 def test_newest_and_held_points_are_never_pruned(repository, small_limits):
     History(repository).publish_windows(6)
     repository.add_hold("audit", 2)

@@ -30,23 +30,23 @@ def select_expired_points(
     points: Sequence[Point], held_ids: Collection[int], retention: RetentionConfig
 ) -> list[Point]:
     """Return the `points`, given oldest first, that no rule keeps."""
-    keep_seconds = {point.point_id: retention.keep_all_seconds for point in points}
-    for candidates in (points, [point for point in points if point.is_complete]):
-        for period_ns, seconds in (
-            (HOUR_NS, retention.keep_hourly_seconds),
-            (DAY_NS, retention.keep_daily_seconds),
-        ):
-            for point in _select_last_points(candidates, period_ns):
-                keep_seconds[point.point_id] = max(keep_seconds[point.point_id], seconds)
-        for point in candidates[-1:]:
-            keep_seconds[point.point_id] = float("inf")
     end_ns = _get_active_time(points[-1]) - MAX_CLOCK_LEAD_NS if points else 0
-    return [
-        point
-        for point in points
-        if max(end_ns - _get_active_time(point), 0) / 1e9 >= keep_seconds[point.point_id]
-        and point.point_id not in held_ids
-    ]
+
+    def select_younger(candidates: Iterable[Point], seconds: float) -> set[int]:
+        return {
+            p.point_id for p in candidates if max(end_ns - _get_active_time(p), 0) / 1e9 < seconds
+        }
+
+    last_ids = {point.point_id for point in points[-1:]}
+    last_ids |= select_younger(_list_period_ends(points, HOUR_NS), retention.keep_hourly_seconds)
+    last_ids |= select_younger(_list_period_ends(points, DAY_NS), retention.keep_daily_seconds)
+    kept_ids = {*last_ids, *held_ids, *select_younger(points, retention.keep_all_seconds)}
+    complete_id = None
+    for point in points:
+        complete_id = point.point_id if point.is_complete else complete_id
+        if point.point_id in last_ids and complete_id is not None:
+            kept_ids.add(complete_id)
+    return [point for point in points if point.point_id not in kept_ids]
 
 
 def extend_retention(
@@ -165,6 +165,21 @@ def _list_prunable_ids(
     ]
     # Of one hour, the first is exact for all these subtrees.
     return expired_ids - {p.point_id for p in _select_last_points(reversed(preceding), HOUR_NS)}
+
+
+def _list_period_ends(points: Sequence[Point], period_ns: int) -> list[Point]:
+    """Return each point that can have been the newest at the end of a period or of its epoch.
+
+    A cut that finds no change moves the last point's time forward. Such a point was first published
+    at an unknown time after its predecessor, so it counts for every period that ended in between.
+    """
+    periods = [0, *(_get_active_time(point) // period_ns for point in points)]
+    refreshed = (
+        point
+        for index, point in enumerate(points)
+        if point.cut_time_ns != point.first_cut_time_ns and periods[index] < periods[index + 1]
+    )
+    return [*_select_last_points(points, period_ns), *refreshed]
 
 
 def _select_last_points(points: Iterable[Point], period_ns: int) -> Iterable[Point]:
