@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.cli import release
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver import messages
@@ -67,6 +68,37 @@ def test_locked_hold_can_only_be_extended(create_cluster, monkeypatch):
     monkeypatch.setattr(time, "time", lambda: later_time)
     repository.release_hold("audit")
     assert [point.point_id for point in prune_points(repository, KEEP_NOTHING)] == [1]
+
+
+@pytest.mark.parametrize("is_locked_first", [False, True])
+def test_lock_covers_the_partial_hold(repository, is_locked_first):
+    History(repository).publish_windows(2)
+    steps = [
+        lambda: repository.add_hold("audit:partial", 2),
+        lambda: repository.add_hold("audit", 1, lock_end=datetime.now(UTC) + DAY),
+    ]
+    for step in reversed(steps) if is_locked_first else steps:
+        step()
+    with pytest.raises(ConfigurationError, match="is locked until"):
+        repository.release_hold("audit:partial")
+    with pytest.raises(ConfigurationError, match="is locked until"):
+        repository.add_hold("audit:partial", 1, move=True)
+
+
+def test_refused_release_keeps_both_holds(repository):
+    History(repository).publish_windows(2)
+    repository.add_hold("audit", 1)
+    repository.add_hold("audit:partial", 2, lock_end=datetime.now(UTC) + DAY)
+    with pytest.raises(ConfigurationError, match="is locked until"):
+        release.run_command("audit", url=repository.store.url)
+    assert repository.read_manifest().holds == {"audit": 1, "audit:partial": 2}
+
+
+def test_primary_cannot_add_a_hold_under_an_existing_lock(repository):
+    History(repository).publish_windows()
+    repository.add_hold("audit", 1, lock_end=datetime.now(UTC) + DAY)
+    with pytest.raises(ConfigurationError, match="reserved"):
+        HANDLERS[messages.AddHold](repository, messages.AddHold("audit:partial", 1))
 
 
 @pytest.mark.parametrize(

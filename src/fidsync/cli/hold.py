@@ -14,10 +14,9 @@ from fidsync.cli.recovery_options import (
     TimeOption,
     open_repository,
 )
-from fidsync.recovery.holds import get_partial_label
 from fidsync.recovery.selector import PointSelector
 from fidsync.repository.holds import validate_label
-from fidsync.repository.locks import get_lock_end, parse_lock_end
+from fidsync.repository.locks import get_lock_end, get_partial_label, parse_lock_end
 
 
 def run_command(
@@ -54,7 +53,9 @@ def run_command(
         )
         point_id, partial_id = points[0].point_id, points[1].point_id if points[1:] else None
     elif lock_end and point_id is None:  # An existing hold is locked on its own points.
-        point_id, partial_id = holds.get(label), holds.get(partial_label)
+        point_id = holds.get(label)
+    if lock_end:
+        partial_id = partial_id or holds.get(partial_label)
     if partial_id:
         validate_label(partial_label)
     held_id = repository.add_hold(label, point_id, lock_end=lock_end)

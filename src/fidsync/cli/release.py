@@ -8,7 +8,7 @@ from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.holds import get_partial_label
+from fidsync.repository.locks import get_partial_label
 
 
 def run_command(
@@ -22,10 +22,7 @@ def run_command(
     holds, partial_label = repository.read_manifest().holds, get_partial_label(label)
     if not (labels := [name for name in (label, partial_label) if name in holds]):
         raise ConfigurationError(f"no hold has the label {label!r}; `fidsync points` lists them")
-    for name in labels:
-        repository.release_hold(name)
-        if not is_json:
-            print_line(f"Released the hold {name!r} on point {holds[name]}.")
+    repository.release_hold(*labels)
     if is_json:
         print_json(
             {
@@ -34,3 +31,6 @@ def run_command(
                 "partial_point_id": holds.get(partial_label),
             }
         )
+    else:
+        for name in labels:
+            print_line(f"Released the hold {name!r} on point {holds[name]}.")

@@ -22,6 +22,7 @@ from fidsync.repository.format.manifest import (
 )
 from fidsync.repository.format.runs import Run, read_pack_usage, read_run
 from fidsync.repository.format.tables import PENDING, WEIGHTS
+from fidsync.repository.locks import get_lock_end
 from fidsync.repository.publication import StalePlanError, get_open_plan
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
@@ -156,7 +157,9 @@ def commit_backfill(repository: Repository, request: messages.CommitBackfill) ->
 
 
 def add_hold(repository: Repository, request: messages.AddHold) -> int:
-    holds = repository.read_manifest().holds
+    holds = (manifest := repository.read_manifest()).holds
+    if request.label not in holds and get_lock_end(manifest, request.label):
+        raise ConfigurationError(f"label {request.label!r} is reserved for a locked hold")
     if len(holds) >= _MAX_HOLD_COUNT and request.label not in holds:
         raise ConfigurationError(
             f"the repository has {len(holds)} holds; remove some with `fidsync release`"

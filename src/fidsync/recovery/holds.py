@@ -19,11 +19,6 @@ def create_hold_label(command: str, destination_path: Path) -> str:
     return re.sub(r"[^\w/.:-]", "_", label, flags=re.ASCII)
 
 
-def get_partial_label(label: str) -> str:
-    """Return the label of the partial point that `hold --at` holds together with `label`."""
-    return f"{label}:partial"
-
-
 def hold_point(
     repository: Repository, manifest: Manifest, label: str, point_id: int, warn: ReportWarning
 ) -> None:

@@ -10,6 +10,13 @@ from fidsync.repository.format.manifest import Manifest
 
 MAX_LOCK_DAYS = 3653  # A mistyped year could not be corrected.
 
+_PARTIAL_SUFFIX = ":partial"
+
+
+def get_partial_label(label: str) -> str:
+    """Return the label of the partial point that `hold --at` holds together with `label`."""
+    return label + _PARTIAL_SUFFIX
+
 
 def parse_lock_end(text: str) -> datetime:
     """Parse a future date. The lock includes that day in UTC."""
@@ -23,8 +30,12 @@ def parse_lock_end(text: str) -> datetime:
 
 
 def get_lock_end(manifest: Manifest, label: str) -> datetime | None:
-    """Return the time at which the lock of a hold ends, or None if it is not locked now."""
-    end_seconds = manifest.hold_locks.get(label, 0)
+    """Return the time at which the lock of a hold ends, or None if it is not locked now.
+
+    A lock also covers the hold's partial point, whichever of the two was added first.
+    """
+    labels = label, label.removesuffix(_PARTIAL_SUFFIX)
+    end_seconds = max(manifest.hold_locks.get(name, 0) for name in labels)
     return datetime.fromtimestamp(end_seconds, UTC) if end_seconds > time.time() else None
 
 
@@ -33,7 +44,7 @@ def set_lock(manifest: Manifest, label: str, end_time: datetime | None) -> Manif
 
     Every change of an existing hold goes through here, so nothing shortens a lock.
     """
-    old_end_time = get_lock_end(manifest, label)
+    old_end_time = get_lock_end(manifest, label) if label in manifest.holds else None
     if old_end_time and (end_time is None or end_time < old_end_time):
         raise ConfigurationError(
             f"the hold {label!r} on point {manifest.holds[label]} is locked until "

@@ -172,12 +172,16 @@ class Repository:
 
         return self.chain.commit(update).holds[label]
 
-    def release_hold(self, label: str) -> None:
-        """Remove the hold with this label, if there is one."""
+    def release_hold(self, *labels: str) -> None:
+        """Remove the holds with these `labels` that exist, or none if one is locked."""
 
         def update(manifest: Manifest) -> Manifest:
-            holds = {name: point_id for name, point_id in manifest.holds.items() if name != label}
-            return replace(set_lock(manifest, label, None), holds=holds)
+            for label in labels:
+                manifest = set_lock(manifest, label, None)
+            holds = {
+                name: held_id for name, held_id in manifest.holds.items() if name not in labels
+            }
+            return replace(manifest, holds=holds)
 
         self.chain.commit(update)
 
