@@ -214,12 +214,28 @@ def test_clean_point_survives_retention_and_restarts_during_a_slow_change(reposi
     assert [item.clean_point_id for item in found] == [clean_id]
 
 
-def test_earlier_isolated_changes_do_not_make_the_held_point_older(repository):
+@pytest.mark.parametrize(("first_count", "pause_window_count"), [(60, 3), (2, 10)])
+def test_change_with_a_pause_holds_the_points_before_its_start_and_its_burst(
+    repository, first_count, pause_window_count
+):
     tree = Tree(repository)
     files = create_project(tree)
-    tree.publish(Tree.overwrite_file, files[:60])
-    clean_id = [tree.publish() for _ in range(3)][-1]
-    tree.publish(Tree.overwrite_file, files[60:])
+    clean_id = tree.publish()
+    tree.publish(Tree.overwrite_file, files[:first_count])  # The sample misses the first two.
+    burst_base_id = [tree.publish() for _ in range(pause_window_count)][-1]
+    detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_file, files[first_count:])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+    assert set(repository.read_manifest().holds.values()) == {clean_id, burst_base_id}
+
+
+def test_files_that_are_overwritten_twice_are_held_before_the_first_time(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = tree.publish()
+    for _ in range(2):
+        tree.publish(Tree.overwrite_file, files)
+        tree.publish()
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
 
 

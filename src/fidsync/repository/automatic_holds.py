@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from fidsync.repository.format.catalog import Catalog
+from fidsync.repository.format.catalog import Catalog, get_point_ids
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.mass_change import MassChange
 
@@ -33,8 +33,13 @@ def add_automatic_hold(
     return replace(manifest, holds=manifest.holds | added), f"{AUTOMATIC_LABEL_PREFIX}{point_id}"
 
 
-def hold_before_mass_change(catalog: Catalog, change: MassChange, manifest: Manifest) -> Manifest:
-    """Record `change`, or merge it into the one that it continues. Idempotent."""
+def hold_before_mass_change(
+    catalog: Catalog, change: MassChange, burst_base_id: int, manifest: Manifest
+) -> Manifest:
+    """Record `change`, or merge it into the one that it continues. Idempotent.
+
+    The point `burst_base_id`, which precedes most of the change, is held too.
+    """
     changes = list_unacknowledged_changes(manifest)
     for index, earlier in enumerate(changes):
         is_nested = posixpath.commonpath([earlier.path, change.path]) in (earlier.path, change.path)
@@ -48,6 +53,8 @@ def hold_before_mass_change(catalog: Catalog, change: MassChange, manifest: Mani
             return replace(manifest, mass_changes=changes)
     point = catalog.find_point(manifest, change.clean_point_id)
     manifest, label = add_automatic_hold(manifest, catalog.scan_points(manifest), point.point_id)
+    if burst_base_id > point.point_id and burst_base_id in get_point_ids(manifest):
+        manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), burst_base_id)
     changes[MAX_MASS_CHANGE_COUNT - 1 :] = [replace(change, hold_label=label)]
     return replace(manifest, mass_changes=changes)
 

@@ -12,7 +12,7 @@ import polars as pl
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import Point
-from fidsync.repository.mass_changes.subtree import Scope
+from fidsync.repository.mass_changes.subtree import MAX_PAUSE_NS, Scope
 from fidsync.repository.store.base import (
     ObjectMissingError,
     Store,
@@ -29,7 +29,6 @@ COUNT_SCHEMA = pl.Schema(
 _MAX_COUNTER_COUNT = 32_768
 # Each change extends the life of a counter, so a sustained rate outlasts scattered changes.
 _LIFETIME_PER_CHANGE_NS = 10 * 10**9
-_MIN_LIFETIME_NS = 600 * 10**9
 _MAX_LIFETIME_NS = 3600 * 10**9
 # Retention can be shorter than a mass change, so it spares the bases of the most active counters.
 _PROTECTED_COUNTER_COUNT = 4
@@ -81,7 +80,7 @@ class ChangeCounters:
             .then(base.point_id)
             .otherwise("burst_point_id"),
             change_clock_ns=point.clock_ns,
-            expiry_clock_ns=lifetime_ns.clip(_MIN_LIFETIME_NS, _MAX_LIFETIME_NS) + point.clock_ns,
+            expiry_clock_ns=lifetime_ns.clip(MAX_PAUSE_NS, _MAX_LIFETIME_NS) + point.clock_ns,
         )
         self.rows = rows
         self._replace_rows(changed.cast(_SCHEMA))

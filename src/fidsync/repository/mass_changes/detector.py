@@ -21,7 +21,6 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.repository.automatic_holds import hold_before_mass_change
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.changes import (
     FID_HASH,
@@ -186,22 +185,26 @@ def _examine_subtree(
 ) -> ChangeCounter:
     """Hold a point if the subtree has a mass change. Return its next counter."""
 
-    def compare_subtree(base: View, view: View) -> tuple[SubtreeComparison, MassChange | None]:
+    def compare_subtree(base: View, view: View) -> SubtreeComparison:
         comparison = SubtreeComparison(repository, base, view, counter.scope)
-        return comparison, comparison.describe_change() if comparison.is_mass_change else None
+        if comparison.is_mass_change:
+            change, burst_base_id = comparison.describe_change()
+            logger.warning("mass change detected", extra=asdict(change))
+            repository.chain.commit(
+                functools.partial(
+                    hold_before_mass_change, repository.catalog, change, burst_base_id
+                )
+            )
+        return comparison
 
     # The files may be newer than the counter, so the start of its last burst is a base too.
     comparisons = []
     for base_id in sorted({counter.base_point_id, counter.burst_point_id}):
         base = _find_retained_point(retained, base_id)
-        comparison, change = _apply_to_views(repository, [base, point], compare_subtree)
-        comparisons.append(comparison)
-        if change:
-            logger.warning("mass change detected", extra=asdict(change))
-            update = functools.partial(hold_before_mass_change, repository.catalog, change)
-            repository.chain.commit(update)
+        comparisons.append(_apply_to_views(repository, [base, point], compare_subtree))
+        if is_detected := comparisons[-1].is_mass_change:
             break
-    if change or max(item.loss_count for item in comparisons) < counter.change_count / 3:
+    if is_detected or max(item.loss_count for item in comparisons) < counter.change_count / 3:
         # Otherwise most changes were harmless, and the base would become ever older.
         return counter._replace(
             change_count=0,

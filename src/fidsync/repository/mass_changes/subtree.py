@@ -1,12 +1,13 @@
 """Measures how much of one subtree was deleted or overwritten, from a sample of bounded size."""
 
-import itertools
+import functools
 import stat
 from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import (
@@ -37,11 +38,12 @@ MIN_OLD_FILE_COUNT = 1000
 # Jobs replace their recent files all the time, so those count only as a share of all entries.
 MIN_RECENT_LOSS_COUNT = 300
 MIN_RECENT_LOSS_FRACTION = 0.05
+MAX_PAUSE_NS = 600 * 10**9  # Losses with a shorter pause between them belong to one change.
 
 _LISTED_ENTRIES_PER_LEVEL = 50_000
 _SAMPLED_ENTRIES_PER_LEVEL = 2048
 _REPORTED_LOSS_FRACTION = 0.9  # The reported directory is the deepest one with this share.
-_MAX_GAP_FACTOR = 20  # Times the mean interval. A longer gap precedes the start of the change.
+_MAX_GAP_FACTOR = 20  # Times the mean interval. A longer gap precedes the start of a burst.
 _MAX_PRECEDING_WINDOW_COUNT = 8
 
 _IS_AFFECTED = pl.col("is_deleted") | pl.col("is_written")
@@ -88,8 +90,12 @@ class SubtreeComparison:
         is_large = scope.includes_recent or file_count >= 0.9 * MIN_OLD_FILE_COUNT
         self.is_mass_change = is_large and self.loss_count >= self.required_count
 
-    def describe_change(self) -> MassChange:
-        """Locate a mass change in the tree and in time. The caller assigns `hold_label`."""
+    def describe_change(self) -> tuple[MassChange, int]:
+        """Locate a mass change in the tree and in time. The caller assigns `hold_label`.
+
+        Also return the ID of the point before its main burst. The losses before that burst can
+        be its start or legitimate work, so an operator may need either point.
+        """
         directories = read_parent_directories(self._base, self._files)
         affected, weights = self._files.filter(_IS_AFFECTED), Counter[int]()
         for parent_fid, weight in affected.select("parent_fid", "weight").iter_rows():
@@ -102,9 +108,10 @@ class SubtreeComparison:
         files = self._files if files.is_empty() else files  # No path reaches them yet.
         affected = files.filter(_IS_AFFECTED)
         deleted_count, overwritten_count = self._estimate_losses(files)
-        return MassChange(
+        clean_point_id, burst_base_id = self._find_base_ids(affected, directory.fids[-1])
+        change = MassChange(
             hold_label="",
-            clean_point_id=self._find_clean_point(affected, directory.fids[-1]).point_id,
+            clean_point_id=clean_point_id,
             point_id=self._view.point_id,
             path=directory.path,
             uid=affected.group_by("uid").agg(pl.sum("weight")).sort("weight", "uid")["uid"][-1],
@@ -112,6 +119,7 @@ class SubtreeComparison:
             deleted_count=deleted_count,
             overwritten_count=overwritten_count,
         )
+        return change, burst_base_id
 
     def _estimate_losses(self, files: pl.DataFrame) -> tuple[int, int]:
         """Return the numbers of deleted and of overwritten files."""
@@ -119,36 +127,61 @@ class SubtreeComparison:
         deleted_count = _estimate_count(files.filter("is_deleted"))
         return deleted_count, round(written_count * self._overwritten_fraction)
 
-    def _find_clean_point(self, affected: pl.DataFrame, directory_fid: int) -> Point:
-        manifest, start_id = self._view.manifest, self._find_start_point_id(affected)
-        earlier_points = (
-            point
-            for point in self._repository.catalog.scan_points(manifest)
-            if point.point_id < start_id and point.epoch == self._base.point.epoch
-        )
-        points = [next(earlier_points)]
-        # The sample can miss the first changes, so the preceding windows are read in full,
-        # but not those before the files were written.
+    def _find_base_ids(self, affected: pl.DataFrame, directory_fid: int) -> tuple[int, int]:
+        """Return the IDs of the points before every known loss, and before the main burst."""
+        repository, base = self._repository, self._base.point
+        # An earlier point would lack the files, or have older versions.
         written_point_id = affected["point_id"].quantile(_REPORTED_LOSS_FRACTION) or 0
-        for point in itertools.islice(earlier_points, _MAX_PRECEDING_WINDOW_COUNT):
-            if point.point_id >= written_point_id:
-                points.insert(0, point)
-        views = [self._repository.open_view(manifest, point.point_id) for point in points]
-        for index, batches in reversed(list(enumerate(list_changed_fids(views[-1], points)))):
-            base, view = views[index : index + 2]
-            if not any(self._has_loss(base, view, fids, directory_fid) for fids in batches):
-                return points[index + 1]
-        return points[0]
+        points = repository.catalog.list_points(self._view.manifest)
+        points = [point for point in points if point.point_id >= written_point_id]
 
-    def _find_start_point_id(self, affected: pl.DataFrame) -> int:
+        def open_view(index: int) -> View:
+            return repository.open_view(self._view.manifest, points[index].point_id)
+
+        @functools.cache
+        def has_loss_after(index: int) -> bool:
+            before, after = open_view(index), open_view(index + 1)
+            [batches] = list_changed_fids(after, points[index : index + 2])
+            return any(self._has_loss(before, after, fids, directory_fid) for fids in batches)
+
+        def list_candidates(start_id: int) -> range:
+            """A sample can miss the first changes, so the preceding windows are read in full."""
+            end = sum(point.point_id < start_id for point in points)
+            return range(end)[-_MAX_PRECEDING_WINDOW_COUNT - 1 :]
+
+        indexes = list_candidates(self._find_burst_start_id(affected))
+        burst_index = next((i for i in indexes[:0:-1] if not has_loss_after(i - 1)), indexes[0])
+
+        # The counters are sampled too, so losses can precede the base.
+        start_id, min_clock_ns = self._find_first_change_id(affected), base.clock_ns - MAX_PAUSE_NS
+        index = next(i for i, point in enumerate(points) if point.clock_ns >= min_clock_ns)
+        if points[index].point_id < base.point_id:
+            scope = self._scope._replace(directory_fid=directory_fid)
+            earlier = SubtreeComparison(repository, open_view(index), self._base, scope)
+            if earlier.loss_count:
+                start_id = earlier._find_first_change_id(earlier._files.filter(_IS_AFFECTED))
+        indexes = list_candidates(start_id)
+        clean_index = next(filter(has_loss_after, indexes[:-1]), indexes[-1])
+        return points[clean_index].point_id, points[burst_index].point_id
+
+    def _find_first_change_id(self, affected: pl.DataFrame) -> int:
+        """If `affected` is only a sample, any window after the base can have the first change."""
+        if (affected["weight"] > 1).any():
+            return self._base.point_id + 1
+        return int(self._list_change_ids(affected, pl.min("point_id"))[0])
+
+    def _find_burst_start_id(self, affected: pl.DataFrame) -> int:
         """Return the first point of the burst of changes, ignoring isolated ones before it."""
-        pages = scan_inode_versions(self._view, self._base.point_id, to_bitmap(affected["fid"]))
-        last_changes = pl.concat(pages).group_by("fid").agg(pl.max("point_id"))
-        point_ids = np.sort(last_changes["point_id"].to_numpy())
+        point_ids = self._list_change_ids(affected, pl.max("point_id"))
         lower_id, upper_id = np.quantile(point_ids, [0.25, 0.75])
         max_gap = max(1, _MAX_GAP_FACTOR * 2 * (upper_id - lower_id) / len(point_ids))
         gaps = np.diff(point_ids[: len(point_ids) // 4 + 1], prepend=-np.inf)
         return int(point_ids[np.flatnonzero(gaps > max_gap)[-1]])
+
+    def _list_change_ids(self, files: pl.DataFrame, aggregation: pl.Expr) -> NDArray[np.int64]:
+        """Return, sorted, one aggregate per file of the IDs of the points that changed it."""
+        pages = scan_inode_versions(self._view, self._base.point_id, to_bitmap(files["fid"]))
+        return np.sort(pl.concat(pages).group_by("fid").agg(aggregation)["point_id"].to_numpy())
 
     def _has_loss(self, base: View, view: View, fids: BitMap64, directory_fid: int) -> bool:
         files = self._scope.filter_by_age(select_files(base, base.read_inodes(fids)))
