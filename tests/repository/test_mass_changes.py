@@ -202,6 +202,19 @@ def test_recent_files_count_as_a_large_share_of_the_tree(repository, change, is_
     assert found == [(b"/data", clean_id)] * is_reported
 
 
+@pytest.mark.parametrize(
+    ("change", "created_count"),
+    [(Tree.overwrite_file, 600), (Tree.replace_with_suffix, 600), (Tree.delete_file, 280)],
+)
+def test_new_files_in_the_same_subtree_do_not_hide_a_mass_change(repository, change, created_count):
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/data", 600, NOW_NS)
+    clean_id = tree.publish()
+    tree.create_files(b"/data", created_count, NOW_NS)
+    tree.publish(change, files)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+
+
 def test_clean_point_survives_retention_and_restarts_during_a_slow_change(repository):
     tree = Tree(repository)
     files = create_project(tree)

@@ -71,9 +71,9 @@ class ChangeCounters:
         lifetime_ns = (pl.col("expiry_clock_ns") - point.clock_ns).fill_null(0)
         lifetime_ns += added.clip(0, 10**6) * _LIFETIME_PER_CHANGE_NS
         joined = counts.join(rows, on=Scope._fields, how="left")
-        changed = joined.filter((added > 0) | (previous > 0)).select(
+        changed = joined.select(
             *Scope._fields,
-            change_count=(previous + added).clip(0),
+            change_count=previous + added,
             due_count=pl.col("due_count").fill_null(limit / 2),  # The sample may be too small.
             base_point_id=pl.col("base_point_id").fill_null(base.point_id),
             burst_point_id=pl.when(added > previous)

@@ -54,8 +54,6 @@ T = TypeVar("T")
 # Of the smallest mass change. The probability that fewer than half as many are sampled is 0.001.
 _MIN_SAMPLE_COUNT = 32
 _MAX_OLD_SAMPLING_INTERVAL = 16
-# Jobs create a file for every one or two that they delete or rewrite, so their subtrees count 0.
-_CREATION_WEIGHT = -2
 _WINDOWS_PER_STEP = 64
 _WINDOWS_PER_COMPARISON = 16
 _RECOUNT_INTERVAL_NS = 3600 * 10**9  # Without a cursor.
@@ -149,7 +147,7 @@ def _count_changes(fids: BitMap64, old_interval: int, base: View, view: View) ->
     """Return `COUNT_SCHEMA` rows for the changes of which `fids` are one in `old_interval`."""
     interval = _get_sampling_interval(base.point)
     is_sampled = FID_HASH % interval == 0
-    base_files = select_files(base, base.read_inodes(fids))
+    base_files = select_files(base, base_inodes := base.read_inodes(fids))
     is_counted = is_sampled & ~is_in_bitmap(base.point.open_fids & fids)  # Logs are open.
     files = base_files.filter(is_counted | pl.col("is_old"))
     if files.is_empty() or (files := compare_files(files, view).filter("is_changed")).is_empty():
@@ -157,27 +155,42 @@ def _count_changes(fids: BitMap64, old_interval: int, base: View, view: View) ->
     changed = join_first_links(base, files).select(
         "parent_fid",
         old_count=pl.col("is_old").cast(pl.Int64) * old_interval,
-        total_count=is_counted.cast(pl.Int64) * interval,
+        written_count=is_counted & pl.col("is_written"),
+        deleted_count=is_counted & pl.col("is_deleted"),
     )
-    new_fids = select_fids(to_series(fids - to_bitmap(base_files["fid"])).to_frame(), is_sampled)
-    created = _select_new_names(base, read_links(view, new_fids))
-    created = created.select("parent_fid", old_count=0, total_count=_CREATION_WEIGHT * interval)
-    counts = pl.concat([changed, created], how="vertical_relaxed").group_by("parent_fid").sum()
+    new_fids = select_fids(to_series(fids - to_bitmap(base_inodes["fid"])).to_frame(), is_sampled)
+    created = _classify_new_links(base, read_links(view, new_fids))
+    counts = pl.concat([changed, created], how="diagonal").group_by("parent_fid").sum()
     directories = read_parent_directories(base, counts)
-    rows = [
-        (fid, includes_recent, count)
-        for parent_fid, old_count, total_count in counts.iter_rows()
-        for includes_recent, count in ((False, old_count), (True, total_count))
-        if count and parent_fid in directories
-        for fid in directories[parent_fid].fids
-    ]
-    return pl.DataFrame(rows, COUNT_SCHEMA, orient="row")
+    ancestors = pl.DataFrame(
+        [(parent_fid, fid) for parent_fid, item in directories.items() for fid in item.fids],
+        {"parent_fid": pl.UInt64, "directory_fid": pl.UInt64},
+        orient="row",
+    )
+    counts = counts.join(ancestors, on="parent_fid").drop("parent_fid")
+    counts = counts.group_by("directory_fid").agg(pl.all().sum().cast(pl.Int64))
+    # As in `SubtreeComparison`, unrelated new files offset deletions, but no write or replacement.
+    deleted, unrelated = pl.col("deleted_count"), pl.col("unrelated_count")
+    recent_count = pl.col("written_count") + pl.max_horizontal(
+        deleted - unrelated, "replaced_count"
+    )
+    return pl.concat(
+        counts.select("directory_fid", includes_recent=includes_recent, added_count=count)
+        for includes_recent, count in (
+            (False, pl.col("old_count")),
+            (True, recent_count * interval),
+        )
+    ).remove(added_count=0)
 
 
-def _select_new_names(base: View, links: pl.DataFrame) -> pl.DataFrame:
+def _classify_new_links(base: View, links: pl.DataFrame) -> pl.DataFrame:
+    """A link is a replacement if `base` has its name, possibly without the last extension."""
     names = add_name_stems(links)
     replacements = names.join(base.lookup_entries(names), on=ENTRIES.key_columns, how="semi")
-    return links.join(replacements, on="fid", how="anti")
+    is_replacement = is_in_bitmap(to_bitmap(replacements["fid"]))
+    return links.select(
+        "parent_fid", replaced_count=is_replacement, unrelated_count=~is_replacement
+    )
 
 
 def _examine_subtree(
