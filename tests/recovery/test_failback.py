@@ -1,10 +1,12 @@
 import contextlib
 import io
 import json
+import mmap
 import os
 import random
 import re
 import shutil
+import tempfile
 import time
 from pathlib import Path
 from unittest import mock
@@ -70,12 +72,14 @@ def tree(tmp_path):
     return root
 
 
+def run_in_process(cluster, *arguments):
+    arguments = [*map(str, arguments), "-c", str(cluster.config_path)]
+    return CliRunner().invoke(create_app(arguments), arguments, catch_exceptions=False).stdout
+
+
 def run_failback(cluster, *options):
     """Run the command in this process, and return its JSON."""
-    arguments = ["failback", "-c", *map(str, [cluster.config_path, *options]), "--json"]
-    return json.loads(
-        CliRunner().invoke(create_app(arguments), arguments, catch_exceptions=False).stdout
-    )
+    return json.loads(run_in_process(cluster, "failback", *options, "--json"))
 
 
 @pytest.fixture
@@ -195,6 +199,39 @@ def test_later_passes_visit_only_changed_subtrees(empty_cluster, tmp_path):
     assert (live / "job/run").stat().st_ino in inode_numbers
     assert (live / "idle/run").stat().st_ino not in inode_numbers
     assert_trees_equal(read_source_tree(empty_cluster.config), live)
+
+
+@pytest.mark.parametrize("parent_directory", [None, "/dev/shm"], ids=["disk", "tmpfs"])
+def test_write_through_a_mapping_after_a_pre_copy_is_copied(empty_cluster, parent_directory):
+    with tempfile.TemporaryDirectory(dir=parent_directory) as live:
+        (path := Path(live, "run/output")).parent.mkdir()
+        path.write_bytes(bytes(5))
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"first"
+            time.sleep(local.TIMESTAMP_MARGIN_NS / 1e9)
+            for _ in range(2):  # The second pass lets the last skip the whole subtree.
+                run_failback(empty_cluster, "--from", live, "--pre-copy")
+            mapping[:] = b"later"
+        run_failback(empty_cluster, "--from", live)
+    with SimulatorClient(empty_cluster.config) as client:
+        assert client.read_file("/run/output") == b"later"
+
+
+def test_write_through_a_mapping_on_a_tmpfs_mirror_is_copied(create_cluster):
+    cluster = create_cluster(shards=1, storage_nodes=1, senders=1, receivers=1)
+    with (
+        SimulatorClient(cluster.config) as client,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+    ):
+        client.write_file("/output", b"first")
+        request_sync(cluster.config)
+        mirror = Path(directory, "mirror")
+        run_in_process(cluster, "mirror", "--once", "--workers", 1, mirror)
+        run_in_process(cluster, "promote", "--yes", "--workers", 1, "--mirror", mirror)
+        with (mirror / "output").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = mapping[:].upper()  # The read maps the page, so the write does not fault.
+        run_failback(cluster, "--from", mirror)
+        assert client.read_file("/output") == b"FIRST"
 
 
 def test_only_a_mirror_of_the_whole_tree_is_accepted(empty_cluster, model, run_command, tmp_path):

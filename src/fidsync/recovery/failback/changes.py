@@ -3,7 +3,6 @@
 import os
 import secrets
 import stat
-import time
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -13,9 +12,9 @@ from fidsync.recovery.destination.index import DestinationIndex, ProblemKind, co
 from fidsync.recovery.destination.properties import (
     get_short_path,
 )
+from fidsync.recovery.failback.change_times import ChangeTimeValidator
 from fidsync.recovery.failback.local import (
     Listing,
-    is_settled,
     open_directory,
     open_short_path,
     read_xattrs,
@@ -52,7 +51,7 @@ class DirectoryChanges:
         self.fallback_links: list[Link] = []  # Pending in the base. The tree had an older version.
         self._root = scanned_root
         self.root_key = f"{type(self).__name__} {os.fstat(scanned_root).st_ino}"
-        self._start_time_ns = time.time_ns()
+        self.change_times = ChangeTimeValidator(scanned_root)
         self._digests: dict[bytes, int] = {}
         self._device = os.fstat(scanned_root).st_dev
 
@@ -84,7 +83,7 @@ class DirectoryChanges:
         """A removal changes the status of its directory, which is an entry of the parent."""
         digest = 0
         for name, status in changed_entries.items():
-            is_reliable = is_settled(status, self._start_time_ns)
+            is_reliable = self.change_times.is_settled(status)
             signature = compute_signature(status) if is_reliable else secrets.randbits(64)
             digest += signature
             if stat.S_ISDIR(status.st_mode):
@@ -103,6 +102,7 @@ class DirectoryChanges:
     def _summarize_listings(self, listings: Iterator[tuple[bytes, Listing]]) -> ScanResult:
         signature, entry_count = compute_signature(os.fstat(self._root)), 0
         for path, listing in listings:
+            self.change_times.flush_mounts(path, listing)
             entry_count += len(listing)
             for name, entry in listing.items():
                 signature += hash((path, name, entry.st_size, entry.st_mtime_ns, entry.st_ctime_ns))
@@ -196,7 +196,8 @@ class MirrorChanges(DirectoryChanges):
             names |= differing_names.get(base_fid, set())
             for name, status in listing.items():
                 fid, signature = rows.get(name, (0, None))
-                if is_changed := signature != compute_signature(status):
+                is_changed = signature != compute_signature(status)
+                if is_changed or self.change_times.may_hide_writes(status):
                     names.add(name)
                 if stat.S_ISDIR(status.st_mode):
                     child_path, key = os.path.join(path, name), self._get_key(status)

@@ -65,11 +65,6 @@ def scan_directories(root: int) -> Iterator[tuple[bytes, Listing]]:
                 stack += (os.path.join(path, name) for name in names)
 
 
-def is_settled(status: os.stat_result, read_time_ns: int) -> bool:
-    """Return whether any modification after `read_time_ns` alters the change time."""
-    return status.st_ctime_ns < read_time_ns - TIMESTAMP_MARGIN_NS
-
-
 def read_local_inode(path: bytes, status: os.stat_result) -> Inode:
     xattrs = read_xattrs(path)
     with open_inode(os.path.dirname(path) + b"/.") as parent:

@@ -7,7 +7,6 @@ import errno
 import itertools
 import os
 import stat
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
@@ -38,6 +37,9 @@ from fidsync.source.lustre.properties import (
 )
 
 Extents = Iterator[tuple[int, bytes]]  # Ascending offsets and data. Other bytes are zeros.
+
+# Signatures and digests without it were recorded by a release that did not flush the tree.
+_FLUSHED_PREFIX = b"flushed "
 
 
 class Node(NamedTuple):
@@ -79,7 +81,9 @@ class BackupTree:
             if self.changes and directory.local_path is not None
             else 0
         )
-        return None if digest is None else b"%d %d" % (directory.identity.base_fid, digest)
+        if digest is None:
+            return None
+        return _FLUSHED_PREFIX + b"%d %d" % (directory.identity.base_fid, digest)
 
     def read_root(self) -> Node:
         identity = get_base_identity(ROOT_FID)
@@ -180,7 +184,7 @@ class BackupTree:
 
     def _read_local_node(self, directory: Node, descriptor: int, name: bytes) -> Node:
         assert self.changes and directory.local_path is not None
-        path, time_ns = os.path.join(directory.local_path, name), time.time_ns()
+        path = os.path.join(directory.local_path, name)
         status = os.lstat(name, dir_fd=descriptor)
         identity = self.changes.identify_inode(directory.identity.base_fid, path, status)
         is_placeholder = (status.st_mode, status.st_size) == (stat.S_IFREG, 0)
@@ -193,8 +197,8 @@ class BackupTree:
         signature = None
         if identity.has_base_data:
             signature = self.get_base_signature(identity.base_fid)
-        elif local.is_settled(status, time_ns):
-            signature = b"%d" % compute_signature(status)
+        elif self.changes.change_times.is_settled(status):
+            signature = _FLUSHED_PREFIX + b"%d" % compute_signature(status)
         inode = local.read_local_inode(get_short_path(descriptor, name), status)
         return Node(self._add_base_properties(inode, identity.base_fid), identity, signature, path)
 

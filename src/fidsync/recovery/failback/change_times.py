@@ -1,0 +1,56 @@
+"""Decides when an unchanged change time proves that a local inode is unchanged.
+
+A write through a shared mapping updates the change time only if it dirties a clean page. So a file
+system is flushed before any of its data is read, and one that never cleans pages proves nothing.
+"""
+
+import ctypes
+import os
+import stat
+import time
+from contextlib import suppress
+
+from fidsync.recovery.failback import local
+from fidsync.recovery.syscalls import sync_file_system
+
+_MEMORY_FILE_SYSTEM_TYPES = {0x01021994, 0x858458F6, 0x958458F6}  # tmpfs, ramfs and hugetlbfs.
+
+
+class ChangeTimeValidator:
+    """Each directory's listing must pass through `flush_mounts` before its subtree is read."""
+
+    def __init__(self, root: int) -> None:
+        self._root = root
+        self._start_time_ns = time.time_ns()
+        self._flushed_devices: set[int] = set()
+        self._has_write_back = True
+        self._flush_file_system(root)
+
+    def flush_mounts(self, path: bytes, listing: local.Listing) -> None:
+        for name, status in listing.items():
+            if stat.S_ISDIR(status.st_mode) and status.st_dev not in self._flushed_devices:
+                with (
+                    suppress(*local.ABSENCE_ERRORS),
+                    local.open_directory(self._root, os.path.join(path, name)) as descriptor,
+                ):
+                    self._flush_file_system(descriptor)
+
+    def may_hide_writes(self, status: os.stat_result) -> bool:
+        return not self._has_write_back and stat.S_ISREG(status.st_mode) and status.st_size > 0
+
+    def is_settled(self, status: os.stat_result) -> bool:
+        """Return whether any modification after the flush alters the change time."""
+        is_old = status.st_ctime_ns < self._start_time_ns - local.TIMESTAMP_MARGIN_NS
+        return is_old and not self.may_hide_writes(status)
+
+    def _flush_file_system(self, descriptor: int) -> None:
+        sync_file_system(descriptor)
+        self._flushed_devices.add(os.fstat(descriptor).st_dev)
+        self._has_write_back &= _read_file_system_type(descriptor) not in _MEMORY_FILE_SYSTEM_TYPES
+
+
+def _read_file_system_type(descriptor: int) -> int:
+    fields = (ctypes.c_ulong * 32)()  # Larger than `struct statfs`, which starts with `f_type`.
+    if ctypes.CDLL(None, use_errno=True).fstatfs(descriptor, fields):
+        raise OSError(ctypes.get_errno(), "fstatfs failed")
+    return int(fields[0])
