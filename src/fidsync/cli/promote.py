@@ -20,7 +20,11 @@ from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.failback.promotion import promote_backup
 from fidsync.recovery.fallbacks import Fallbacks
-from fidsync.recovery.mirror import get_default_index_path, read_mirror_state
+from fidsync.recovery.mirror import (
+    get_default_index_path,
+    has_unreplicated_output,
+    read_mirror_state,
+)
 from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time
 from fidsync.repository.repository import Repository
@@ -120,7 +124,17 @@ def _release_mirror(
     state, fallbacks = read_mirror_state(index_path), None
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         last = manifest.last_point
-        if last and not last.is_complete:
+        if not state.is_released and has_unreplicated_output(state, manifest):
+            if allows_pending and last and not last.is_complete:
+                raise ConfigurationError(
+                    f"jobs have used {path}, and no complete point has their output, so --partial "
+                    "could delete its only copy; omit --partial to release the tree as it is, and "
+                    "copy that point to another directory with `fidsync restore --partial`"
+                )
+            print_warning(
+                f"{path} keeps the changes of jobs, because no point after the failback is complete"
+            )
+        elif last and not last.is_complete:
             # An interrupted update to the partial point cannot be undone.
             is_started = any(t and t.point_id == last.point_id for t in (state.base, state.target))
             if allows_pending and state.is_released and not is_started:

@@ -97,14 +97,16 @@ class Mirror:
         self._state = state
         self._pool = pool
         self._warn = warn
-        # A retry before the first point of the failback would revert the changes of jobs.
-        self._retries_lost_files = state.omitted_count > 0 and not state.was_released
+        self._retries_lost_files = state.omitted_count > 0
         # If set, updates go to the last point of any kind. It returns the pending links of that
         # point, each with whether the file that a base has there stays, outside the index.
         self.select_pending_links: Callable[[SubtreeVersion], dict[Link, bool]] | None = None
 
     def is_current(self) -> bool:
         state, manifest = self._state, self._repository.chain.read_newest()
+        if has_unreplicated_output(state, manifest):
+            self._check_rollback(manifest)
+            return True
         if state.target or state.is_base_incomplete or self._retries_lost_files:
             return False
         return bool(state.base and state.base.point_id == self._select_point_id(manifest))
@@ -128,9 +130,13 @@ class Mirror:
             report = self._run_update(PointTree(view), report_progress, is_resumed=True)
             if target.point_id == newest.point.point_id:
                 return report
-        base = self._state.base
-        if base and base.point_id == newest.point.point_id and not newest.point.is_complete:
-            return create_report(self._index, self._state, newest.point)
+        state = self._state
+        is_applied = state.base and state.base.point_id == newest.point.point_id
+        # Only a complete point may replace what jobs have written.
+        if has_unreplicated_output(state, manifest) or (
+            not newest.point.is_complete and (is_applied or state.was_released)
+        ):
+            return create_report(self._index, state, newest.point)
         if self._state.base and newest.damage:
             raise DamagedPointError(
                 f"point {newest.point.point_id} is damaged, so the mirror stays as it is until "
@@ -381,6 +387,14 @@ def open_mirror(
         with open_index(index_path) as index:
             index.create_tables()
             yield Mirror(repository, destination, index, state, shared_pool or pool, warn)
+
+
+def has_unreplicated_output(state: DestinationState, manifest: Manifest) -> bool:
+    """Return whether jobs could write to the mirror, and no point since then is complete."""
+    if not state.was_released or not state.base or state.target:
+        return False
+    last_point_id = state.release.last_point_id if state.release else state.base.point_id
+    return not manifest.newest_point or manifest.newest_point.point_id <= last_point_id
 
 
 def get_default_index_path(destination_path: Path) -> Path:

@@ -8,7 +8,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from fidsync.files import write_file_atomically
-from fidsync.recovery.destination.index import DestinationError, Problem, ProblemKind, open_index
+from fidsync.recovery.destination.index import (
+    DestinationError,
+    Problem,
+    ProblemKind,
+    Release,
+    open_index,
+)
 from fidsync.recovery.destination.sharing import update_on_hosts
 from fidsync.recovery.destination.update import open_root, resolve_local_path
 from fidsync.recovery.fallbacks import Fallbacks
@@ -87,18 +93,20 @@ def release_mirror(
             mirror.select_pending_links = fallbacks.select_links
             update_mirror(mirror)
         else:
-            _set_released(index_path, True)
+            _set_released(index_path, release)
         return True
 
     def release_tree(links: list[Link], _mirror: Mirror) -> bool:
-        _set_released(index_path, True, links)
+        _set_released(index_path, release, links)
         return True
 
     state = read_mirror_state(index_path)
     if state.inode_number != destination_path.stat().st_ino:
         raise DestinationError(f"{index_path} describes another directory than {destination_path}")
     shared = SharedMirror(repository, destination_path, index_path, state.path, worker_count, warn)
-    has_no_complete_point = not repository.read_manifest().newest_point
+    manifest = repository.read_manifest()
+    has_no_complete_point = not manifest.newest_point
+    release = Release(manifest.last_point_id, manifest.failback_count)
     while not (state := read_mirror_state(index_path)).is_released:
         write_file_atomically(_get_request_path(index_path), b"")
         with suppress(OtherCommandError):  # The running mirror first finishes its update.
@@ -117,15 +125,18 @@ def release_mirror(
 
 
 def resume_mirror(index_path: Path) -> None:
-    """Permit updates again, once the repository has all that jobs have written to the mirror."""
+    """Permit updates again, from the first complete point after the failback."""
     _get_request_path(index_path).unlink(missing_ok=True)
-    _set_released(index_path, False)
+    _set_released(index_path, None)
 
 
-def _set_released(index_path: Path, is_released: bool, fallback_links: Sequence[Link] = ()) -> None:
-    state = read_mirror_state(index_path)
+def _set_released(
+    index_path: Path, release: Release | None, fallback_links: Sequence[Link] = ()
+) -> None:
+    state, is_released = read_mirror_state(index_path), release is not None
     if state.is_released != is_released:
         state.is_released, state.was_released = is_released, True
+        state.release = release or state.release
         with open_index(index_path) as index:
             index.add_problems(Problem(ProblemKind.FALLBACK, *link, "") for link in fallback_links)
             index.commit_state(state)

@@ -120,6 +120,13 @@ class SubtreeVersion(msgspec.Struct, frozen=True):
     exclude_patterns: list[str] = []
 
 
+class Release(msgspec.Struct, frozen=True):
+    """The state of the repository when a mirror was released to jobs."""
+
+    last_point_id: int
+    failback_count: int
+
+
 class Listing(msgspec.Struct):
     """The position of the walk that copies into an empty destination."""
 
@@ -150,6 +157,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     hold_label: str = ""
     is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
     was_released: bool = False  # Since `base`, so the next update looks for the jobs' renames.
+    release: Release | None = None  # The last since `base`. Older indexes lack it.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
     selection_digest: str = ""

@@ -1,0 +1,78 @@
+"""A mirror through a promotion, a failback and another promotion."""
+
+import pytest
+from msgspec.structs import replace
+
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.mirror import Mirror, get_default_index_path
+from fidsync.recovery.shared_mirror import resume_mirror
+from tests.recovery.test_mirror import update_mirror
+from tests.support.trees import assert_trees_equal, read_tree
+
+
+@pytest.fixture
+def mirror(model, tmp_path):
+    model.add_file("history", b"old")
+    model.publish()
+    update_mirror(model, tmp_path / "mirror")
+    return tmp_path / "mirror"
+
+
+@pytest.fixture
+def promote_mirror(run_command, mirror):
+    arguments = "promote", "--yes", "--workers", 1, "--mirror", mirror
+    return lambda *options, **keywords: run_command(*arguments, *options, **keywords)
+
+
+def end_failback(model, mirror=None):
+    model.repository.chain.commit(
+        lambda old: replace(old, promoted=False, resumption_count=old.resumption_count + 1)
+    )
+    if mirror:
+        resume_mirror(get_default_index_path(mirror))
+
+
+def test_output_of_jobs_stays_until_a_complete_point_has_it(model, mirror, promote_mirror):
+    promote_mirror()
+    (mirror / "result").write_bytes(b"output")
+    expected = read_tree(mirror)
+    end_failback(model, mirror)
+    model.pending[model.add_file("result", b"output")] = 1
+    model.publish()
+    with pytest.raises(ConfigurationError, match="no complete point has their output"):
+        promote_mirror("--partial")
+    assert "changes of jobs" in promote_mirror().stderr
+    assert_trees_equal(mirror, expected)
+
+    end_failback(model, mirror)
+    model.pending.clear()
+    model.publish()
+    model.add_file("confirmed", b"later")
+    model.pending[model.add_file("large", b"pending")] = 1
+    model.publish()
+    promote_mirror("--partial", expected_exit_code=3)
+    files = {path.name: path.read_bytes() for path in mirror.iterdir()}
+    assert files == {"history": b"old", "result": b"output", "confirmed": b"later"}
+
+
+def test_pending_file_that_a_job_deleted_does_not_return(model, mirror, promote_mirror):
+    model.pending[model.resolve_path("history")] = 1
+    model.add_file("other")
+    model.publish()
+    promote_mirror("--partial", expected_exit_code=3)
+    (mirror / "history").unlink()
+    end_failback(model, mirror)
+    promote_mirror()
+    assert not (mirror / "history").exists()
+
+
+def test_point_from_before_the_failback_is_not_applied(model, mirror, promote_mirror, monkeypatch):
+    model.add_file("skipped")
+    model.publish()
+    with monkeypatch.context() as patch:  # As if that point were damaged until the failback.
+        patch.setattr(Mirror, "is_current", lambda _mirror: True)
+        promote_mirror()
+    (mirror / "result").write_bytes(b"output")
+    end_failback(model, mirror)
+    update_mirror(model, mirror)
+    assert (mirror / "result").read_bytes() == b"output"
