@@ -26,6 +26,7 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
+    check_mirror_tree,
     get_default_index_path,
     read_mirror_status,
 )
@@ -71,7 +72,7 @@ def run_command(
     """
     index_path = index_path or get_default_index_path(destination)
     if is_status:
-        _print_status(index_path, as_json)
+        _print_status(destination, index_path, as_json)
         return
     if as_json and not is_once:
         raise ConfigurationError("--json requires --once or --status")
@@ -107,7 +108,7 @@ def run_command(
                 "`fidsync promote` is releasing the mirror; let it finish, or repeat it"
             )
         case _Outcome.UPDATED:
-            _print_status(index_path, as_json)
+            _print_status(destination, index_path, as_json)
 
 
 def _update_mirror(mirror: Mirror, as_json: bool) -> None:
@@ -123,8 +124,9 @@ def _update_mirror(mirror: Mirror, as_json: bool) -> None:
     )
 
 
-def _print_status(index_path: Path, as_json: bool) -> None:
+def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
     status = read_mirror_status(index_path)
+    check_mirror_tree(destination, index_path)
     if as_json:
         print_json(status)
     elif status.point_id is not None:

@@ -4,6 +4,7 @@ The index is outside the destination, so that between updates the tree is exactl
 """
 
 import functools
+import itertools
 import os
 import stat
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.batches import move_batches_to_pending
 from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.drift import Drift, compare_directories, find_modified_directories
+from fidsync.recovery.destination.identity import is_indexed_tree, read_directory_id
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
@@ -44,12 +46,13 @@ from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
     Destination,
     lock_destination,
+    open_root,
     resolve_local_path,
 )
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.pairing import have_same_fids
-from fidsync.recovery.point import Omission, PointTree
+from fidsync.recovery.point import Omission, PointTree, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.tree import Link
@@ -104,8 +107,8 @@ class Mirror:
 
     def is_current(self) -> bool:
         state, manifest = self._state, self._repository.chain.read_newest()
+        call_despite_losses(self._repository.catalog, manifest, self._check_rollback)
         if has_unreplicated_output(state, manifest):
-            self._check_rollback(manifest)
             return True
         if state.target or state.is_base_incomplete or self._retries_lost_files:
             return False
@@ -113,6 +116,9 @@ class Mirror:
 
     def update_tree(self, report_progress: ReportProgress = ignore_progress) -> Report:
         """Finish an interrupted update, if there is one, and update to the newest point."""
+        path = self._destination.path  # Workers open it by name.
+        if not os.path.samestat(path.stat(), os.fstat(self._destination.descriptor)):
+            raise DestinationError(f"{path} names another directory than when the mirror started")
         with self._repository.pin_manifest() as manifest:
             update = functools.partial(self._update_from_manifest, report_progress=report_progress)
             return call_despite_losses(self._repository.catalog, manifest, update)
@@ -157,7 +163,7 @@ class Mirror:
     def _check_rollback(self, manifest: Manifest) -> None:
         for tree in filter(None, (self._state.base, self._state.target)):
             point_id = tree.point_id
-            if point_id > manifest.last_point_id or point_id in manifest.abandoned_point_ids:
+            if is_rolled_back(self._repository.catalog, manifest, point_id, tree.first_cut_time_ns):
                 raise DestinationError(
                     f"the mirror has data of point {point_id}, but the repository was rolled back "
                     "to an earlier point; start a new mirror in an empty directory"
@@ -168,7 +174,9 @@ class Mirror:
         root = tree.resolve_path(state.path).get_inode()
         if not stat.S_ISDIR(root.mode):
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
-        target = SubtreeVersion(point.point_id, point.epoch, root.fid, point.exclude_patterns)
+        target = SubtreeVersion(
+            point.point_id, point.epoch, root.fid, point.exclude_patterns, point.first_cut_time_ns
+        )
         state.hold_label = state.hold_label or create_hold_label("mirror", self._destination.path)
         if state.base is None:
             state.listing = create_listing(root.fid)
@@ -333,6 +341,8 @@ class Mirror:
             repository_id=self._state.repository_id,
             path=self._state.path,
             inode_number=self._state.inode_number,
+            directory_id=self._state.directory_id,
+            change_time_ns=os.fstat(self._destination.descriptor).st_ctime_ns,
             base=self._state.target,
             is_base_incomplete=is_incomplete,
             omitted_count=omitted_count,
@@ -369,16 +379,13 @@ def open_mirror(
             destination.check_empty()
             destination.remove_default_acl()
             if state:  # Its tree was deleted, or is only unmounted.
-                index_path.replace(f"{index_path}.{state.inode_number}")
+                _archive_index(index_path, state.inode_number)
             index_path.touch(0o600)
             state = DestinationState(
                 repository_id=repository_id, path=path, inode_number=destination.inode_number
             )
-        if state.inode_number != destination.inode_number:
-            raise DestinationError(
-                f"{index_path} describes another directory than {destination.path}; if "
-                f"{index_path}.{destination.inode_number} exists, pass it with --index"
-            )
+        else:
+            _check_tree(destination, index_path)
         if state.is_released:
             raise DestinationError(
                 f"`fidsync promote` has released {destination.path} to jobs, and an update would "
@@ -386,7 +393,36 @@ def open_mirror(
             )
         with open_index(index_path) as index:
             index.create_tables()
+            if state.directory_id != (directory_id := read_directory_id(destination.descriptor)):
+                state.directory_id = directory_id
+                if state.base or state.target:
+                    index.commit_state(state)
             yield Mirror(repository, destination, index, state, shared_pool or pool, warn)
+
+
+def check_mirror_tree(destination_path: Path, index_path: Path) -> None:
+    """Raise `DestinationError` unless the index at `index_path` describes `destination_path`."""
+    if not (path := resolve_local_path(destination_path)).exists():
+        raise DestinationError(f"the mirror {path} does not exist")
+    with open_root(path) as destination:
+        _check_tree(destination, index_path)
+
+
+def _check_tree(destination: Destination, index_path: Path) -> None:
+    with open_index(index_path) as index:
+        index.connection.execute("BEGIN")  # A running mirror can commit.
+        state = index.read_state()
+        if not state or not is_indexed_tree(destination, index, state):
+            raise DestinationError(
+                f"{index_path} describes another directory than {destination.path}; if "
+                f"{index_path}.{destination.inode_number} exists, pass it with --index"
+            )
+
+
+def _archive_index(index_path: Path, inode_number: int) -> None:
+    prefix = f"{index_path}.{inode_number}"
+    paths = itertools.chain([prefix], (f"{prefix}.{count}" for count in itertools.count(1)))
+    index_path.replace(next(itertools.filterfalse(os.path.lexists, paths)))
 
 
 def has_unreplicated_output(state: DestinationState, manifest: Manifest) -> bool:

@@ -33,6 +33,7 @@ from fidsync.recovery.tree import (
     reject_entries,
     reject_invalid_inodes,
 )
+from fidsync.repository.format.catalog import Catalog, get_point_ids
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.query.damage import (
@@ -252,6 +253,17 @@ def omit_second_links(rows: pl.DataFrame, visited_fids: BitMap64) -> pl.DataFram
 
 def is_damaged(manifest: Manifest, point: Point) -> bool:
     return any(damage.affects_point(point.epoch, point.point_id) for damage in manifest.damage)
+
+
+def is_rolled_back(
+    catalog: Catalog, manifest: Manifest, point_id: int, first_cut_time_ns: int
+) -> bool:
+    """Return whether a rollback has undone a point. `first_cut_time_ns` is 0 if it is unknown."""
+    if point_id > manifest.last_point_id or point_id in manifest.abandoned_point_ids:
+        return True
+    if not first_cut_time_ns or point_id not in get_point_ids(manifest):
+        return False
+    return catalog.find_point(manifest, point_id).first_cut_time_ns != first_cut_time_ns
 
 
 def _iterate_entries(rows: pl.DataFrame) -> Iterator[Entry]:

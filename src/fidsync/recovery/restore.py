@@ -44,7 +44,7 @@ from fidsync.recovery.destination.update import Destination, lock_destination, r
 from fidsync.recovery.handle import create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.paths import find_paths
-from fidsync.recovery.point import Entry, PointTree
+from fidsync.recovery.point import Entry, PointTree, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import T, call_despite_losses
 from fidsync.recovery.selector import PointSelector
@@ -268,7 +268,9 @@ class Restore:
             repository_id=self.manifest.repository_id,
             path=self.selection.root,
             inode_number=destination.inode_number,
-            target=SubtreeVersion(tree.point.point_id, tree.point.epoch, root_fid),
+            target=SubtreeVersion(
+                tree.point.point_id, tree.point.epoch, root_fid, [], tree.point.first_cut_time_ns
+            ),
             listing=create_listing(root_fid),
             hold_label=hold_label,
             time_text=self.selector.time_text,
@@ -357,6 +359,12 @@ class Restore:
                 f"the destination holds an interrupted restore of --point {point_id} "
                 f"{scope} {escape_text(state.path)} of repository {state.repository_id}; "
                 "repeat that command, or choose an empty directory"
+            )
+        cut_time_ns = state.target.first_cut_time_ns
+        if is_rolled_back(self.repository.catalog, self.manifest, point_id, cut_time_ns):
+            raise DestinationError(
+                f"the destination holds an interrupted restore of point {point_id}, but the "
+                "repository was rolled back to an earlier point; choose an empty directory"
             )
         return point_id
 

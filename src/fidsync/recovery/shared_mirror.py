@@ -9,7 +9,6 @@ from pathlib import Path
 
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.index import (
-    DestinationError,
     Problem,
     ProblemKind,
     Release,
@@ -23,6 +22,7 @@ from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
     check_index_path,
+    check_mirror_tree,
     open_mirror,
     read_mirror_state,
 )
@@ -101,8 +101,7 @@ def release_mirror(
         return True
 
     state = read_mirror_state(index_path)
-    if state.inode_number != destination_path.stat().st_ino:
-        raise DestinationError(f"{index_path} describes another directory than {destination_path}")
+    check_mirror_tree(destination_path, index_path)
     shared = SharedMirror(repository, destination_path, index_path, state.path, worker_count, warn)
     manifest = repository.read_manifest()
     has_no_complete_point = not manifest.newest_point

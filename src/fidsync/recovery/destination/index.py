@@ -118,6 +118,7 @@ class SubtreeVersion(msgspec.Struct, frozen=True):
     epoch: int
     root_fid: int
     exclude_patterns: list[str] = []
+    first_cut_time_ns: int = 0  # A rollback can reuse `point_id`. Older indexes have 0.
 
 
 class Release(msgspec.Struct, frozen=True):
@@ -143,6 +144,8 @@ class DestinationState(msgspec.Struct, kw_only=True):
     repository_id: str
     path: bytes
     inode_number: int  # Of the destination. A device number can change on reboot.
+    directory_id: tuple[int, int] | None = None  # Of a mirror's root. See `read_directory_id`.
+    change_time_ns: int = 0  # Of a mirror's root, after its last update.
     base: SubtreeVersion | None = None  # None for an empty destination.
     target: SubtreeVersion | None = None  # None unless an update is in progress.
     listing: Listing | None = None  # The steps begin when it has ended.

@@ -36,6 +36,7 @@ from fidsync.recovery.tree import (
     get_directory_fids,
     reject_invalid_inodes,
 )
+from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
@@ -193,6 +194,9 @@ def plan_comparison(
         return
     view, changed_fids = tree.view, drift.modified_fids.copy()
     is_changed = (pl.col("point_id") > base.point_id) | has_file_type(stat.S_IFDIR)
+    if base.first_cut_time_ns and base.point_id not in get_point_ids(view.manifest):
+        # The pruned point can have been another with the same ID, after a rollback.
+        is_changed |= pl.col("ctime_ns") > base.first_cut_time_ns
     for rows in tree.walk_directories(BitMap64([target.root_fid])):
         add_entries(index, rows)
         changed_fids |= (fids := to_bitmap(rows.filter(is_changed)["fid"]))

@@ -40,9 +40,10 @@ class Destination:
         self._marker_name = b"user.fidsync.restore-%d" % self.inode_number
 
     def is_empty(self, *ignored_names: str) -> bool:
+        names = set(ignored_names)
         with os.scandir(self.path) as entries:
             return all(
-                entry.name in ignored_names
+                entry.name in names
                 or (entry.name == LOST_AND_FOUND and entry.is_dir(follow_symlinks=False))
                 for entry in entries
             )

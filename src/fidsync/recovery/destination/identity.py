@@ -1,0 +1,74 @@
+"""Recognizing the tree that a mirror's index describes.
+
+An inode number is not sufficient, because the roots of two file systems of one type have the same.
+The tree cannot store an identifier either, because it must equal its point.
+"""
+
+import os
+from contextlib import closing, suppress
+
+from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.index import DestinationIndex, DestinationState, compute_signature
+from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.syscalls import read_birth_time
+
+
+def read_directory_id(descriptor: int) -> tuple[int, int] | None:
+    """Return the file system ID and the birth time, unless the file system has neither."""
+    directory_id = os.fstatvfs(descriptor).f_fsid, read_birth_time(descriptor)
+    return directory_id if any(directory_id) else None
+
+
+def is_indexed_tree(
+    destination: Destination, index: DestinationIndex, state: DestinationState
+) -> bool:
+    if state.inode_number != destination.inode_number:
+        return False
+    is_idle = not (state.target or state.was_released)
+    if is_idle and os.fstat(destination.descriptor).st_ctime_ns < state.change_time_ns:
+        return False  # An older image of the same file system.
+    if state.directory_id and state.directory_id == read_directory_id(destination.descriptor):
+        return True
+    # XFS and NFS derive the file system ID from a device number, which can change on reboot.
+    if _has_recorded_inode(destination, index, state):
+        return True
+    return not state.directory_id and _matches_without_signatures(destination, index, state)
+
+
+def _has_recorded_inode(
+    destination: Destination, index: DestinationIndex, state: DestinationState
+) -> bool:
+    """Return whether any inode has its signature, whose change time no copy can have."""
+    root_fid = _get_root_fid(state)
+    if compute_signature(os.fstat(destination.descriptor)) == index.get_signature(root_fid):
+        return True
+    query = "SELECT parent_fid, name, signature FROM unchanged JOIN signatures USING (fid)"
+    with (
+        closing(Directories(index, root_fid, destination.descriptor)) as directories,
+        closing(index.connection.execute(query)) as rows,
+    ):
+        for parent_fid, name, signature in rows:
+            with suppress(OSError):
+                status = os.lstat(name, dir_fd=directories.open_directory(parent_fid))
+                if compute_signature(status) == signature:
+                    return True
+    return False
+
+
+def _matches_without_signatures(
+    destination: Destination, index: DestinationIndex, state: DestinationState
+) -> bool:
+    """An interrupted update can have changed every inode, and release 0.1 recorded none."""
+    root_fid = _get_root_fid(state)
+    if not state.target and index.get_signature(root_fid) is not None:
+        return False
+    if state.target and destination.has_staging():
+        return True
+    rows = index.connection.execute("SELECT name FROM target WHERE parent_fid = ?", [root_fid])
+    return destination.is_empty(*(os.fsdecode(name) for (name,) in rows))
+
+
+def _get_root_fid(state: DestinationState) -> int:
+    tree = state.base or state.target
+    assert tree is not None
+    return tree.root_fid

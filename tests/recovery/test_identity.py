@@ -1,0 +1,125 @@
+"""Saved state applies only to its own tree, and to its own history of the repository."""
+
+import os
+import shutil
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fidsync.recovery.destination.index import DestinationError, open_index
+from fidsync.recovery.mirror import get_default_index_path, open_mirror
+from fidsync.recovery.restore import restore_point
+from fidsync.repository.repository import Repository
+from tests.recovery.model import Model
+from tests.recovery.test_mirror import update_mirror
+from tests.support.trees import assert_trees_equal
+
+
+@pytest.fixture
+def mount_tmpfs():
+    if os.geteuid():
+        pytest.skip("requires root")
+    with ExitStack() as stack:
+
+        def mount_tmpfs(path):
+            path.mkdir(exist_ok=True)
+            subprocess.run(["mount", "-t", "tmpfs", "test", path], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+
+        yield mount_tmpfs
+
+
+def modify_state(mirror, **fields):
+    with open_index(get_default_index_path(mirror)) as index:
+        index.commit_state(replace(index.read_state(), **fields))
+
+
+@pytest.mark.parametrize("has_directory_id", [True, False])
+def test_root_of_another_file_system_is_refused(
+    model, run_command, tmp_path, mount_tmpfs, has_directory_id
+):
+    mount_tmpfs(mirror := tmp_path / "mirror")
+    model.add_file("replicated")
+    model.publish()
+    update_mirror(model, mirror)
+    if not has_directory_id:
+        modify_state(mirror, directory_id=None, change_time_ns=0)
+    model.add_file("later")
+    model.publish()
+    with open_mirror(model.repository, mirror, get_default_index_path(mirror), b"/", 1) as running:
+        mount_tmpfs(mirror)
+        (mirror / "unrelated").touch()
+        with pytest.raises(DestinationError, match="another directory"):
+            running.update_tree()
+    for command in ["mirror --once", "mirror --status", "promote --yes --mirror"]:
+        with pytest.raises(DestinationError, match="another directory"):
+            run_command(*command.split(), mirror)
+    assert os.listdir(mirror) == ["unrelated"]
+
+
+def test_each_replaced_index_is_kept(model, tmp_path, mount_tmpfs):
+    model.add_file("file")
+    model.publish()
+    for _ in range(3):
+        mount_tmpfs(tmp_path / "mirror")
+        update_mirror(model, tmp_path / "mirror")
+    assert len(list(tmp_path.glob("mirror.fidsync-index.[0-9]*"))) == 2
+
+
+def test_new_file_system_id_is_accepted_but_an_older_image_is_not(model, tmp_path):
+    model.add_file("file")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    modify_state(mirror, directory_id=(1, 1))
+    (mirror / "foreign").touch()
+    model.add_file("later")
+    model.publish()
+    update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+    modify_state(mirror, change_time_ns=mirror.stat().st_ctime_ns + 1)
+    with pytest.raises(DestinationError, match="another directory"):
+        update_mirror(model, mirror)
+
+
+@pytest.fixture
+def diverged_model(model, tmp_path):
+    """A copy of the repository of `model`, with another point 1."""
+    shutil.copytree(Path(model.repository.store.url), tmp_path / "copy")
+    diverged = Model(Repository.open(str(tmp_path / "copy")))
+    for history, data, time_ns in [(model, b"lost", 10), (diverged, b"kept", 20)]:
+        history.add_file("file", data, ctime_ns=time_ns - 1)
+        history.publish(time_ns)
+    return diverged
+
+
+def test_mirror_refuses_a_reused_point_id(model, diverged_model, tmp_path):
+    update_mirror(model, mirror := tmp_path / "mirror")
+    for index in range(2):
+        with pytest.raises(DestinationError, match="rolled back"):
+            update_mirror(diverged_model, mirror)
+        diverged_model.add_file(f"later{index}")
+        diverged_model.publish(30 + index)
+
+
+def test_mirror_is_correct_after_a_reused_point_id_is_pruned(model, diverged_model, tmp_path):
+    update_mirror(model, mirror := tmp_path / "mirror")
+    diverged_model.add_file("later")
+    diverged_model.publish(30)
+    diverged_model.prune_points(1)
+    update_mirror(diverged_model, mirror)
+    assert_trees_equal(mirror, diverged_model.describe_tree())
+
+
+def test_restore_does_not_resume_with_a_reused_point_id(model, diverged_model, tmp_path):
+    def interrupt_restore(description, *_):
+        if description == "Writing small files":
+            raise KeyboardInterrupt
+
+    output = tmp_path / "output"
+    with pytest.raises(KeyboardInterrupt):
+        restore_point(model.repository, output, worker_count=1, report_progress=interrupt_restore)
+    with pytest.raises(DestinationError, match="rolled back"):
+        restore_point(diverged_model.repository, output, worker_count=1)
