@@ -73,7 +73,9 @@ class Fallbacks:
                     kept_links.add(link)
         return {link: link in kept_links for link in self._links.values()}
 
-    def restore_versions(self, mirror_path: Path, pool: WorkerPool, warn: ReportWarning) -> None:
+    def restore_versions(
+        self, mirror_path: Path, staging_name: str, pool: WorkerPool, warn: ReportWarning
+    ) -> None:
         """Add the versions that the mirror lacks. Idempotent."""
         paths_by_point = defaultdict(list)
         for path in self._versions.keys() - self._select_present(mirror_path):
@@ -88,9 +90,12 @@ class Fallbacks:
                 selector,
                 selection,
                 discards_other_restore=True,
+                staging_name=staging_name,
             ).run_despite_losses(lambda restore: restore.add_missing_entries(mirror_path))
             for problem in report.lost_files:
                 warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
+        with open_root(resolve_local_path(mirror_path), staging_name) as mirror:
+            mirror.remove_staging()  # Of a restore that was interrupted after its last file.
         self._reset_directory_times(mirror_path)
 
     def list_files(self, mirror_path: Path) -> list[PendingFile]:

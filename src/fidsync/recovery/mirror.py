@@ -8,7 +8,7 @@ import itertools
 import os
 import stat
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -18,7 +18,7 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.batches import move_batches_to_pending
-from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.directories import Directories, closing_descriptor
 from fidsync.recovery.destination.drift import Drift, compare_directories, find_modified_directories
 from fidsync.recovery.destination.identity import is_indexed_tree, read_directory_id
 from fidsync.recovery.destination.index import (
@@ -41,11 +41,11 @@ from fidsync.recovery.destination.renumber import plan_by_path
 from fidsync.recovery.destination.report import Report, create_report
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import CopyPlanner, Selection, create_listing
+from fidsync.recovery.destination.staging import generate_staging_name, lock_private_directory
 from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS
 from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
     Destination,
-    lock_destination,
     open_root,
     resolve_local_path,
 )
@@ -95,7 +95,7 @@ class Mirror:
         warn: ReportWarning,
     ) -> None:
         self._repository = repository
-        self._destination = destination
+        self._root = destination
         self._index = index
         self._state = state
         self._pool = pool
@@ -104,6 +104,10 @@ class Mirror:
         # If set, updates go to the last point of any kind. It returns the pending links of that
         # point, each with whether the file that a base has there stays, outside the index.
         self.select_pending_links: Callable[[SubtreeVersion], dict[Link, bool]] | None = None
+
+    @property
+    def _destination(self) -> Destination:
+        return Destination(self._root.path, self._root.descriptor, self._state.staging_name)
 
     def is_current(self) -> bool:
         state, manifest = self._state, self._repository.chain.read_newest()
@@ -129,6 +133,17 @@ class Mirror:
         self._check_rollback(manifest)
         newest = PointTree(self._repository.open_view(manifest, self._select_point_id(manifest)))
         self._retries_lost_files, target = False, self._state.target
+        if target and self._state.base:
+            # A plan that was saved with a fixed staging name can remove an entry with that name.
+            self._index.connection.execute(
+                "UPDATE removed SET name = ? WHERE parent_fid = ? AND name = ?",
+                [
+                    generate_staging_name().encode(),
+                    self._state.base.root_fid,
+                    self._destination.staging_path.name.encode(),
+                ],
+            )
+            self._index.commit_state(self._state)
         if target and target.point_id not in get_point_ids(manifest):
             self._abandon_update(manifest, report_progress)
         elif target:
@@ -199,13 +214,29 @@ class Mirror:
             drift = self._plan_changes(tree, state.base, target, BitMap64(), relocations)
             path, root_fid = self._destination.path, state.base.root_fid
             fids = find_modified_directories(index, path, root_fid, self._pool)
+            if not state.staging_name:  # The fixed one may have displaced an entry.
+                fids.add(root_fid)
             if fids - drift.modified_fids:
                 index.connection.rollback()
                 self._plan_changes(tree, state.base, target, fids, relocations)
         if state.was_released:
             accept_unexpected_entries(index)
-        state.target = target
+        state.target, state.staging_name = target, generate_staging_name()
         index.commit_state(state)
+        if state.base is None:
+            self._claim_destination()
+
+    def _claim_destination(self) -> None:
+        """Of two commands that start together, the later sees the other's staging directory."""
+        self._destination.create_staging()
+        try:
+            self._destination.check_empty()
+            self._destination.make_private()
+            self._destination.check_empty()
+        except DestinationError:
+            self._index.path.unlink()
+            self._destination.remove_staging()
+            raise
 
     def _list_relocations(
         self, tree: PointTree, base: SubtreeVersion, *, has_same_fids: bool
@@ -267,8 +298,7 @@ class Mirror:
             for fid in listed_fids | BitMap64(link.parent_fid for link in drift.missing_links)
             if fid == base.root_fid or index.list_base_links(fid)
         )
-        names = LOST_AND_FOUND, self._destination.staging_path.name
-        ignored_links = {Link(base.root_fid, name.encode()) for name in names} | kept_links
+        ignored_links = {Link(base.root_fid, LOST_AND_FOUND.encode()), *kept_links}
         with self._open_directories(base) as directories:
             compare_directories(index, directories, listed_fids, ignored_links, drift)
         index.connection.execute(  # Files of an abandoned update, in a directory that is missing.
@@ -347,6 +377,7 @@ class Mirror:
             is_base_incomplete=is_incomplete,
             omitted_count=omitted_count,
             hold_label=self._state.hold_label,
+            staging_name=self._state.staging_name,
         )
         self._index.commit_state(self._state)
 
@@ -366,7 +397,8 @@ def open_mirror(
     check_index_path(index_path, destination_path)
     destination_path = resolve_local_path(destination_path)
     with (
-        lock_destination(destination_path, waits=bool(shared_pool)) as destination,
+        open_root(destination_path) as destination,
+        _lock_index(index_path, destination_path, waits=bool(shared_pool)),
         WorkerPool(worker_count) as pool,
     ):
         state = read_saved_state(index_path)
@@ -398,6 +430,26 @@ def open_mirror(
                 if state.base or state.target:
                     index.commit_state(state)
             yield Mirror(repository, destination, index, state, shared_pool or pool, warn)
+
+
+@contextmanager
+def open_hosts_parent(index_path: Path) -> Iterator[tuple[int, str]]:
+    """Yield the parent and the name of the directory with the mirror's lock and messages."""
+    with closing_descriptor(os.open(index_path.parent, os.O_PATH | os.O_DIRECTORY)) as parent:
+        yield parent, f"{index_path.name}.hosts"
+
+
+@contextmanager
+def _lock_index(index_path: Path, destination_path: Path, *, waits: bool) -> Iterator[None]:
+    with (
+        open_hosts_parent(index_path) as location,
+        lock_private_directory(*location, destination_path, waits=waits) as directory,
+    ):
+        for path in (index_path, Path(f"{index_path}-journal")):
+            with suppress(FileNotFoundError):
+                if path.lstat().st_uid not in (0, os.fstat(directory).st_uid):
+                    raise DestinationError(f"other users can modify {path}; choose another --index")
+        yield
 
 
 def check_mirror_tree(destination_path: Path, index_path: Path) -> None:

@@ -4,9 +4,8 @@ import dataclasses
 import os
 import posixpath
 import re
-import shutil
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 from pathlib import Path
 
 import msgspec
@@ -14,11 +13,11 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     Directories,
     closing_descriptor,
+    remove_tree,
 )
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
@@ -40,7 +39,7 @@ from fidsync.recovery.destination.selection import (
     get_root_fid,
 )
 from fidsync.recovery.destination.steps import STEPS
-from fidsync.recovery.destination.update import Destination, lock_destination, resolve_local_path
+from fidsync.recovery.destination.update import Destination, open_root, resolve_local_path
 from fidsync.recovery.handle import create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.paths import find_paths
@@ -106,6 +105,7 @@ class Restore:
     warn: ReportWarning = ignore_warning
     required_paths: tuple[bytes, ...] = ()  # Other absent paths of `selection` are only reported.
     discards_other_restore: bool = False  # Instead of resuming it, in `add_missing_entries`.
+    staging_name: str = ""  # Replaces the default in `add_missing_entries`.
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
         return call_despite_losses(
@@ -117,12 +117,12 @@ class Restore:
     def fill_directory(self, path: Path) -> Report:
         """Restore into the absent or empty directory `path`."""
         tree = self._check_selection(path)
-        with self._lock_destination(resolve_local_path(path)) as destination:
+        with open_root(resolve_local_path(path)) as destination:
             return self.finish_tree(destination, self._write_tree(destination, tree, None))
 
     def write_directory(self, path: Path) -> WrittenTree:
         """Like `fill_directory`, but keep the staging directory until `finish_tree`."""
-        with lock_destination(path, waits=True) as destination:
+        with open_root(path) as destination:
             return self._write_tree(destination, None, None)
 
     def finish_tree(self, destination: Destination, written: WrittenTree) -> Report:
@@ -137,28 +137,27 @@ class Restore:
     def add_missing_entries(self, path: Path) -> Report:
         """Restore the names that the directory `path` lacks. Modify no inode that it has."""
         tree = self._check_selection(path)
-        with self._lock_destination(resolve_local_path(path)) as existing:
+        with open_root(resolve_local_path(path), self.staging_name) as existing:
             return self._add_entries(existing, tree)
 
     def _add_entries(self, existing: Destination, tree: PointTree | None) -> Report:
-        if (existing.staging_path / _INDEX_NAME).exists():
-            raise DestinationError(
-                f"{existing.path} has incomplete files of an interrupted restore; "
-                "repeat that command"
-            )
-        with (
-            existing.open_private_staging() as staging_path,
-            self._lock_destination(staging_path / "tree") as destination,
-        ):
-            if self.discards_other_restore:
+        with existing.lock_staging(waits=self.pool.is_shared) as staging_path:
+            if (staging_path / _INDEX_NAME).exists():
+                raise DestinationError(
+                    f"{existing.path} has incomplete files of an interrupted restore; "
+                    "repeat that command"
+                )
+            with open_root(staging_path / "tree") as destination:
+                if self.discards_other_restore:
+                    destination.remove_marker()
+                    (destination.staging_path / _INDEX_NAME).unlink(missing_ok=True)
+                    destination.remove_staging()
+                written = self._write_tree(destination, tree, existing)
+                report = self.finish_tree(destination, written)
+                report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
+                existing.sync_writes()
                 _remove_entries(destination)
-            written = self._write_tree(destination, tree, existing)
-            report = self.finish_tree(destination, written)
-            report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
-            existing.sync_writes()
-            shutil.rmtree(destination.path)
-        with suppress(OSError):  # It can have the mailbox of the hosts.
-            existing.staging_path.rmdir()
+            destination.path.rmdir()
         return report
 
     def _fill_mountpoints(
@@ -188,11 +187,10 @@ class Restore:
                 with closing_descriptor(
                     os.open(link.name, DIRECTORY_FLAGS, dir_fd=parent)
                 ) as mount:
-                    destination = Destination(existing.path / os.fsdecode(path), mount)
+                    destination = Destination(
+                        existing.path / os.fsdecode(path), mount, self.staging_name
+                    )
                     report.add_report(restore._add_entries(destination, None), path)
-
-    def _lock_destination(self, path: Path) -> AbstractContextManager[Destination]:
-        return lock_destination(path, waits=self.pool.is_shared)
 
     def _check_selection(self, path: Path) -> PointTree | None:
         """A wrong selection must not create the destination."""
@@ -222,8 +220,25 @@ class Restore:
     def _write_tree(
         self, destination: Destination, tree: PointTree | None, existing: Destination | None
     ) -> WrittenTree:
-        index_path = destination.staging_path / _INDEX_NAME
-        marker = _load_marker(destination)
+        if not existing and not can_restore_into(destination):
+            destination.check_empty(NOT_EMPTY_REMEDY)
+        with ExitStack() as stack:
+            staging_path = destination.staging_path
+            if not (marker := _load_marker(destination)):  # Any host can repeat the last step.
+                destination.create_staging()
+                lock = destination.lock_staging(waits=self.pool.is_shared)
+                staging_path, marker = stack.enter_context(lock), _load_marker(destination)
+            index_path = staging_path / _INDEX_NAME
+            return self._continue_restore(destination, tree, existing, marker, index_path)
+
+    def _continue_restore(
+        self,
+        destination: Destination,
+        tree: PointTree | None,
+        existing: Destination | None,
+        marker: _Marker | None,
+        index_path: Path,
+    ) -> WrittenTree:
         if state := marker.state if marker else read_saved_state(index_path):
             tree = self._open_tree(
                 PointSelector(self._check_resumption(state), allows_pending=True)
@@ -239,7 +254,6 @@ class Restore:
         if marker:
             report = _recreate_report(marker, tree, root)
         else:
-            destination.create_staging()
             with open_index(index_path) as index:
                 state = state or self._plan_restore(destination, existing, index, tree, root, label)
                 # Only now can another host find the label.
@@ -277,18 +291,20 @@ class Restore:
             selection_digest=self._digest_selection(),
             unmatched_patterns=self.selection.list_required_patterns(),
         )
-        with self._open_planner(existing, index, state, tree) as planner:
+        with self._open_planner(destination, existing, index, state, tree) as planner:
             planner.plan_roots()
             planner.plan_round(create_handle(self.repository, tree.view), self.pool)
         if root_fid != SYNTHETIC_ROOT_FID:
             destination.remove_default_acl()
-            restrict_access(destination.descriptor, root.get_inode())
+            destination.make_private()
+            destination.check_empty(NOT_EMPTY_REMEDY)
         index.commit_state(state)
         return state
 
     @contextmanager
     def _open_planner(
         self,
+        destination: Destination,
         existing: Destination | None,
         index: DestinationIndex,
         state: DestinationState,
@@ -297,8 +313,9 @@ class Restore:
         assert state.target and state.listing
         root_fid = state.target.root_fid
         directories = Directories(index, root_fid, existing.descriptor) if existing else None
+        names = [item.staging_path.name.encode() for item in (destination, existing) if item]
         with closing(directories) if directories else nullcontext():
-            yield CopyPlanner(index, tree, state, self.selection, directories)
+            yield CopyPlanner(index, tree, state, self.selection, directories, names)
 
     def _run_update(
         self,
@@ -313,7 +330,7 @@ class Restore:
             destination, index, state, handle, self.pool, self.report_progress, existing=existing
         )
         if state.listing:
-            with self._open_planner(existing, index, state, tree) as planner:
+            with self._open_planner(destination, existing, index, state, tree) as planner:
                 runner.run_walk(planner)
         runner.run_steps(STEPS)
 
@@ -379,9 +396,8 @@ def can_restore_into(destination: Destination) -> bool:
 
 
 def _remove_entries(destination: Destination) -> None:
-    for entry in list(os.scandir(destination.descriptor)):
-        remove = shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink
-        remove(entry.name, dir_fd=destination.descriptor)
+    for name in set(os.listdir(destination.descriptor)) - {destination.staging_path.name}:
+        remove_tree(destination.descriptor, os.fsencode(name))
 
 
 def _create_marker(state: DestinationState, report: Report) -> _Marker:

@@ -15,6 +15,7 @@ from fidsync.recovery.destination.index import (
     open_index,
 )
 from fidsync.recovery.destination.sharing import update_on_hosts
+from fidsync.recovery.destination.staging import get_descriptor_path, open_private_directory
 from fidsync.recovery.destination.update import open_root, resolve_local_path
 from fidsync.recovery.fallbacks import Fallbacks
 from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
@@ -23,6 +24,7 @@ from fidsync.recovery.mirror import (
     Mirror,
     check_index_path,
     check_mirror_tree,
+    open_hosts_parent,
     open_mirror,
     read_mirror_state,
 )
@@ -53,13 +55,17 @@ class SharedMirror:
 
         check_index_path(self.index_path, self.destination_path)
         digest = digest_command(description, self.repository.store.url, self.path)
-        mailbox_path = Path(f"{self.index_path}.hosts").absolute()
         with open_root(resolve_local_path(self.destination_path)) as destination:
             if not destination.is_empty() and not self.index_path.exists():
                 destination.check_empty()
-            return update_on_hosts(
-                destination, mailbox_path, digest, lead, outcome_type, self.worker_count, self.warn
-            )
+            with (
+                open_hosts_parent(self.index_path) as location,
+                open_private_directory(*location, creates=True) as directory,
+            ):
+                mailbox = get_descriptor_path(directory) / "mailbox"
+                return update_on_hosts(
+                    destination, mailbox, digest, lead, outcome_type, self.worker_count, self.warn
+                )
 
     def is_release_requested(self) -> bool:
         return _get_request_path(self.index_path).exists()
@@ -110,12 +116,11 @@ def release_mirror(
         write_file_atomically(_get_request_path(index_path), b"")
         with suppress(OtherCommandError):  # The running mirror first finishes its update.
             shared.run_on_hosts("release", finish_mirror, bool)
-            if fallbacks:  # A restore needs the lock that the mirror holds.
-                base = read_mirror_state(index_path).base
-                links = []
-                if base and base.point_id == fallbacks.point_id:
+            if fallbacks:
+                state, links = read_mirror_state(index_path), []
+                if state.base and state.base.point_id == fallbacks.point_id:
                     with WorkerPool(worker_count) as pool:
-                        fallbacks.restore_versions(destination_path, pool, warn)
+                        fallbacks.restore_versions(destination_path, state.staging_name, pool, warn)
                     links = fallbacks.list_present_links(destination_path)
                 shared.run_on_hosts("release", functools.partial(release_tree, links), bool)
     _get_request_path(index_path).unlink(missing_ok=True)

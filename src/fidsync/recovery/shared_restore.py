@@ -5,7 +5,7 @@ import functools
 import os
 import stat
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from fidsync.recovery.destination.index import DestinationError
@@ -79,9 +79,12 @@ class SharedRestore:
         if destination.is_empty():
             destination.remove_marker()  # The restored files may have been deleted.
             destination.create_staging()
-        if destination.has_staging():
-            return self._run_on_hosts(destination, destination.staging_path, "", write, WrittenTree)
-        return self.restore.run_despite_losses(write)  # Only the last step remains.
+        with ExitStack() as stack:
+            try:
+                staging_path = stack.enter_context(destination.open_private_staging(creates=False))
+            except FileNotFoundError:  # Only the last step remains.
+                return self.restore.run_despite_losses(write)
+            return self._run_on_hosts(destination, staging_path, "", write, WrittenTree)
 
     def _run_on_hosts(
         self,

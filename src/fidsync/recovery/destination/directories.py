@@ -4,11 +4,12 @@ Every operation on the destination uses a descriptor from here and a single path
 none follows a symlink. So depth is not limited by PATH_MAX, and nothing outside is reachable.
 """
 
+import errno
 import os
 import stat
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 
 from fidsync.recovery.destination.index import DestinationIndex, Disposal, Origin
@@ -24,7 +25,7 @@ from fidsync.source.lustre.properties import (
 )
 
 DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
-_MAX_DESCRIPTOR_COUNT = 512  # Half of the usual RLIMIT_NOFILE.
+_MAX_DESCRIPTOR_COUNT = 256  # A merge has two caches, and RLIMIT_NOFILE is usually 1024.
 
 
 @contextmanager
@@ -117,6 +118,35 @@ class DirectoryCache:
 
     def _open_child(self, parent: int, name: bytes, fid: int) -> int:
         return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
+
+
+def remove_tree(parent: int, name: bytes) -> None:
+    """Remove an entry of any type and depth. A mountpoint below it is an error."""
+    links = [Link(0, b""), Link(0, name)]  # Their indexes serve as FIDs.
+    stack = [1]
+    with closing(DirectoryCache(links.__getitem__, 0, parent)) as directories:
+        while stack:
+            link = links[stack[-1]]
+            if _remove_leaf(directories.open_directory(link.parent_fid), link.name):
+                stack.pop()
+                continue
+            directory = directories.open_writable(key := stack[-1])
+            for child_name in map(os.fsencode, os.listdir(directory)):
+                if not _remove_leaf(directory, child_name):
+                    stack.append(len(links))
+                    links.append(Link(key, child_name))
+
+
+def _remove_leaf(parent: int, name: bytes) -> bool:
+    """Return False for a directory that is not empty."""
+    try:
+        is_directory = stat.S_ISDIR(os.lstat(name, dir_fd=parent).st_mode)
+        (os.rmdir if is_directory else os.unlink)(name, dir_fd=parent)
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST):
+            raise
+        return error.errno == errno.ENOENT
+    return True
 
 
 class Directories(DirectoryCache):

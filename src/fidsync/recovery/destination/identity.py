@@ -62,7 +62,10 @@ def _matches_without_signatures(
     root_fid = _get_root_fid(state)
     if not state.target and index.get_signature(root_fid) is not None:
         return False
-    if state.target and destination.has_staging():
+    if (
+        state.target
+        and Destination(destination.path, destination.descriptor, state.staging_name).has_staging()
+    ):
         return True
     rows = index.connection.execute("SELECT name FROM target WHERE parent_fid = ?", [root_fid])
     return destination.is_empty(*(os.fsdecode(name) for (name,) in rows))

@@ -19,6 +19,7 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
+from fidsync.recovery.destination.sqlite_paths import get_database_uri
 from fidsync.recovery.tree import Link
 
 # The parent of a restored path that is not a directory. It has no inode.
@@ -158,6 +159,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     excluded_entry_count: int = 0  # The listed entries that the path rules exclude.
     unmatched_patterns: list[bytes] = []  # Of --include, so far.
     hold_label: str = ""
+    staging_name: str = ""  # Of a mirror's last update. Empty for that of `get_staging_name`.
     is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
     was_released: bool = False  # Since `base`, so the next update looks for the jobs' renames.
     release: Release | None = None  # The last since `base`. Older indexes lack it.
@@ -256,8 +258,9 @@ def compute_signature(status: os.stat_result) -> int:
 @contextmanager
 def open_index(path: Path) -> Iterator[DestinationIndex]:
     """Changes that `commit_state` has not committed are rolled back on exit."""
+    uri = get_database_uri(path)
     try:
-        with closing(sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
+        with closing(sqlite3.connect(uri, uri=True, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
             connection.execute("PRAGMA cache_size = -524288")  # KiB
             # The default does not sync the deletion of the journal, which is the commit.
             connection.execute("PRAGMA synchronous = EXTRA")

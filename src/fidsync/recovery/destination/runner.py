@@ -3,6 +3,7 @@
 import itertools
 import time
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 
 from fidsync.recovery.destination.batches import list_batch_tasks, remove_batch, write_batch
 from fidsync.recovery.destination.index import (
@@ -47,18 +48,16 @@ class UpdateRunner:
         self._state = state
         self._pool = pool
         self._report_progress = report_progress
-        path, index_path = destination.path, index.path.absolute()
-        if existing:
-            path, index_path = (item.relative_to(path.parent) for item in (path, index_path))
         self._update = UpdateContext(
             view,
-            path,
+            Path(destination.path.name) if existing else destination.path,
             destination.staging_path.name,
-            index_path,
+            index.path.absolute() if records_signatures else Path(index.path.name),
             state.base,
             state.target,
             records_signatures,
             existing.path if existing else None,
+            existing.staging_path.name if existing else "",
         )
         destination.create_staging()
 

@@ -8,7 +8,7 @@ import itertools
 import os
 import posixpath
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import polars as pl
@@ -31,7 +31,7 @@ from fidsync.recovery.handle import ViewHandle, open_cached_tree
 from fidsync.recovery.partitions import ListingPartition, split_listing
 from fidsync.recovery.point import IS_AVAILABLE, IS_EXCLUDED, Entry, PointTree, omit_second_links
 from fidsync.recovery.rules import PathRules
-from fidsync.recovery.tree import get_directory_fids
+from fidsync.recovery.tree import Link, get_directory_fids
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_inodes
@@ -101,6 +101,7 @@ class CopyPlanner:
         state: DestinationState,
         selection: Selection,
         existing: Directories | None = None,
+        staging_names: Sequence[bytes] = (),
     ) -> None:
         assert state.listing
         self._index = index
@@ -115,6 +116,7 @@ class CopyPlanner:
             for pattern in state.unmatched_patterns
         }
         self._existing = existing
+        self._staging_names = staging_names
         self._batched_files: list[pl.DataFrame] = []
         self._root = tree.resolve_path(selection.root)
         self._visited_fids = index.select_fids("SELECT fid FROM pending WHERE is_directory")
@@ -233,6 +235,7 @@ class CopyPlanner:
             self._listing.optional_fids |= searched_fids
             # An entry of unknown type may be a directory with matches, so it is reported.
             rows = rows.filter(is_in_bitmap(searched_fids) | pl.col("mode").is_null() | is_matched)
+        rows = self._reject_staging_names(rows)
         if self._existing:
             rows = rows.filter(~self._find_conflicts(self._existing, rows))
         self._store_rows(rows)
@@ -240,6 +243,15 @@ class CopyPlanner:
         is_optional = _IS_DIRECTORY & is_in_bitmap(self._listing.optional_fids & directory_fids)
         self._listing.used_fids |= to_bitmap(rows.filter(~is_optional)["parent_fid"])
         return directory_fids
+
+    def _reject_staging_names(self, rows: pl.DataFrame) -> pl.DataFrame:
+        is_reserved = (pl.col("parent_fid") == get_root_fid(self._root)) & pl.col("name").is_in(
+            self._staging_names
+        )
+        reason = "has the name of the staging directory, so it needs another destination"
+        links = map(Link._make, rows.filter(is_reserved)["parent_fid", "name"].rows())
+        self._index.add_problems(Problem(ProblemKind.LOST, *link, reason) for link in links)
+        return rows.remove(is_reserved)
 
     def _remove_matched_patterns(self, rows: pl.DataFrame) -> None:
         self._state.unmatched_patterns = [

@@ -6,8 +6,9 @@ from pathlib import Path
 from fidsync.recovery.destination.batches import write_batch
 from fidsync.recovery.destination.drift import check_signatures
 from fidsync.recovery.destination.selection import list_entries
+from fidsync.recovery.destination.staging import describe_conflict
 from fidsync.recovery.destination.steps import RESTRICTION_STEP, STEPS
-from fidsync.recovery.destination.update import Destination, describe_conflict
+from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.hosts.command import OutcomeT, SharedCommand
 from fidsync.recovery.hosts.mailbox import open_mailbox_directory
 from fidsync.recovery.hosts.messages import TaskFunction

@@ -25,7 +25,7 @@ from fidsync.recovery.destination.index import (
     SubtreeVersion,
     open_index,
 )
-from fidsync.recovery.destination.staging import open_private_staging
+from fidsync.recovery.destination.staging import get_descriptor_path, open_private_directory
 from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.tree import read_inode
 from fidsync.repository.format.catalog import PointMissingError
@@ -50,12 +50,13 @@ class UpdateContext(NamedTuple):
     view: ViewHandle
     destination: Path
     staging_name: str
-    index_path: Path
+    index_path: Path  # Absolute, or relative to the staging directory.
     base: SubtreeVersion | None
     target: SubtreeVersion
     records_signatures: bool
-    # With --skip-existing. The other paths are then relative to its staging directory.
+    # With --skip-existing. `destination` is then relative to its staging directory.
     existing_directory: Path | None = None
+    existing_staging_name: str = ""
 
     @property
     def inherits_xattrs(self) -> bool:
@@ -142,15 +143,15 @@ def open_destination(
         def open_directory(path: Path) -> int:
             return stack.enter_context(closing_descriptor(os.open(path, DIRECTORY_FLAGS)))
 
-        parent = Path()
+        path = update.destination
         if update.existing_directory:
-            existing = open_directory(update.existing_directory)
-            parent = stack.enter_context(open_private_staging(existing))
-        index = stack.enter_context(open_index(parent / update.index_path))
+            existing, name = open_directory(update.existing_directory), update.existing_staging_name
+            staging = stack.enter_context(open_private_directory(existing, name))
+            path = get_descriptor_path(staging) / path
+        root = open_directory(path)
+        staging = stack.enter_context(open_private_directory(root, update.staging_name))
+        index = stack.enter_context(open_index(get_descriptor_path(staging) / update.index_path))
         index.connection.execute("BEGIN")  # Otherwise each query locks and validates the file.
-        root = open_directory(parent / update.destination)
-        staging = os.open(update.staging_name, DIRECTORY_FLAGS, dir_fd=root)
-        stack.callback(os.close, staging)
         directories = directories_class(index, tree.root_fid, root, staging)
         directories.read_properties = partial(_read_properties, update.view)
         stack.callback(directories.close)

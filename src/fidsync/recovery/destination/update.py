@@ -1,9 +1,7 @@
 """The directory that a restore or a mirror writes."""
 
 import errno
-import fcntl
 import os
-import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -14,6 +12,7 @@ from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     closing_descriptor,
     make_writable,
+    remove_tree,
 )
 from fidsync.recovery.destination.index import (
     DestinationError,
@@ -23,7 +22,12 @@ from fidsync.recovery.destination.properties import (
     clear_flags,
 )
 from fidsync.recovery.destination.report import PathProblem, Report
-from fidsync.recovery.destination.staging import get_staging_name, open_private_staging
+from fidsync.recovery.destination.staging import (
+    get_descriptor_path,
+    get_staging_name,
+    lock_private_directory,
+    open_private_directory,
+)
 from fidsync.recovery.syscalls import sync_file_system
 from fidsync.recovery.tree import Inode
 from fidsync.text import escape_text
@@ -32,16 +36,16 @@ LOST_AND_FOUND = "lost+found"  # The root of a new ext4 file system has it.
 
 
 class Destination:
-    def __init__(self, path: Path, descriptor: int) -> None:
+    def __init__(self, path: Path, descriptor: int, staging_name: str = "") -> None:
         self.path = path
         self.descriptor = descriptor
         self.inode_number = os.fstat(descriptor).st_ino
-        self.staging_path = path / get_staging_name(descriptor)
+        self.staging_path = path / (staging_name or get_staging_name(descriptor))
         self._marker_name = b"user.fidsync.restore-%d" % self.inode_number
 
     def is_empty(self, *ignored_names: str) -> bool:
         names = set(ignored_names)
-        with os.scandir(self.path) as entries:
+        with os.scandir(get_descriptor_path(self.descriptor)) as entries:
             return all(
                 entry.name in names
                 or (entry.name == LOST_AND_FOUND and entry.is_dir(follow_symlinks=False))
@@ -51,6 +55,14 @@ class Destination:
     def check_empty(self, remedy: str = "choose a new or empty directory") -> None:
         if not self.is_empty(self.staging_path.name):
             raise DestinationError(f"destination {self.path} is not empty; {remedy}")
+
+    def make_private(self) -> None:
+        """Keep other users from adding directories that would receive the restored files."""
+        clear_flags(self.descriptor)
+        with suppress(OSError):  # `write_root_attributes` reports a refusal.
+            os.chown(self.descriptor, os.geteuid(), -1)
+        with suppress(OSError):
+            os.chmod(self.descriptor, 0o700)
 
     def remove_default_acl(self) -> None:
         """Keep restored files from inheriting an ACL that they did not have."""
@@ -78,25 +90,40 @@ class Destination:
             os.fsync(self.descriptor)
 
     def has_staging(self) -> bool:
-        return os.path.lexists(self.staging_path)
+        return os.path.lexists(get_descriptor_path(self.descriptor) / self.staging_path.name)
 
     def create_staging(self) -> None:
         clear_flags(self.descriptor)
         make_writable(self.descriptor)
-        self.staging_path.mkdir(0o700, exist_ok=True)
+        with self.open_private_staging():
+            pass
 
     @contextmanager
-    def open_private_staging(self) -> Iterator[Path]:
+    def open_private_staging(self, *, creates: bool = True) -> Iterator[Path]:
         """Yield a path to the staging directory that other users cannot redirect."""
-        with suppress(FileExistsError):
-            os.mkdir(self.staging_path.name, 0o700, dir_fd=self.descriptor)
-        with open_private_staging(self.descriptor) as path:
-            yield path
+        name = self.staging_path.name
+        with open_private_directory(self.descriptor, name, creates=creates) as staging:
+            yield get_descriptor_path(staging)
+
+    @contextmanager
+    def lock_staging(self, *, waits: bool) -> Iterator[Path]:
+        """Like `open_private_staging`, but exclusive. The directory is removed if it ends empty."""
+        name = self.staging_path.name
+        with lock_private_directory(self.descriptor, name, self.path, waits=waits) as staging:
+            try:
+                yield get_descriptor_path(staging)
+            finally:
+                with suppress(OSError):
+                    os.rmdir(name, dir_fd=self.descriptor)
 
     def remove_staging(self) -> None:
+        name = self.staging_path.name
         while self.has_staging():
             try:
-                shutil.rmtree(self.staging_path.name, dir_fd=self.descriptor)
+                with open_private_directory(self.descriptor, name) as staging:
+                    for child_name in os.listdir(staging):
+                        remove_tree(staging, os.fsencode(child_name))
+                os.rmdir(name, dir_fd=self.descriptor)
             except OSError as error:  # Other hosts may be removing it too, or starting late.
                 if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.ESTALE):
                     raise
@@ -124,28 +151,13 @@ class Destination:
 
 
 @contextmanager
-def open_root(path: Path) -> Iterator[Destination]:
+def open_root(path: Path, staging_name: str = "") -> Iterator[Destination]:
     """Create the directory at the resolved `path` if necessary."""
     if path.exists() and not path.is_dir():
         raise DestinationError(f"destination {path} is not a directory")
     path.mkdir(0o700, parents=True, exist_ok=True)
     with closing_descriptor(os.open(path, DIRECTORY_FLAGS)) as descriptor:
-        yield Destination(path, descriptor)
-
-
-@contextmanager
-def lock_destination(path: Path, *, waits: bool = False) -> Iterator[Destination]:
-    """Exclude other commands. A new leader `waits`, because a dead host's lock expires later."""
-    with open_root(path) as destination:
-        try:
-            fcntl.flock(destination.descriptor, fcntl.LOCK_EX | (0 if waits else fcntl.LOCK_NB))
-        except BlockingIOError:
-            raise DestinationError(describe_conflict(path)) from None
-        yield destination
-
-
-def describe_conflict(path: Path) -> str:
-    return f"another restore or mirror is writing to {path}"
+        yield Destination(path, descriptor, staging_name)
 
 
 def resolve_local_path(path: Path) -> Path:
