@@ -1,10 +1,15 @@
 """A mirror through a promotion, a failback and another promotion."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import Mirror, get_default_index_path
+from fidsync.recovery.mount import prepare_overlay
+from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import resume_mirror
 from tests.recovery.test_mirror import update_mirror
 from tests.support.trees import assert_trees_equal, read_tree
@@ -76,3 +81,41 @@ def test_point_from_before_the_failback_is_not_applied(model, mirror, promote_mi
     end_failback(model, mirror)
     update_mirror(model, mirror)
     assert (mirror / "result").read_bytes() == b"output"
+
+
+@pytest.mark.parametrize("is_modified", [False, True])
+def test_mirror_that_the_failback_did_not_name(model, mirror, promote_mirror, is_modified):
+    promote_mirror()
+    if is_modified:
+        (mirror / "history").write_bytes(b"only copy")
+    end_failback(model)
+    model.add_file("later")
+    model.publish()
+    if is_modified:
+        for run_update in (lambda: update_mirror(model, mirror), promote_mirror):
+            with pytest.raises(DestinationError, match="jobs have modified"):
+                run_update()
+        assert (mirror / "history").read_bytes() == b"only copy"
+    else:
+        promote_mirror()
+        assert_trees_equal(mirror, model.describe_tree())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_overlay_of_an_earlier_failover_needs_its_point_id(model, tmp_path):
+    def select_point_id(*arguments):
+        manifest, selector = model.repository.promote_backup(), PointSelector(*arguments)
+        return prepare_overlay(model.repository, manifest, tmp_path / "overlay", selector).point_id
+
+    point_id = model.publish()
+    assert select_point_id() == point_id
+    end_failback(model)
+    model.pending[model.add_file("result", b"output")] = 1
+    model.publish()
+    assert select_point_id() == point_id  # The overlay has the only copy of the output.
+    end_failback(model)
+    model.pending.clear()
+    model.publish()
+    with pytest.raises(ConfigurationError, match="before the last failback"):
+        select_point_id()
+    assert select_point_id(point_id) == point_id

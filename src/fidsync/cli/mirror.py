@@ -135,6 +135,11 @@ def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
         print_line(
             f"The mirror lacks {status.lost_file_count:,} entries of point {status.base_point_id}."
         )
+    elif status.rejected_inode_count and status.target_point_id is None:
+        print_line(
+            f"The mirror lacks attributes of {status.rejected_inode_count:,} inodes of point "
+            f"{status.base_point_id}, which the destination rejected."
+        )
     else:
         base = "an empty tree" if status.base_point_id is None else f"point {status.base_point_id}"
         target = "the next" if status.target_point_id is None else f"point {status.target_point_id}"

@@ -21,6 +21,7 @@ from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.failback.promotion import promote_backup
 from fidsync.recovery.fallbacks import Fallbacks
 from fidsync.recovery.mirror import (
+    end_outdated_release,
     get_default_index_path,
     has_unreplicated_output,
     read_mirror_state,
@@ -121,6 +122,7 @@ def _release_mirror(
     allows_pending: bool,
 ) -> tuple[int, list[PendingFile]]:
     """Return the point that the mirror has, and the paths that are older."""
+    end_outdated_release(path, index_path, repository.read_manifest())
     state, fallbacks = read_mirror_state(index_path), None
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         last = manifest.last_point

@@ -28,7 +28,7 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
-from fidsync.recovery.deleted import read_last_root, restore_deleted_files
+from fidsync.recovery.deleted import find_point_range, read_last_root, restore_deleted_files
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
@@ -110,6 +110,7 @@ def run_command(
                 f"--deleted-since {deletion_time}",
                 lambda attempt: restore_deleted_files(attempt, deletion_time, destination),
                 lambda attempt: read_last_root(attempt, deletion_time),
+                lambda attempt: find_point_range(attempt, deletion_time),
             )
         elif skips_existing:
             report = shared.add_entries(

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 import posixpath
 import stat
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -87,17 +88,23 @@ def read_last_root(restore: Restore, time_text: str) -> Inode | None:
     return inodes.get(root := restore.selection.root) or read_last_inode(root)
 
 
-def _list_points(restore: Restore, time_text: str) -> list[Point]:
+def find_point_range(restore: Restore, time_text: str) -> tuple[int, int]:
     repository, manifest = restore.repository, restore.manifest
     last_point_id = restore.selector.find_candidate(repository, manifest).point_id
     first_point_id = 0
     with suppress(PointMissingError):  # `time_text` precedes all points.
         start = PointSelector(time_text=time_text)
         first_point_id = start.find_candidate(repository, manifest).point_id
-    return [
-        point
-        for point in repository.catalog.list_points(manifest)
-        if min(first_point_id, last_point_id) <= point.point_id <= last_point_id
+    return min(first_point_id, last_point_id), last_point_id
+
+
+def _list_points(restore: Restore, time_text: str) -> list[Point]:
+    """A bound that was pruned during an interruption moves outward to the next point."""
+    first_id, last_id = restore.point_range or find_point_range(restore, time_text)
+    points = restore.repository.catalog.list_points(restore.manifest)
+    point_ids = [point.point_id for point in points]
+    return points[
+        max(bisect_right(point_ids, first_id) - 1, 0) : bisect_left(point_ids, last_id) + 1
     ]
 
 

@@ -19,13 +19,19 @@ from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.batches import move_batches_to_pending
 from fidsync.recovery.destination.directories import Directories, closing_descriptor
-from fidsync.recovery.destination.drift import Drift, compare_directories, find_modified_directories
+from fidsync.recovery.destination.drift import (
+    Drift,
+    compare_directories,
+    find_modified_directories,
+    is_tree_modified,
+)
 from fidsync.recovery.destination.identity import is_indexed_tree, read_directory_id
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
     DestinationState,
     ProblemKind,
+    Release,
     SubtreeVersion,
     open_index,
     read_saved_state,
@@ -38,7 +44,7 @@ from fidsync.recovery.destination.relocation import (
     apply_relocations,
 )
 from fidsync.recovery.destination.renumber import plan_by_path
-from fidsync.recovery.destination.report import Report, create_report
+from fidsync.recovery.destination.report import Report, create_report, is_expected_refusal
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import CopyPlanner, Selection, create_listing
 from fidsync.recovery.destination.staging import generate_staging_name, lock_private_directory
@@ -82,6 +88,7 @@ class MirrorStatus(msgspec.Struct, frozen=True):
     base_point_id: int | None
     target_point_id: int | None
     lost_file_count: int  # Entries of the base point that the tree lacks.
+    rejected_inode_count: int  # Inodes that lack an attribute.
 
 
 class Mirror:
@@ -100,7 +107,8 @@ class Mirror:
         self._state = state
         self._pool = pool
         self._warn = warn
-        self._retries_lost_files = state.omitted_count > 0
+        self._retries_lost_files = state.omitted_count + state.rejected_count > 0
+        self._retries_rejections = True  # Only in the first update, because they rarely end.
         # If set, updates go to the last point of any kind. It returns the pending links of that
         # point, each with whether the file that a base has there stays, outside the index.
         self.select_pending_links: Callable[[SubtreeVersion], dict[Link, bool]] | None = None
@@ -201,6 +209,7 @@ class Mirror:
         elif not have_same_fids(tree.view.manifest, state.base.point_id, state.base.epoch, point):
             self._hold_point(tree, state.hold_label + _TARGET_LABEL_SUFFIX)  # Pairing reads both.
             relocations = self._list_relocations(tree, state.base, has_same_fids=False)
+            self._retries_rejections = True  # Their FIDs change.
             # The update touches every directory, so all are compared with the index.
             fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
             drift = self._find_drift(
@@ -291,6 +300,9 @@ class Mirror:
             drift.add_missing_link(index, link)
         drift.second_links += [link for link, reason in problems if reason == Omission.SECOND_LINK]
         index.connection.execute("DELETE FROM problems")
+        if self._retries_rejections:
+            drift.modified_fids |= index.select_fids("SELECT fid FROM rejections")
+            index.connection.execute("DELETE FROM rejections")
         apply_relocations(index, relocations, drift)
         listed_fids = listed_fids | BitMap64(item.fid for item in relocations)
         listed_fids = BitMap64(
@@ -326,7 +338,10 @@ class Mirror:
             runner.run_steps(STEPS)
         self._destination.remove_staging()
         report = create_report(index, state, tree.point)
+        root_report_start = len(report.rejected_attributes)
         self._destination.write_root_attributes(root, report)
+        root_reasons = [item.reason for item in report.rejected_attributes[root_report_start:]]
+        self._record_rejections(root.fid, root_reasons)
         index.set_signatures({root.fid: summarize_status(os.fstat(descriptor))})
         if is_resumed:  # Their listings may have changed during the interruption.
             index.connection.execute(
@@ -337,6 +352,25 @@ class Mirror:
         plan.complete_plan(index)
         self._commit_base(omitted_count=report.omitted_count)
         return report
+
+    def _record_rejections(self, root_fid: int, root_reasons: list[str]) -> None:
+        """Replace the rows of the inodes that the update has written or removed."""
+        connection, self._retries_rejections = self._index.connection, False
+        connection.execute(
+            "DELETE FROM rejections "
+            "WHERE NOT EXISTS (SELECT 1 FROM unchanged WHERE fid = rejections.fid)"
+        )
+        problems = self._index.list_problems(ProblemKind.ATTRIBUTE)
+        problems += [(Link(root_fid, b""), reason) for reason in root_reasons]
+        connection.executemany(  # The problem of a batch has a link, and any other the FID.
+            "REPLACE INTO rejections SELECT coalesce(max(fid), ?) FROM unchanged "
+            "WHERE parent_fid = ? AND name = ?",
+            [
+                (link.parent_fid, *link)
+                for link, reason in problems
+                if not is_expected_refusal(reason)
+            ],
+        )
 
     def _hold_point(self, tree: PointTree, label: str) -> None:
         hold_point(self._repository, tree.view.manifest, label, tree.point.point_id, self._warn)
@@ -376,6 +410,7 @@ class Mirror:
             base=self._state.target,
             is_base_incomplete=is_incomplete,
             omitted_count=omitted_count,
+            rejected_count=len(self._index.select_fids("SELECT fid FROM rejections")),
             hold_label=self._state.hold_label,
             staging_name=self._state.staging_name,
         )
@@ -418,6 +453,8 @@ def open_mirror(
             )
         else:
             _check_tree(destination, index_path)
+            end_outdated_release(destination_path, index_path, repository.chain.read_newest())
+            state = read_mirror_state(index_path)
         if state.is_released:
             raise DestinationError(
                 f"`fidsync promote` has released {destination.path} to jobs, and an update would "
@@ -481,8 +518,29 @@ def has_unreplicated_output(state: DestinationState, manifest: Manifest) -> bool
     """Return whether jobs could write to the mirror, and no point since then is complete."""
     if not state.was_released or not state.base or state.target:
         return False
-    last_point_id = state.release.last_point_id if state.release else state.base.point_id
-    return not manifest.newest_point or manifest.newest_point.point_id <= last_point_id
+    return not _get_release(state).has_later_point(manifest)
+
+
+def end_outdated_release(destination_path: Path, index_path: Path, manifest: Manifest) -> None:
+    """Permit updates after a failback that did not name the mirror, unless jobs have written."""
+    state = read_mirror_state(index_path)
+    if not (state.is_released and state.base and _get_release(state).is_outdated(manifest)):
+        return
+    check_mirror_tree(destination_path, index_path)
+    ignored_links = {Link(state.base.root_fid, LOST_AND_FOUND.encode())}
+    with open_root(resolve_local_path(destination_path)) as root, open_index(index_path) as index:
+        if is_tree_modified(index, state.base.root_fid, root.descriptor, ignored_links):
+            raise DestinationError(
+                f"jobs have modified {root.path}, which has point {state.base.point_id}, and the "
+                "last failback did not copy it, so an update would delete their files; start a "
+                "new mirror in an empty directory"
+            )
+        state.is_released = False
+        index.commit_state(state)
+
+
+def _get_release(state: DestinationState) -> Release:
+    return state.release or Release(state.base.point_id if state.base else 0, 0)
 
 
 def get_default_index_path(destination_path: Path) -> Path:
@@ -504,5 +562,6 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     state = read_mirror_state(index_path)
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
-    is_equal = not (state.target or state.is_base_incomplete or state.omitted_count)
-    return MirrorStatus(base_id if is_equal else None, base_id, target_id, state.omitted_count)
+    counts = state.omitted_count, state.rejected_count
+    is_equal = not (state.target or state.is_base_incomplete or any(counts))
+    return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts)

@@ -18,6 +18,7 @@ from fidsync.encoding import encode_json
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.attributes import AttributeWriter
+from fidsync.recovery.destination.index import Release
 from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.filesystem import FileSystem, PointFileSystem
 from fidsync.recovery.holds import hold_point
@@ -27,7 +28,7 @@ from fidsync.recovery.overlay import (
     OverlayBase,
     read_overlay_base,
 )
-from fidsync.recovery.point import PointTree
+from fidsync.recovery.point import PointTree, is_rolled_back
 from fidsync.recovery.progress import ignore_warning
 from fidsync.recovery.selector import PointSelector
 from fidsync.repository.format.manifest import Manifest
@@ -115,7 +116,10 @@ def prepare_overlay(
         return selector.open_view(repository, manifest, [b"/"], ignore_warning).point_id
 
     if not base_path.exists():
-        base = OverlayBase(repository_id, select_point_id(), f"overlay-{secrets.token_hex(4)}")
+        point = repository.catalog.find_point(manifest, select_point_id())
+        label = f"overlay-{secrets.token_hex(4)}"
+        release = Release(manifest.last_point_id, manifest.failback_count)
+        base = OverlayBase(repository_id, point.point_id, label, point.first_cut_time_ns, release)
         selector = PointSelector()
         directory.mkdir(0o700, parents=True, exist_ok=True)
         if any(directory.iterdir()):
@@ -127,6 +131,17 @@ def prepare_overlay(
         raise ConfigurationError(
             f"--writable {directory} holds changes to point {base.point_id} of repository "
             f"{base.repository_id}; select that point, or choose an empty directory"
+        )
+    if is_rolled_back(repository.catalog, manifest, base.point_id, base.first_cut_time_ns):
+        raise ConfigurationError(
+            f"--writable {directory} holds changes to point {base.point_id}, but the repository "
+            "was rolled back to an earlier point; choose an empty directory"
+        )
+    release = base.release or Release(base.point_id, 0)
+    if manifest.promoted and release.is_outdated(manifest) and not is_selected:
+        raise ConfigurationError(
+            f"--writable {directory} holds changes to point {base.point_id}, from before the last "
+            f"failback; choose an empty directory, or pass --point {base.point_id} for that tree"
         )
     hold_point(repository, manifest, base.hold_label, base.point_id, logger.warning)
     return base

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from fidsync.encoding import decode_json
+from fidsync.recovery.destination.index import Release
 
 BASE_FILE_NAME = "base.json"
 MOUNT_SOURCE_PREFIX = "fidsync:"  # In the mount table, the overlay directory follows it.
@@ -18,6 +19,8 @@ class OverlayBase(msgspec.Struct, frozen=True):
     repository_id: str
     point_id: int
     hold_label: str
+    first_cut_time_ns: int = 0  # Older overlays lack this and `release`.
+    release: Release | None = None
 
 
 def read_overlay_base(directory: Path) -> OverlayBase:

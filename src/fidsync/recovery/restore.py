@@ -31,6 +31,7 @@ from fidsync.recovery.destination.index import (
 )
 from fidsync.recovery.destination.merge import merge_directory
 from fidsync.recovery.destination.report import PathProblem, Report, create_report
+from fidsync.recovery.destination.resumption import clear_plan, record_deleted_entries
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import (
     CopyPlanner,
@@ -105,6 +106,7 @@ class Restore:
     warn: ReportWarning = ignore_warning
     required_paths: tuple[bytes, ...] = ()  # Other absent paths of `selection` are only reported.
     discards_other_restore: bool = False  # Instead of resuming it, in `add_missing_entries`.
+    point_range: tuple[int, int] | None = None  # The first and last ID of --deleted-since.
     staging_name: str = ""  # Replaces the default in `add_missing_entries`.
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
@@ -149,14 +151,15 @@ class Restore:
                 )
             with open_root(staging_path / "tree") as destination:
                 if self.discards_other_restore:
-                    destination.remove_marker()
-                    (destination.staging_path / _INDEX_NAME).unlink(missing_ok=True)
-                    destination.remove_staging()
+                    _discard_state(destination)
                 written = self._write_tree(destination, tree, existing)
-                report = self.finish_tree(destination, written)
+                report = written.report
                 report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
                 existing.sync_writes()
+                # Until here, the index binds a repeated command to this point.
                 _remove_entries(destination)
+                release_point(self.repository, written.hold_label, self.warn)
+                _discard_state(destination)
             destination.path.rmdir()
         return report
 
@@ -255,14 +258,21 @@ class Restore:
             report = _recreate_report(marker, tree, root)
         else:
             with open_index(index_path) as index:
-                state = state or self._plan_restore(destination, existing, index, tree, root, label)
+                is_resumed = state is not None and not existing
+                if not state or (
+                    is_resumed and destination.is_empty(destination.staging_path.name)
+                ):
+                    state = self._plan_restore(destination, existing, index, tree, root, label)
                 # Only now can another host find the label.
                 hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
                 self._run_update(destination, existing, index, state, tree)
+                if is_resumed:
+                    record_deleted_entries(index, state, destination.descriptor)
                 report = self._create_report(index, state, tree)
                 if existing:
                     self._fill_mountpoints(existing, index, tree, root, report)
-            destination.write_marker(encode_msgpack(_create_marker(state, report)))
+            if not existing:
+                destination.write_marker(encode_msgpack(_create_marker(state, report)))
         keeps_root = existing or get_root_fid(root) == SYNTHETIC_ROOT_FID
         return WrittenTree(report, None if keeps_root else root.get_inode(), label)
 
@@ -277,6 +287,7 @@ class Restore:
     ) -> DestinationState:
         self.report_progress("Listing files", 0, None)
         index.create_tables()
+        clear_plan(index)
         root_fid = get_root_fid(root)
         state = DestinationState(
             repository_id=self.manifest.repository_id,
@@ -393,6 +404,12 @@ def can_restore_into(destination: Destination) -> bool:
         or (destination.staging_path / _INDEX_NAME).exists()
         or destination.read_marker() is not None
     )
+
+
+def _discard_state(destination: Destination) -> None:
+    destination.remove_marker()
+    (destination.staging_path / _INDEX_NAME).unlink(missing_ok=True)  # Before any journal.
+    destination.remove_staging()
 
 
 def _remove_entries(destination: Destination) -> None:

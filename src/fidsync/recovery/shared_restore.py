@@ -8,6 +8,10 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import msgspec
+
+from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.destination.sharing import update_on_hosts
@@ -15,9 +19,27 @@ from fidsync.recovery.destination.update import Destination, open_root, resolve_
 from fidsync.recovery.hosts.command import OutcomeT, digest_command
 from fidsync.recovery.hosts.mailbox import MailboxRemovedError
 from fidsync.recovery.restore import NOT_EMPTY_REMEDY, Restore, WrittenTree, can_restore_into
+from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.tree import Inode
 from fidsync.recovery.workers import WorkerPool
 from fidsync.watchdog import get_watchdog
+
+_STATE_PREFIX = "command-"  # Of the files in the staging directory that last as long as a command.
+_NEW_ROOT_NAME = f"{_STATE_PREFIX}new-root"  # The command has created the destination.
+_NEW_ROOT_MODE = stat.S_ISVTX | stat.S_IRWXU  # Means the same, until that file exists.
+
+
+class _Merge(msgspec.Struct):
+    report: Report
+    root: Inode | None  # None if the destination keeps its own attributes.
+
+
+def _is_new_root(destination: Destination) -> bool:
+    status = os.fstat(destination.descriptor)
+    mode = stat.S_IMODE(status.st_mode) & ~stat.S_ISGID  # It can be inherited.
+    return (status.st_uid, mode) == (os.geteuid(), _NEW_ROOT_MODE) and destination.is_empty(
+        destination.staging_path.name
+    )
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,27 +74,68 @@ class SharedRestore:
         description: str,
         run: Callable[[Restore], Report],
         read_root: Callable[[Restore], Inode | None] = Restore.read_root,
+        find_point_range: Callable[[Restore], tuple[int, int]] | None = None,
     ) -> Report | None:
         """Share `run`, which calls `add_missing_entries`, among hosts with this `description`.
 
-        A destination that is absent gets the attributes that `read_root` returns.
+        A destination that is absent gets the attributes that `read_root` returns. A repeated
+        command keeps the first result of `find_point_range`.
         """
-        root, report = self._check_new_destination(read_root), None
+        self._check_new_destination(read_root)
+        with suppress(FileExistsError):
+            resolve_local_path(self.path).mkdir(_NEW_ROOT_MODE, parents=True)
+
+        def add_entries(restore: Restore) -> _Merge:
+            if _is_new_root(existing):
+                write_file_atomically(staging_path / _NEW_ROOT_NAME, b"")
+            if find_point_range:
+                path = staging_path / f"{_STATE_PREFIX}{self._digest_command(description)}"
+                if not path.exists():
+                    read_root(restore)  # A wrong selection must leave no state.
+                    write_file_atomically(path, encode_msgpack(find_point_range(restore)))
+                point_range = decode_msgpack(path.read_bytes(), tuple[int, int], path.name)
+                restore = dataclasses.replace(restore, point_range=point_range)
+            report = run(restore)
+            if not (staging_path / _NEW_ROOT_NAME).exists():
+                return _Merge(report, None)
+            selector = PointSelector(report.point_id, allows_pending=True)
+            root = read_root(dataclasses.replace(restore, selector=selector))
+            if not root or not stat.S_ISDIR(root.mode):
+                os.chmod(existing.descriptor, stat.S_IRWXU)
+                return _Merge(report, None)
+            # The removal of the staging directory, which follows, changes only the times.
+            existing.write_root_attributes(root, Report(point_id=0))
+            return _Merge(report, root)
+
         with open_root(resolve_local_path(self.path)) as existing:
             try:
-                with suppress(MailboxRemovedError), existing.open_private_staging() as staging_path:
-                    report = self._run_on_hosts(existing, staging_path, description, run, Report)
+                with existing.open_private_staging() as staging_path:
+                    merge = self._run_on_hosts(
+                        existing, staging_path, description, add_entries, _Merge
+                    )
+                    for path in staging_path.glob(f"{_STATE_PREFIX}*"):
+                        path.unlink(missing_ok=True)
+                if merge.root:
+                    existing.make_modifiable()
+            except MailboxRemovedError:
+                return None
             finally:
                 with suppress(OSError):  # It has the state of the restore, or other hosts.
                     existing.staging_path.rmdir()
-            if root and stat.S_ISDIR(root.mode):
-                existing.write_root_attributes(root, report or Report(point_id=0))
-        return report
+            if merge.root:
+                existing.write_root_attributes(merge.root, merge.report)
+            os.fsync(existing.descriptor)
+        return merge.report
 
-    def _check_new_destination(self, read_root: Callable[[Restore], Inode | None]) -> Inode | None:
+    def _check_new_destination(self, read_root: Callable[[Restore], Inode | None]) -> None:
         """A wrong selection must not create the destination."""
-        is_new = not resolve_local_path(self.path).exists()
-        return self.restore.run_despite_losses(read_root) if is_new else None
+        if not resolve_local_path(self.path).exists():
+            self.restore.run_despite_losses(read_root)
+
+    def _digest_command(self, description: str) -> str:
+        restore = self.restore
+        arguments = restore.manifest.repository_id, restore.selector, restore.selection
+        return digest_command(description, *arguments)
 
     def _write_tree(self, destination: Destination) -> WrittenTree:
         write = functools.partial(Restore.write_directory, path=destination.path)
@@ -102,8 +165,7 @@ class SharedRestore:
                 attempt = dataclasses.replace(restore, manifest=manifest, pool=pool)
                 return attempt.run_despite_losses(run)
 
-        arguments = restore.manifest.repository_id, restore.selector, restore.selection
-        digest, mailbox_path = digest_command(description, *arguments), staging_path / "hosts"
+        digest, mailbox_path = self._digest_command(description), staging_path / "hosts"
         return update_on_hosts(
             destination, mailbox_path, digest, lead, outcome_type, self.worker_count, restore.warn
         )

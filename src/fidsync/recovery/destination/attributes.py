@@ -44,10 +44,12 @@ _REFUSAL_ERRORS = {
     errno.ENOTTY,
 }
 # Other attributes that only the destination has, such as a Lustre layout, belong to it.
-_REMOVABLE_XATTR_PREFIXES = (b"user.", b"system.posix_acl_", b"security.capability", b"trusted.")
+_REMOVABLE_XATTR_PREFIXES = (b"user.", b"system.posix_acl_", b"security.", b"trusted.")
 _LUSTRE_XATTRS = {
     b"trusted." + name for name in (b"lov", b"lma", b"lmv", b"link", b"som", b"dmv", b"projid")
 }
+# The destination's kernel writes these itself.
+_LABEL_XATTR_PREFIXES = (b"security.selinux", b"security.SMACK64", b"security.ima", b"security.evm")
 
 T = TypeVar("T")
 
@@ -217,5 +219,7 @@ def _remove_xattrs(target: int | bytes, kept_names: set[bytes], *, follow_symlin
             raise
         return
     for name in names - kept_names - _LUSTRE_XATTRS:
-        if name.startswith(_REMOVABLE_XATTR_PREFIXES):
+        if name.startswith(_REMOVABLE_XATTR_PREFIXES) and not name.startswith(
+            _LABEL_XATTR_PREFIXES
+        ):
             os.removexattr(target, name, follow_symlinks=follow_symlinks)

@@ -3,6 +3,7 @@
 Most files are of this kind, and a row for each would limit all hosts to the speed of SQLite.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import polars as pl
@@ -60,8 +61,17 @@ def remove_batch(index: DestinationIndex, task: BatchTask) -> int:
     rows = _read_batch(index, task.batch_id)
     if task.update.records_signatures:
         index.insert_rows("INSERT OR FAIL INTO unchanged", rows.with_columns(is_directory=0).rows())
+    else:
+        statement = "INSERT INTO written_batches SELECT NULL, entries FROM batches WHERE id = ?"
+        index.connection.execute(statement, [task.batch_id])
     index.connection.execute("DELETE FROM batches WHERE id = ?", [task.batch_id])
     return rows.height
+
+
+def scan_written_links(index: DestinationIndex) -> Iterator[Link]:
+    for (entries,) in index.connection.execute("SELECT entries FROM written_batches"):
+        rows = decode_frame(entries)["parent_fid", "name"].sort("parent_fid")
+        yield from map(Link._make, rows.iter_rows())
 
 
 def move_batches_to_pending(index: DestinationIndex) -> None:

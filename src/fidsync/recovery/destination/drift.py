@@ -108,6 +108,28 @@ def check_signatures(task: _SignatureTask) -> BitMap64:
     return modified_fids
 
 
+def is_tree_modified(
+    index: DestinationIndex, root_fid: int, root: int, ignored_links: set[Link]
+) -> bool:
+    """Compare every directory. A file without a signature counts as modified."""
+    drift, file_fids = (
+        Drift(),
+        index.select_fids("SELECT fid FROM unchanged WHERE NOT is_directory"),
+    )
+    fids = index.select_fids(
+        "SELECT fid FROM unchanged WHERE is_directory UNION SELECT ?", [root_fid]
+    )
+    with closing(Directories(index, root_fid, root)) as directories:
+        compare_directories(index, directories, fids, ignored_links, drift)
+    unknown_rows = index.connection.execute(
+        "SELECT 1 FROM removed UNION ALL SELECT 1 FROM unchanged LEFT JOIN signatures USING (fid) "
+        "WHERE NOT is_directory AND signature IS NULL LIMIT 1"
+    ).fetchall()
+    index.connection.rollback()
+    has_deletions = not all(map(index.is_lost, drift.missing_links))
+    return bool(unknown_rows or has_deletions or drift.modified_fids & file_fids)
+
+
 def compare_directories(
     index: DestinationIndex,
     directories: Directories,

@@ -21,6 +21,7 @@ from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.recovery.destination.sqlite_paths import get_database_uri
 from fidsync.recovery.tree import Link
+from fidsync.repository.format.manifest import Manifest
 
 # The parent of a restored path that is not a directory. It has no inode.
 SYNTHETIC_ROOT_FID = 0
@@ -56,6 +57,9 @@ CREATE TABLE IF NOT EXISTS removed (
 -- Of a copy into an empty tree: the listed files that need no row, as one Arrow stream per task.
 CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, cost INTEGER, entries BLOB);
 
+-- The batches that a restore has written. A resumed one checks that their files still exist.
+CREATE TABLE IF NOT EXISTS written_batches (id INTEGER PRIMARY KEY, entries BLOB);
+
 CREATE VIEW IF NOT EXISTS target AS
     SELECT * FROM unchanged UNION ALL SELECT fid, parent_fid, name, is_directory FROM pending;
 
@@ -69,6 +73,9 @@ CREATE TABLE IF NOT EXISTS problems (
 CREATE TABLE IF NOT EXISTS signatures (
     fid INTEGER PRIMARY KEY, signature INTEGER, inode_number INTEGER
 );
+
+-- The inodes of a mirror that lack an attribute, because the destination rejected it.
+CREATE TABLE IF NOT EXISTS rejections (fid INTEGER PRIMARY KEY);
 
 CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, state BLOB);
 """
@@ -123,10 +130,17 @@ class SubtreeVersion(msgspec.Struct, frozen=True):
 
 
 class Release(msgspec.Struct, frozen=True):
-    """The state of the repository when a mirror was released to jobs."""
+    """The state of the repository when a mirror or an overlay was released to jobs."""
 
     last_point_id: int
     failback_count: int
+
+    def has_later_point(self, manifest: Manifest) -> bool:
+        """Only a complete point counts."""
+        return bool(manifest.newest_point and manifest.newest_point.point_id > self.last_point_id)
+
+    def is_outdated(self, manifest: Manifest) -> bool:
+        return manifest.failback_count > self.failback_count and self.has_later_point(manifest)
 
 
 class Listing(msgspec.Struct):
@@ -156,6 +170,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     is_base_incomplete: bool = False  # An update from `base` was abandoned.
     failure_counts: dict[str, int] = {}  # Attributes that the destination refused, by cause.
     omitted_count: int = 0  # The lost and pending entries of the last finished update.
+    rejected_count: int = 0  # The rows of `rejections` after the last finished update.
     excluded_entry_count: int = 0  # The listed entries that the path rules exclude.
     unmatched_patterns: list[bytes] = []  # Of --include, so far.
     hold_label: str = ""

@@ -4,48 +4,97 @@ import errno
 import os
 import stat
 from collections.abc import Iterator
+from contextlib import closing, suppress
 
+from fidsync.recovery.access import ACL_NAMES, DEFAULT_ACL, limit_mode_without_acls
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
+    DirectoryCache,
     closing_descriptor,
     make_writable,
 )
 from fidsync.recovery.destination.report import PathProblem
-from fidsync.recovery.destination.result import describe_rejection
+from fidsync.recovery.destination.result import NOT_A_DIRECTORY_REASON, describe_rejection
+from fidsync.recovery.destination.staging import get_staging_name
+from fidsync.recovery.tree import Link
+
+_SEARCH_BITS = stat.S_IXGRP | stat.S_IXOTH
+_ACCESS_REASON = "in an existing directory that grants more access than the backup's"
 
 
-def merge_directory(source: int, target: int, prefix: bytes = b"") -> Iterator[PathProblem]:
+def merge_directory(source: int, target: int) -> Iterator[PathProblem]:
     """Add the entries of directory `source` that `target` lacks. Each appears complete.
 
     Lustre and NFS lack `RENAME_NOREPLACE`, so files are linked. The caller deletes `source`.
     """
-    make_writable(source)
-    for name in map(os.fsencode, os.listdir(source)):
-        try:
-            if stat.S_ISDIR(os.lstat(name, dir_fd=source).st_mode):
-                yield from _merge_subdirectory(source, target, name, prefix + name + b"/")
-            else:
-                os.link(name, name, src_dir_fd=source, dst_dir_fd=target, follow_symlinks=False)
-        except (FileExistsError, NotADirectoryError):  # It was created during the restore.
-            continue
-        except OSError as error:
-            is_read_only = error.errno == errno.EROFS  # Another mount than that of `source`.
-            reason = "in a read-only mount" if is_read_only else describe_rejection(error)
-            yield PathProblem(prefix + name, reason)
+    links, stack = [Link(0, b"")], [0]  # The indexes of `links` serve as FIDs.
+    staging_link = Link(0, get_staging_name(source).encode())
+    with (
+        closing(DirectoryCache(links.__getitem__, 0, source)) as sources,
+        closing(DirectoryCache(links.__getitem__, 0, target)) as targets,
+    ):
+        while stack:
+            restored, is_exposed = sources.open_writable(key := stack.pop()), None
+            for name in map(os.fsencode, os.listdir(restored)):
+                if (link := Link(key, name)) == staging_link:
+                    continue
+                reason = None
+                try:
+                    existing = targets.open_directory(key)
+                    if is_exposed is None:
+                        is_exposed = key != 0 and _grants_more_access(existing, restored)
+                    if is_exposed:
+                        reason = _ACCESS_REASON
+                    elif not _add_entry(restored, existing, name):
+                        stack.append(len(links))
+                        links.append(link)
+                except NotADirectoryError:
+                    reason = NOT_A_DIRECTORY_REASON
+                except OSError as error:
+                    is_read_only = error.errno == errno.EROFS  # Not the mount of `source`.
+                    reason = "in a read-only mount" if is_read_only else describe_rejection(error)
+                if reason:
+                    yield PathProblem(os.path.join(sources.get_last_path(), name), reason)
 
 
-def _merge_subdirectory(
-    source: int, target: int, name: bytes, prefix: bytes
-) -> Iterator[PathProblem]:
+def _add_entry(source: int, target: int, name: bytes) -> bool:
+    """Return False if `name` is a directory, and `target` has that name."""
+    if not stat.S_ISDIR(mode := os.lstat(name, dir_fd=source).st_mode):
+        with suppress(FileExistsError):  # It was created during the restore.
+            os.link(name, name, src_dir_fd=source, dst_dir_fd=target, follow_symlinks=False)
+        return True
+    with suppress(FileNotFoundError):
+        os.lstat(name, dir_fd=target)
+        return False
     with closing_descriptor(os.open(name, DIRECTORY_FLAGS, dir_fd=source)) as restored:
+        make_writable(restored)
+        os.rename(name, name, src_dir_fd=source, dst_dir_fd=target)
+        if os.fstat(restored).st_mode != mode:
+            os.chmod(restored, stat.S_IMODE(mode))
+    return True
+
+
+def _grants_more_access(existing: int, restored: int) -> bool:
+    """Return whether a user who cannot search `restored` may be able to search `existing`."""
+    status, expected, acls = os.fstat(existing), os.fstat(restored), _read_acls(restored)
+    allowed_bits = limit_mode_without_acls(expected.st_mode, acls) & _SEARCH_BITS
+    if allowed_bits == _SEARCH_BITS:
+        return False
+    existing_acls = _read_acls(existing)
+    if status.st_gid != expected.st_gid or existing_acls not in ({}, acls):
+        allowed_bits = 0
+    elif existing_acls:
+        allowed_bits = expected.st_mode
+    has_other_owner = status.st_uid not in (expected.st_uid, os.geteuid(), 0)
+    return has_other_owner or bool(status.st_mode & _SEARCH_BITS & ~allowed_bits)
+
+
+def _read_acls(descriptor: int) -> dict[bytes, bytes]:
+    acls = {}
+    for name in ACL_NAMES - {DEFAULT_ACL}:
         try:
-            existing = os.open(name, DIRECTORY_FLAGS, dir_fd=target)
-        except FileNotFoundError:
-            mode = os.fstat(restored).st_mode
-            make_writable(restored)
-            os.rename(name, name, src_dir_fd=source, dst_dir_fd=target)
-            if os.fstat(restored).st_mode != mode:
-                os.chmod(restored, stat.S_IMODE(mode))
-            return
-        with closing_descriptor(existing):
-            yield from merge_directory(restored, existing, prefix)
+            acls[name] = os.getxattr(descriptor, name)
+        except OSError as error:
+            if error.errno not in (errno.ENODATA, errno.ENOTSUP):
+                raise
+    return acls

@@ -48,10 +48,7 @@ class Report(msgspec.Struct, kw_only=True):
 
     @property
     def has_problems(self) -> bool:
-        """Only root is expected to set owners."""
-        has_refusal = any(
-            OWNER_ACTION not in cause or not geteuid() for cause in self.failure_counts
-        )
+        has_refusal = not all(map(is_expected_refusal, self.failure_counts))
         return has_refusal or any(
             [self.omitted_count, self.excluded_files, self.unmatched_patterns]
         )
@@ -74,6 +71,11 @@ class Report(msgspec.Struct, kw_only=True):
         for name in ("pending_files", "lost_files", "rejected_attributes"):
             items = getattr(other, name)
             getattr(self, name).extend(replace(item, path=join_path(item.path)) for item in items)
+
+
+def is_expected_refusal(reason: str) -> bool:
+    """Only root is expected to set owners."""
+    return OWNER_ACTION in reason and geteuid() != 0
 
 
 def create_report(index: DestinationIndex, state: DestinationState, point: Point) -> Report:

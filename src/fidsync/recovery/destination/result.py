@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from fidsync.recovery.destination.index import InodeStatus, Problem, ProblemKind
 from fidsync.recovery.tree import Link
 
+NOT_A_DIRECTORY_REASON = "blocked by a name that is no directory in the destination"
+
 # These concern one entry. Others, such as ENOSPC and EIO, stop the update so that it can resume.
 _ENTRY_ERRORS = {
     *(errno.EFBIG, errno.EOVERFLOW, errno.ENAMETOOLONG, errno.EILSEQ, errno.EINVAL),

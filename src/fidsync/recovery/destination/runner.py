@@ -12,6 +12,7 @@ from fidsync.recovery.destination.index import (
     DestinationState,
     ProblemKind,
 )
+from fidsync.recovery.destination.report import is_expected_refusal
 from fidsync.recovery.destination.result import TaskResult
 from fidsync.recovery.destination.selection import CopyPlanner
 from fidsync.recovery.destination.steps import RESTRICTION_STEP, Step
@@ -121,5 +122,6 @@ class UpdateRunner:
         for problem in result.problems:
             if problem.kind == ProblemKind.ATTRIBUTE:
                 counts[problem.reason] = counts.get(problem.reason, 0) + 1
-            if counts.get(problem.reason, 0) <= _MAX_PATHS_PER_REFUSAL:
+            is_retried = self._update.records_signatures and not is_expected_refusal(problem.reason)
+            if is_retried or counts.get(problem.reason, 0) <= _MAX_PATHS_PER_REFUSAL:
                 self._index.add_problems([problem])

@@ -26,6 +26,7 @@ from fidsync.recovery.destination.index import (
     ProblemKind,
 )
 from fidsync.recovery.destination.plan import add_entries, record_damaged_listings
+from fidsync.recovery.destination.result import NOT_A_DIRECTORY_REASON
 from fidsync.recovery.destination.tasks import TASK_BYTES
 from fidsync.recovery.handle import ViewHandle, open_cached_tree
 from fidsync.recovery.partitions import ListingPartition, split_listing
@@ -131,13 +132,15 @@ class CopyPlanner:
                 omission=pl.lit(root.omission and str(root.omission), pl.String),
             )
             self._add_rows(row, BitMap64())
-        elif paths and not (is_recursive and root_path in paths):
-            depth = len(split_path(root_path))
-            fids = self._add_paths([split_path(p)[depth:] for p in paths if p != root_path])
-            if is_recursive:
-                self._push_level(fids)
         else:
-            self._push_level(BitMap64([root.fid]))
+            depth = len(split_path(root_path))
+            is_root_selected = not paths or (is_recursive and root_path in paths)
+            names = [split_path(path)[depth:] for path in paths if path != root_path]
+            fids = self._add_paths(names, is_root_selected)
+            if is_root_selected:
+                self._push_level(BitMap64([root.fid]))
+            elif is_recursive:
+                self._push_level(fids)
 
     def plan_round(self, handle: ViewHandle, pool: WorkerPool) -> None:
         listing, row_count, file_count = self._listing, 0, 0
@@ -187,40 +190,60 @@ class CopyPlanner:
             is_matched = self._rules.match_entries(rows.filter(~_IS_DIRECTORY))
             self._state.excluded_entry_count -= int((~is_matched).sum())
 
-    def _add_paths(self, paths: list[list[bytes]]) -> BitMap64:
+    def _add_paths(self, paths: list[list[bytes]], is_root_selected: bool) -> BitMap64:
         """Add `paths` and their ancestors, with one query per level. Return the directories."""
         directory_fids, level = BitMap64(), [(self._root.fid, names) for names in paths]
+        # The walk adds all below these directories, so paths there are only checked. Each has its
+        # path from a directory that the index is sure to have.
+        covered = {self._root.fid: Link(self._root.fid, b"")} if is_root_selected else {}
+
+        def get_link(parent_fid: int, *names: bytes) -> Link:
+            ancestor_fid, prefix = covered.get(parent_fid, (parent_fid, b""))
+            return Link(ancestor_fid, posixpath.join(prefix, *names))
+
+        def add_problem(link: Link, reason: str) -> None:
+            self._listing.used_fids.add(link.parent_fid)
+            self._index.add_problems([Problem(ProblemKind.LOST, *link, reason)])
+
+        absence_reason = f"absent from point {self._tree.point.point_id}, or excluded"
         while level:
             # A lost entry of an ancestor matters only if it is selected, unlike lost attributes.
-            parent_fids = find_damaged_inodes(self._tree.view, BitMap64(fid for fid, _ in level))
-            record_damaged_listings(self._index, self._tree, parent_fids)
+            parent_fids = BitMap64(fid for fid, _ in level if fid not in covered)
+            damaged_fids = find_damaged_inodes(self._tree.view, parent_fids)
+            record_damaged_listings(self._index, self._tree, damaged_fids)
             remainders: dict[tuple[int, bytes], list[list[bytes]]] = {}
             for parent_fid, (name, *names) in level:
                 remainders.setdefault((parent_fid, name), []).append(names)
             keys = pl.DataFrame([(*key, 0) for key in remainders], ENTRY_SCHEMA, orient="row")
-            rows = self._tree.read_entries(self._tree.view.lookup_entries(keys))
+            all_rows = self._tree.read_entries(self._tree.view.lookup_entries(keys))
+            rows = all_rows.filter(is_in_bitmap(parent_fids, "parent_fid"))
             rows = omit_second_links(rows, self._visited_fids)
-            found = {row[:2]: row[2:] for row in rows["parent_fid", "name", "fid", "mode"].rows()}
-            level, ancestor_fids = [], BitMap64()
+            found = {
+                row[:2]: row[2:]
+                for frame in (all_rows, rows)
+                for row in frame["parent_fid", "name", "fid", "mode"].rows()
+            }
+            level, ancestor_fids, links = [], BitMap64(), {}
             for (parent_fid, name), suffixes in remainders.items():
                 fid, mode = found.get((parent_fid, name), (0, 0))
-                if fid and (mode is None or ([] in suffixes and self._selection.is_recursive)):
+                if mode is None:
                     continue
-                if stat.S_ISDIR(mode):
-                    if [] not in suffixes:
-                        ancestor_fids.add(fid)
-                    level += [(fid, names) for names in suffixes if names]
+                if not stat.S_ISDIR(mode):
+                    for names in filter(None, suffixes) if fid else suffixes:
+                        add_problem(get_link(parent_fid, name, *names), absence_reason)
                     continue
-                reason = f"absent from point {self._tree.point.point_id}, or excluded"
-                self._listing.used_fids.add(parent_fid)
-                self._index.add_problems(
-                    Problem(ProblemKind.LOST, parent_fid, b"/".join([name, *names]), reason)
-                    for names in suffixes
-                    if names or not fid
-                )
+                links[fid] = Link(parent_fid, name)
+                if parent_fid in covered or ([] in suffixes and self._selection.is_recursive):
+                    covered[fid] = get_link(parent_fid, name)
+                elif [] not in suffixes:
+                    ancestor_fids.add(fid)
+                level += [(fid, names) for names in suffixes if names]
             added_fids = self._add_rows(rows, ancestor_fids)
             directory_fids |= added_fids - ancestor_fids
-            level = [(fid, names) for fid, names in level if fid in added_fids]
+            for fid, names in level:
+                if fid not in added_fids and self._index.is_lost(links[fid]):
+                    add_problem(get_link(*links[fid], *names), "below an omitted directory")
+            level = [(fid, names) for fid, names in level if fid in added_fids or fid in covered]
         return directory_fids
 
     def _add_rows(self, rows: pl.DataFrame, ancestor_fids: BitMap64) -> BitMap64:
@@ -303,6 +326,10 @@ class CopyPlanner:
                 continue
             if is_mountpoint:
                 self._index.add_problems([Problem(ProblemKind.MOUNTPOINT, parent_fid, name, "")])
+                self._listing.used_fids.add(parent_fid)
+            elif is_directory and not is_merged:
+                problem = Problem(ProblemKind.LOST, parent_fid, name, NOT_A_DIRECTORY_REASON)
+                self._index.add_problems([problem])
                 self._listing.used_fids.add(parent_fid)
             if is_merged and not is_mountpoint:
                 self._listing.existing_fids.add(fid)

@@ -92,9 +92,12 @@ class Destination:
     def has_staging(self) -> bool:
         return os.path.lexists(get_descriptor_path(self.descriptor) / self.staging_path.name)
 
-    def create_staging(self) -> None:
+    def make_modifiable(self) -> None:
         clear_flags(self.descriptor)
         make_writable(self.descriptor)
+
+    def create_staging(self) -> None:
+        self.make_modifiable()
         with self.open_private_staging():
             pass
 
