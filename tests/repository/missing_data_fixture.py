@@ -3,6 +3,7 @@
 Usage, with the package of commit 0f40599: python -m tests.repository.missing_data_fixture
 """
 
+import shutil
 import tarfile
 import tempfile
 from pathlib import Path
@@ -26,10 +27,14 @@ def write_history(cluster, expected_trees):
     with SimulatorClient(cluster.config) as client:
         for path, shard_index in [("/scratch", 1), ("/results", 1), ("/scratch/run", 0)]:
             client.mkdir(path, shard_index=shard_index)
-        for name in ("missing", "zeroed"):
-            client.write_file(f"/scratch/run/{name}", name.encode() * 20_000)
+        client.write_file("/results/intact", b"intact")
     hold_point(cluster, "intact", expected_trees)
     restart_sender("/scratch")
+    with SimulatorClient(cluster.config) as client:
+        for name in ("missing", "zeroed"):
+            client.write_file(f"/scratch/run/{name}", name.encode() * 20_000)
+    for _ in range(2):  # The window after a log's first clear compares its FIDs again.
+        sync_cluster(cluster)
     with lose_unpublished_changes(cluster) as client:
         client.rename("/scratch/run", "/results/run")
     sync_cluster(cluster)
@@ -45,6 +50,7 @@ if __name__ == "__main__":
         with configure_cluster(Path(directory)) as cluster:
             write_history(cluster, trees := {})
         (cluster.directory / "expected-trees").write_text(repr(trees))
+        shutil.rmtree(Path(cluster.config.repository, "reserve"), ignore_errors=True)
         with tarfile.open(FIXTURE_DIRECTORY / "cluster-v2-missing-data.tar.xz", "x:xz") as tar:
             for name in ("nodes", "repository", "expected-trees"):
                 tar.add(cluster.directory / name, name)
