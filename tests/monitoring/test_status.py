@@ -14,6 +14,7 @@ from fidsync.monitoring.report import format_status
 from fidsync.monitoring.service import ChangeDetector
 from fidsync.monitoring.status import evaluate_status
 from fidsync.sender.backlog.summaries import IndexRange
+from fidsync.sender.progress import RepositoryProgress
 from fidsync.sender.state import Controls, Publication, RecordLoss, WalkProgress
 from fidsync.source.interface import Consumer, LogState
 
@@ -234,3 +235,27 @@ def test_hung_query_times_out_and_is_not_repeated(monkeypatch):
 def test_estimate_includes_deleted_files_that_the_job_still_copies():
     pending = PendingStatus(file_count=1, byte_count=100, job_byte_count=400, bytes_per_second=10)
     assert pending.seconds_left == 40
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_cause"),
+    [
+        ({}, "the backup was promoted"),
+        ({"point_id": 8}, "the repository was rolled back: it ends at point 7"),
+        ({"failback_count": 1}, "the repository was rolled back into a failover"),
+    ],
+)
+def test_promotion_is_distinguished_from_a_rollback(changes, expected_cause):
+    progress = RepositoryProgress(
+        repository_id="unused",
+        point_id=7,
+        complete_point_id=7,
+        pending_file_count=0,
+        failback_count=0,
+        is_promoted=True,
+    )
+    [alert] = build_status(
+        backup=replace(BACKUP, is_promoted=True, promoted_progress=progress),
+        source=SourceObservation(replace(PUBLICATION, **changes), Controls()),
+    ).alerts
+    assert alert.message.startswith(expected_cause)

@@ -18,15 +18,19 @@ from hypothesis import strategies as st
 from typer.testing import CliRunner
 
 from fidsync.cli.main import create_app
+from fidsync.cli.source_access import open_source_state
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback import content, local
 from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
 from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
+from fidsync.sender.coordinator.planning import advance_publication
+from fidsync.sender.state import Controls
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import Rename, Write
 from fidsync.source.simulator.writer import SimulatorExecutor
@@ -232,6 +236,37 @@ def test_write_through_a_mapping_on_a_tmpfs_mirror_is_copied(create_cluster):
             mapping[:] = mapping[:].upper()  # The read maps the page, so the write does not fault.
         run_failback(cluster, "--from", mirror)
         assert client.read_file("/output") == b"FIRST"
+
+
+def test_repository_that_was_rolled_back_into_the_failover_is_refused(
+    empty_cluster, model, tmp_path
+):
+    url = model.repository.store.url
+    shutil.copytree(url, tmp_path / "older")
+    run_failback(empty_cluster)
+    with SimulatorClient(empty_cluster.config) as client:
+        client.write_file("/run/output", b"in use")
+    expected = read_source_tree(empty_cluster.config)
+    shutil.rmtree(url)
+    shutil.copytree(tmp_path / "older", url)
+    with pytest.raises(FidsyncError, match="rolled back into a failover"):
+        run_failback(empty_cluster)
+    assert run_failback(empty_cluster, "--no-copy")["is_complete"]
+    assert_trees_equal(read_source_tree(empty_cluster.config), expected)
+
+
+def test_repository_that_lacks_published_points_is_refused_until_that_is_accepted(
+    empty_cluster, model
+):
+    state = summarize_manifest(model.repository.read_manifest())
+    later_state = msgspec.structs.replace(state, last_point_id=state.last_point_id + 1)
+    with open_source_state(empty_cluster.config) as (_, source_state):
+        publication = advance_publication(None, later_state, Controls(), None)
+        source_state.publication.update_value(lambda _: publication)
+    with pytest.raises(FidsyncError, match="rolled back: it ends at point"):
+        run_failback(empty_cluster)
+    run_in_process(empty_cluster, "resync", "/", "--accept-rollback")
+    assert run_failback(empty_cluster)["is_complete"]
 
 
 def test_only_a_mirror_of_the_whole_tree_is_accepted(empty_cluster, model, run_command, tmp_path):

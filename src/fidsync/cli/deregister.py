@@ -35,5 +35,5 @@ def run_command(
             shard.deregister_consumer(consumer)
             SummaryStore(shard, consumer).delete_summaries(sys.maxsize)
         SourceController(source, config.replication).destroy_snapshots()
-        state.publication.delete_value()
+        state.archive_publication()
     print_line(f"Consumer {consumer} is deregistered, and replication is paused.")

@@ -27,6 +27,6 @@ def run_command(
     """
     with open_source_state(load_config(config_path)) as (source, state):
         state.request_resync(resolve_target(source, path))
-        if accept_rollback and (publication := state.read_publication()):
+        if accept_rollback and (publication := state.read_last_publication()):
             state.update_controls(lambda _: {"abandoned_point_id": publication.point_id})
     print_line(f"A resync of {path} is requested; `fidsync sync` waits for it.")

@@ -8,7 +8,8 @@ from fidsync.config import Config
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
-from fidsync.monitoring.observer import Observation
+from fidsync.monitoring.observer import Observation, SourceObservation
+from fidsync.sender.progress import describe_rollback
 from fidsync.text import escape_text
 
 _CAP_WARNING_FRACTION = 0.5
@@ -81,13 +82,20 @@ def _list_stop_causes(observation: Observation) -> Iterator[str]:
     elif not observation.backup:
         yield "no receiver can read the repository"
     elif observation.backup.is_promoted:
-        yield "the backup was promoted; `fidsync failback` resumes replication"
+        yield _describe_promotion(observation.backup, observation.source)
     for index, shard in observation.shards.items():
         if isinstance(shard, FidsyncError):
             yield f"shard {index}: {shard}"
     for node in observation.nodes:
         if node.is_coordinator:
             yield from (f"{node.name}: {error}" for error in node.errors)
+
+
+def _describe_promotion(backup: BackupStatus, source: SourceObservation | None) -> str:
+    rollback = None
+    if source and backup.promoted_progress:
+        rollback = describe_rollback(backup.promoted_progress, source.publication, source.controls)
+    return rollback or "the backup was promoted; `fidsync failback` resumes replication"
 
 
 def _check_backlog(shards: list[ShardStatus], cap: int) -> Iterator[Alert]:

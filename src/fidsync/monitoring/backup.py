@@ -16,6 +16,7 @@ from fidsync.monitoring.inconsistency import find_inconsistency
 from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Subtree
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
 from fidsync.monitoring.usage import measure_link_usage
+from fidsync.receiver.commits import summarize_manifest
 from fidsync.repository.automatic_holds import list_unacknowledged_changes
 from fidsync.repository.format.manifest import Manifest, MassDeletion
 from fidsync.repository.format.mass_change import MassChange
@@ -23,6 +24,7 @@ from fidsync.repository.maintenance.ledger import read_pack_data_bytes
 from fidsync.repository.repository import Repository
 from fidsync.rpc.protocol import CrossSiteRequest
 from fidsync.rpc.router import Handlers
+from fidsync.sender.progress import RepositoryProgress, get_progress
 from fidsync.sender.state import WalkProgress, summarize_walk
 
 T = TypeVar("T")
@@ -46,6 +48,7 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     full_walk_reason: str | None = None  # Also while the source lists its changed inodes instead.
     walk: WalkProgress | None = None
     is_promoted: bool = False
+    promoted_progress: RepositoryProgress | None = None
     excluded_file_count: int = 0
     skipped_file_counts: dict[str, int] = {}  # By reason.
     mass_deletion: MassDeletion | None = None  # Until its hold is released.
@@ -140,6 +143,8 @@ class BackupObserver:
             return self._read_status(request)
         with self._poll_lock:
             poll = self._last_poll
+            if poll and poll[1].is_promoted:  # After a failback, it would look like a rollback.
+                poll = None
             if not poll or poll[0] != request or time.monotonic() > poll[2] + _POLL_REUSE_SECONDS:
                 poll = self._last_poll = request, self._read_status(request), time.monotonic()
         _, status, reply_time = poll
@@ -159,6 +164,7 @@ class BackupObserver:
         measurement_time = time.monotonic()
         point, deletion = manifest.newest_point, manifest.mass_deletion
         walk = manifest.position.walk if manifest.position else None
+        progress = get_progress(summarize_manifest(manifest))
         deadline = read_time + _WAIT_SECONDS if request.is_interactive else None
         status = BackupStatus(
             recent_points=points,
@@ -168,6 +174,7 @@ class BackupObserver:
             full_walk_reason=_find_comparison_reason(manifest),
             walk=summarize_walk(walk) if walk else None,
             is_promoted=manifest.promoted,
+            promoted_progress=progress if manifest.promoted else None,
             excluded_file_count=len(point.excluded_fids) if point else 0,
             skipped_file_counts=manifest.position.skipped_file_counts if manifest.position else {},
             mass_deletion=deletion if deletion and deletion.hold_label in manifest.holds else None,

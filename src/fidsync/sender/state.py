@@ -44,13 +44,15 @@ class RecordLoss(msgspec.Struct, frozen=True):
 
 
 class Publication(ShardVector, frozen=True, kw_only=True):
-    """The newest published window. It is recorded before its records are cleared."""
+    """The newest published window. It is recorded before it is confirmed or its log cleared."""
 
     repository_id: str
     point_id: int
+    recovery_point_id: int | None
+    pending_file_count: int | None = None  # None if unknown.
+    failback_count: int = 0
     # For status while the backup is unreachable.
     cut_time_ns: int
-    recovery_point_id: int | None
     recovery_point_time_ns: int | None
     walk: WalkProgress | None
     record_loss: RecordLoss | None  # The last one, also after the backup has caught up.
@@ -83,13 +85,40 @@ class LeaseClaim(msgspec.Struct, frozen=True):
 
 class SourceState:
     def __init__(self, source: Source, consumer: str) -> None:
-        store = source.shards[0].state_store
+        self._store = store = source.shards[0].state_store
+        self._archive_prefix = f"{consumer}/archived-publications/"
         self.lease = CasRegister(store, f"{consumer}/lease/", LeaseClaim)
         self.publication = CasRegister(store, f"{consumer}/publication/", Publication)
         self._controls = CasRegister(store, f"{consumer}/controls/", Controls)
 
     def read_publication(self) -> Publication | None:
         return self.publication.read_version()[1]
+
+    def archive_publication(self) -> None:
+        """Allow another repository, but keep what reveals a rollback of the present one."""
+        if publication := self.read_publication():
+            self._get_archive(publication.repository_id).update_value(lambda _: publication)
+        self.publication.delete_value()
+
+    def restore_publication(self, repository_id: str) -> Publication | None:
+        """Make the archived publication of `repository_id` the current one, and return it."""
+        if archived := self.read_archived_publication(repository_id):
+            self.publication.update_value(lambda current: current or archived)
+        return archived
+
+    def read_archived_publication(self, repository_id: str) -> Publication | None:
+        return self._get_archive(repository_id).read_version()[1]
+
+    def read_last_publication(self) -> Publication | None:
+        """Return the current publication, or else the newest archived one."""
+        if publication := self.read_publication():
+            return publication
+        ids = {key.split("/")[-2] for key in self._store.list_keys(self._archive_prefix)}
+        publications = filter(None, map(self.read_archived_publication, ids))
+        return max(publications, key=lambda item: item.cut_time_ns, default=None)
+
+    def _get_archive(self, repository_id: str) -> CasRegister[Publication]:
+        return CasRegister(self._store, f"{self._archive_prefix}{repository_id}/", Publication)
 
     def read_controls(self) -> Controls:
         return self._controls.read_version()[1] or Controls()

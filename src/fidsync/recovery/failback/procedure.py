@@ -4,13 +4,15 @@ import functools
 import json
 import secrets
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
+from fidsync.errors import ConfigurationError
+from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.control import (
     MARKER_PREFIX,
@@ -35,6 +37,8 @@ from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.sender import state as sender_state
+from fidsync.sender.progress import UNDONE_FAILBACK_MESSAGE, describe_rollback, get_progress
 from fidsync.source.interface import Source
 
 
@@ -66,6 +70,9 @@ class Failback:
         self._state_store = source.shards[0].state_store
         self._number = get_promotion_number(manifest)
         self._marker_key = f"{manifest.repository_id}/{self._number}"
+        # The number of a promotion repeats after an accepted rollback, but its last cut does not.
+        cut_time_ns = manifest.last_point.cut_time_ns if manifest.last_point else 0
+        self._completion_key = f"{self._marker_key}-completed-{cut_time_ns}"
 
     def check_filled(self, view: View) -> None:
         """Refuse a source that evidently does not hold the data of `view`."""
@@ -89,7 +96,10 @@ class Failback:
         """Run one pass. Also return whether it could read every entry that it had listed."""
         staging_name = b".fidsync-failback-%d" % self._number
         with self._create_snapshot() as snapshot_name:
-            self._check_promotion()
+            rollback = self._describe_repository_rollback()
+            self._check_promotion()  # Afterwards, so that an outdated manifest is no rollback.
+            if rollback:
+                raise FailbackError(rollback)
             report_progress("Listing the changes of the source", 0, None)
             checkpoint = Checkpoint(index.connection)
             base = tree.base if self._has_base_fids(tree) else None
@@ -147,8 +157,20 @@ class Failback:
     def resume_replication(self, point_id: int | None) -> Manifest:
         self._check_promotion()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
+        with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
+            self._connection.call(SetMarker(self._completion_key, is_present=True))
         self._remove_marker()
         return manifest
+
+    def _describe_repository_rollback(self) -> str | None:
+        if self._state_store.get(MARKER_PREFIX + self._completion_key) is not None:
+            return UNDONE_FAILBACK_MESSAGE
+        state = sender_state.SourceState(self._source, self._consumer)
+        progress = get_progress(summarize_manifest(self._manifest))
+        publication = state.read_publication()
+        if not publication or publication.repository_id != progress.repository_id:
+            publication = state.read_archived_publication(progress.repository_id)
+        return describe_rollback(progress, publication, state.read_controls())
 
     @contextmanager
     def _create_snapshot(self) -> Iterator[str]:

@@ -18,7 +18,7 @@ from fidsync.errors import CorruptDataError, UnreachableError
 from fidsync.receiver.messages import GetManifest, OpenPlan, Publish, ReplicationState
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.position import Plan
-from fidsync.repository.publication import StalePlanError, check_source
+from fidsync.repository.publication import StalePlanError
 from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
 from fidsync.rpc.cancellation import CancelledError
 from fidsync.sender.coordinator.budget import Budget
@@ -31,7 +31,7 @@ from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.coordinator.sync_requests import SyncRequests
 from fidsync.sender.coordinator.window import replicate_window
 from fidsync.sender.messages import PausedError
-from fidsync.sender.state import SourceState
+from fidsync.sender.state import Publication, SourceState
 from fidsync.sender.uplink import Uplink
 from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from fidsync.source.interface import Source
@@ -79,7 +79,7 @@ class Coordinator:
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
-        state = self._read_state()
+        state = self.record_progress()
         self._answer_requests(state)
         snapshot_names = self.release_snapshots(state)
         state = self.jobs.supervise_job(state, snapshot_names)
@@ -110,14 +110,14 @@ class Coordinator:
         is_next_late = self._create_budget(state, time.time_ns()).catch_up_seconds > 0
         if self._has_time_for_job() or not (base.backfill or (is_next_late and not was_late)):
             state = self._start_job(state)
-        self._state.publication.update_value(lambda old: advance_publication(old, state, plan))
+        self._record_publication(state, plan)
         if plan.resync_request_ids:
             self._state.complete_resync_requests(plan.resync_request_ids)
         self._release_source(state)
 
     def continue_work(self) -> bool:
         """Do what needs no new cut, after a failure or a job. Return whether it published."""
-        state = self._read_state()
+        state = self.record_progress()
         self._answer_requests(state)  # Before the job's snapshot is released.
         snapshot_names = self.release_snapshots(state)
         if state.plan and state.plan.cut.snapshot_name in snapshot_names:
@@ -127,7 +127,7 @@ class Coordinator:
         if self._has_time_for_job():
             state = self._start_job(state)
         if state.position:
-            self._state.publication.update_value(lambda old: advance_publication(old, state, None))
+            self._record_publication(state)
             self._release_source(state)
         return False
 
@@ -148,12 +148,32 @@ class Coordinator:
             self.sync_requests.list_kept_snapshots() | self.jobs.list_used_snapshots()
         )
 
-    def _read_state(self) -> ReplicationState:
-        publication = self._state.read_publication()
-        state = self._uplink.call(GetManifest())
-        check_source(state, self._source.get_identity(), self._config.replication.consumer)
-        check_repository(state, publication, self._state.read_controls())
+    def record_progress(self) -> ReplicationState:
+        """Return the repository's state, after which any older one is refused. Thread-safe."""
+        state = self._request_state(GetManifest())
+        if state.position:
+            self._record_publication(state)
         return state
+
+    def _request_state(self, request: GetManifest | OpenPlan) -> ReplicationState:
+        publication = self._state.read_publication()
+        state = self._uplink.call(request)
+        check_repository(
+            state,
+            publication or self._state.restore_publication(state.repository_id),
+            self._state.read_controls(),
+            self._source.get_identity(),
+            self._config.replication.consumer,
+        )
+        return state
+
+    def _record_publication(self, state: ReplicationState, plan: Plan | None = None) -> None:
+        def update(old: Publication | None) -> Publication:
+            return advance_publication(old, state, controls, plan)
+
+        controls, publication = self._state.read_controls(), self._state.read_publication()
+        if update(publication) != publication:
+            self._state.publication.update_value(update)
 
     def _open_plan(self, state: ReplicationState) -> ReplicationState:
         self._failure_count = 0
@@ -173,7 +193,7 @@ class Coordinator:
             message = "full comparison required" if plan.starts_full_walk else "records were lost"
             logger.warning(message, extra={"reason": plan.walk_reason})
         with telemetry.measure("step", "open"):
-            opened = self._uplink.call(OpenPlan(plan))
+            opened = self._request_state(OpenPlan(plan))
         logger.info("plan opened", extra={"plan_id": opened.plan_id, "point_id": plan.point_id})
         return replace(opened, plan=plan, position=state.position)
 

@@ -10,9 +10,16 @@ from fidsync.config import Config
 from fidsync.errors import FidsyncError
 from fidsync.receiver.messages import ReplicationState
 from fidsync.repository.format.position import Plan
+from fidsync.repository.publication import check_source
 from fidsync.sender.coordinator.changes import UnknownChangesError
 from fidsync.sender.coordinator.cut import CutResult
 from fidsync.sender.coordinator.rollback import create_rollback
+from fidsync.sender.progress import (
+    describe_missing_commit,
+    describe_rollback,
+    get_progress,
+    get_recorded_progress,
+)
 from fidsync.sender.state import Controls, Publication, RecordLoss, summarize_walk
 
 _get_shard_set = operator.attrgetter("shard_names", "retired_shard_count")
@@ -23,20 +30,19 @@ class RepositoryMismatchError(FidsyncError):
 
 
 def check_repository(
-    state: ReplicationState, publication: Publication | None, controls: Controls
+    state: ReplicationState,
+    publication: Publication | None,
+    controls: Controls,
+    source_identity: str,
+    consumer: str,
 ) -> None:
     """`publication` must have been read before `state`."""
-    if publication is None:
-        return
-    _check_repository_id(state, publication)
-    is_abandoned = publication.point_id == controls.abandoned_point_id
-    is_older = state.last_point_id < publication.point_id
-    if is_older and not is_abandoned:
-        raise RepositoryMismatchError(
-            f"the repository was rolled back: it ends at point {state.last_point_id}, but point "
-            f"{publication.point_id} was published; put the newer copy back, or run "
-            "`fidsync resync / --accept-rollback`"
-        )
+    # A rollback comes first, because it can bring back a promotion or a former source.
+    if message := describe_rollback(get_progress(state), publication, controls):
+        raise RepositoryMismatchError(message)
+    check_source(state, source_identity, consumer)
+    if publication:
+        _check_repository_id(state, publication)
 
 
 def create_plan(
@@ -110,13 +116,15 @@ def create_plan(
 
 
 def advance_publication(
-    publication: Publication | None, state: ReplicationState, plan: Plan | None
+    publication: Publication | None, state: ReplicationState, controls: Controls, plan: Plan | None
 ) -> Publication:
     """Return the newer of `publication` and that of `state`, which may have published `plan`."""
+    progress = get_progress(state)
     if publication:
         _check_repository_id(state, publication)
-        old_ids = publication.point_id, publication.recovery_point_id or 0
-        if old_ids > (state.last_point_id, state.complete_point_id):
+        recorded = get_recorded_progress(publication)
+        is_replaced = controls.abandoned_point_id == publication.point_id < state.last_point_id
+        if describe_missing_commit(progress, recorded) and not is_replaced:
             return publication
     assert state.position is not None
     walk = state.position.walk
@@ -126,6 +134,8 @@ def advance_publication(
     return Publication(
         repository_id=state.repository_id,
         point_id=state.last_point_id,
+        pending_file_count=progress.pending_file_count,
+        failback_count=progress.failback_count,
         shard_names=state.position.cut.shard_names,
         indexes=state.position.cut.indexes,
         cut_time_ns=state.position.cut.time_ns,
