@@ -25,3 +25,12 @@ def test_directories_of_a_symlink_target_must_be_private_too(tmp_path):
     (tmp_path / "directory").chmod(0o770)
     with pytest.raises(ConfigurationError, match=r"can modify \S+/directory;"):
         require_root_ownership(tmp_path / "link")
+
+
+def test_symlink_of_another_user_in_a_sticky_directory_is_refused(tmp_path):
+    tmp_path.chmod(0o1770)
+    (tmp_path / "file").touch(mode=0o640)
+    (tmp_path / "link").symlink_to("file")
+    os.lchown(tmp_path / "link", 1234, 1234)
+    with pytest.raises(ConfigurationError, match=r"can modify \S+/link;"):
+        require_root_ownership(tmp_path / "link")

@@ -13,10 +13,10 @@ def require_root_ownership(path: Path) -> None:
         status = component.stat()
         is_sticky_directory = stat.S_ISDIR(status.st_mode) and status.st_mode & stat.S_ISVTX
         is_shared = status.st_mode & (stat.S_IWGRP | stat.S_IWOTH) and not is_sticky_directory
-        if status.st_uid != 0 or is_shared:
+        if status.st_uid != 0 or component.lstat().st_uid != 0 or is_shared:
             raise ConfigurationError(
                 f"the agent does not trust {path}, because a user other than root can modify "
-                f"{component}; apply `chown root` and `chmod go-w` to it"
+                f"{component}; apply `chown -h root` and `chmod go-w` to it"
             )
         if component.is_symlink():
             require_root_ownership(component.parent / component.readlink())
