@@ -36,6 +36,24 @@ def record_cut(
     return CutMark(cut_count + 1, is_rolled_back=value < 0)
 
 
+def record_rollback(
+    consumer: str, previous: Cut | None, server_names: frozenset[str], root_shard: Shard
+) -> frozenset[str]:
+    """Return every server that was found to lack `previous`, even if it has been retired since."""
+    if not previous:
+        return server_names
+    value_type = tuple[str, frozenset[str]]
+    register = CasRegister(root_shard.state_store, f"{consumer}/rollback/", value_type)
+
+    def add_names(old: tuple[str, frozenset[str]] | None) -> tuple[str, frozenset[str]]:
+        old_names = old[1] if old and old[0] == previous.snapshot_name else frozenset()
+        return previous.snapshot_name, old_names | server_names
+
+    if server_names:
+        register.update_value(add_names)
+    return add_names(register.read_version()[1])[1]
+
+
 def create_rollback(
     base: ResumePosition | None, cut: Cut, server_names: Set[str], point_id: int
 ) -> Rollback | None:
