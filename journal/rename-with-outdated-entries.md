@@ -17,4 +17,4 @@ to its former name in a window without records, because neither a record nor a l
 **Cost.** With patterns, one scan of the backup's `inodes` table after each loss of an `entries` run.
 
 **Test.** `test_rename_out_of_an_excluded_path_whose_entry_is_lost` in `tests/faults/test_missing_data.py`, and
-`test_audit_finds_the_files_that_a_full_walk_has_missed` for the walk.
+the one after it.

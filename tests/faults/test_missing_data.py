@@ -6,6 +6,7 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.sender.coordinator import changes, window
+from fidsync.source.interface import UnloggedChanges
 from tests.faults.model import STRIPE_BYTES
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks
@@ -104,6 +105,25 @@ def test_rename_out_of_an_excluded_path_whose_entry_is_lost(simulation, new_name
     if new_name == "run":  # Neither a record nor a listing then shows the rename.
         simulation.source.shards[0].boot_id += "0"
     assert_replicated(simulation)
+
+
+def test_rename_out_of_an_excluded_path_during_a_full_comparison(simulation):
+    name, source = f"{DEEP_NAME}/run", simulation.source
+    simulation.change_path_rules({"exclude": ["*.tmp"]})
+    simulation.finish_replication()
+    create_directories(simulation, f"{name}/day")
+    simulation.finish_replication()
+    rename_path(simulation, name, f"{name}.tmp")
+    list_changes = source.list_unlogged_changes
+    with mock.patch.object(source, "list_unlogged_changes") as method:
+        method.side_effect = lambda *items: UnloggedChanges(None, list_changes(*items).cursor)
+        simulation.run_cycle()
+    write_blocks(simulation, f"{name}.tmp/day/file", data_seed=1, block_count=1)
+    for _ in range(3):
+        assert simulation.run_cycle().position.walk
+    rename_path(simulation, f"{name}.tmp", "results")
+    simulation.finish_replication()
+    assert simulation.find_violations().keys() == {"no_rescan"}
 
 
 def test_audit_finds_the_files_that_a_full_walk_has_missed(simulation):

@@ -4,6 +4,7 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.records import RecordType
 from tests.faults.model import STRIPE_BYTES, Operation
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks
@@ -191,3 +192,39 @@ def test_late_window_continues_if_it_can_be_complete(simulation, delay_seconds, 
     simulation.clock.advance_time(delay_seconds)
     assert simulation.run_cycle().last_point.is_complete == is_complete
     assert not simulation.find_violations()
+
+
+def test_folded_write_and_a_shard_restart_during_an_outage_of_a_storage_server(simulation):
+    write_blocks(simulation, name := create_old_file(simulation), data_seed=2, block_count=1)
+    for shard in simulation.source.shards:
+        for _ in range(4):
+            shard.append_record(RecordType.SETATTR, ROOT_FID)
+    simulation.enforce_cap()
+    simulation.toggle_storage_server()
+    simulation.source.shards[0].boot_id += "0"
+    assert get_fid(simulation, name) in simulation.run_cycle().position.unread_fids
+
+
+def test_write_back_that_follows_its_record_and_precedes_an_outage(simulation):
+    execute_operation, name = simulation.client.execute_operation, create_old_file(simulation)
+    execute_operation("open", get_path(name))
+    execute_operation("close")
+    for _ in range(3):
+        simulation.run_cycle()
+    execute_operation("write", get_path(name), length=100, value=5)
+    simulation.toggle_storage_server()
+    assert get_fid(simulation, name) in simulation.run_cycle().position.unread_fids
+
+
+def test_records_of_a_file_on_a_stopped_storage_server_are_not_cleared(simulation):
+    def count_records():
+        logs = (shard.get_log_state("fidsync") for shard in simulation.source.shards)
+        return sum(log.current_index - log.consumer.position for log in logs)
+
+    write_blocks(simulation, create_old_file(simulation), data_seed=2, block_count=1)
+    simulation.toggle_storage_server()
+    for _ in range(2):
+        simulation.run_cycle()
+        assert count_records() == 1
+    simulation.finish_replication()
+    assert count_records() == 0

@@ -60,8 +60,7 @@ def summarize_manifest(manifest: Manifest) -> ReplicationState:
         pending_file_count=len(pending.fids),
         job_file_count=len(manifest.pending.job.fids),
         job_bytes=manifest.pending.job.byte_count,
-        clearable_indexes=pending.start_indexes
-        or (position.cut.indexes_by_shard if position else {}),
+        clearable_indexes=position.get_clearable_indexes(pending.start_indexes) if position else {},
     )
 
 

@@ -69,6 +69,14 @@ class Inclusion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     next_fid: int
 
 
+class UnseenWrites(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Files with a record of a write, whose data had not reached a storage server at the cut."""
+
+    start_clock_ns: int = 0  # Of the period of `fids`, on the repository clock.
+    fids: BitMap64 = default_to_empty()
+    previous_fids: BitMap64 = default_to_empty()  # Of the period before it.
+
+
 class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Everything that replication needs to resume after a published window."""
 
@@ -103,6 +111,16 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     next_audited_fid: int | None = 0
     # They have a name that is not among their links in the source, so no pattern excludes them.
     mislinked_fids: BitMap64 = default_to_empty()
+    unseen_writes: UnseenWrites = UnseenWrites()
+    # Of the cut since which some changed inode has been unread. Later records are not cleared.
+    unread_start_indexes: dict[str, int] | None = None
+
+    def get_clearable_indexes(self, pending_start_indexes: dict[str, int] | None) -> dict[str, int]:
+        limits = [item for item in (pending_start_indexes, self.unread_start_indexes) if item]
+        return {
+            name: min([index, *(limit.get(name, 0) for limit in limits)])
+            for name, index in self.cut.indexes_by_shard.items()
+        }
 
     @property
     def applied_patterns(self) -> list[str]:

@@ -2,13 +2,14 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.receiver.messages import FidPage, PendingInodes, RecentInodes, ReplicationState
-from fidsync.repository.format.position import ResumePosition, Walk
+from fidsync.repository.format.position import ResumePosition, UnseenWrites, Walk
 from fidsync.sender.coordinator.audit import advance_audit, has_outdated_paths
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.inclusion import IncludedFiles, find_included_files
@@ -40,6 +41,7 @@ class Changes(NamedTuple):
     unread_fids: BitMap64  # Earlier windows could not read these inodes.
     recheck_fids: BitMap64  # For the next window,
     uncleared_fids: BitMap64  # as are these.
+    unseen_writes: UnseenWrites
     miscounted_fids: BitMap64  # Their deletion can leave a name that no record removes.
 
 
@@ -52,6 +54,7 @@ def find_changes(
     recheck_fids = scan.recheck_fids | plan.excluded_fids | growing_fids
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
+    unseen_fids = written_fids - plan.unlogged_fids - scan.dirty_sets[0].created - removed_fids
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
@@ -139,8 +142,19 @@ def find_changes(
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,
+        unseen_writes=_update_unseen_writes(state, unseen_fids, removed_fids),
         miscounted_fids=miscounted_fids | dirty.fids if may_have_restarted else miscounted_fids,
     )
+
+
+def _update_unseen_writes(
+    state: ReplicationState, added_fids: BitMap64, removed_fids: BitMap64
+) -> UnseenWrites:
+    """These files got no new row, so `RecentInodes` omits them."""
+    old = state.position.unseen_writes if state.position else UnseenWrites()
+    if state.clock_ns - old.start_clock_ns > _WRITE_BACK_SECONDS * 1e9:
+        old = UnseenWrites(start_clock_ns=state.clock_ns, previous_fids=old.fids)
+    return replace(old, fids=(old.fids | added_fids) - removed_fids)
 
 
 def _select_changed(snapshot: Snapshot, base: ResumePosition, fids: BitMap64) -> BitMap64:
@@ -160,4 +174,5 @@ def _select_retried(
         return unread_fids
     # A server may have received writes after its last cut, which only it could report.
     recent_fids = steps.select_inodes(RecentInodes(_WRITE_BACK_SECONDS))
+    recent_fids |= base.unseen_writes.fids | base.unseen_writes.previous_fids
     return unread_fids | snapshot.select_unavailable(recent_fids)

@@ -82,7 +82,8 @@ def create_plan(
     start_indexes = (
         base.cut.align_indexes(result.cut.shard_names) if base else result.cleared_indexes
     )
-    if loss or lacks_records:
+    # After a restart, the flags still name the writes that a stopped storage server cannot list.
+    if loss or (base and _get_shard_set(result.cut) != _get_shard_set(base.cut)):
         start_indexes = [
             cleared_index if name in rolled_back_shards else max(index, cleared_index)
             for name, index, cleared_index in zip(

@@ -102,6 +102,9 @@ def replicate_window(
         skipped_counts[reason] += change
     dangling_fids = base.dangling_fids - metadata.reused_fids if base else BitMap64()
     parent_fids = base.dangling_parent_fids - metadata.listed_directories if base else BitMap64()
+    unread_start_indexes = plan.cut.key_by_shard(plan.start_indexes)
+    if base and base.unread_start_indexes and not plan.rollback:  # A rollback reuses indexes.
+        unread_start_indexes = base.unread_start_indexes
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -126,6 +129,8 @@ def replicate_window(
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
         next_audited_fid=next_audited_fid,
         mislinked_fids=mislinked_fids,
+        unseen_writes=changes.unseen_writes,
+        unread_start_indexes=unread_start_indexes if inodes.unread_fids else None,
     )
     return WindowResult(
         Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
