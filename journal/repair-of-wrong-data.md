@@ -13,4 +13,8 @@ still exits with 3, because the point that it compared stays wrong.
 
 **Options.** Hashing every file of a resync would make `resync /` read 4 PB, with partial points meanwhile.
 
-**Test.** `tests/regressions/test_missing_data_upgrade.py`, on a cluster that commit 0f40599 wrote and damaged.
+**Failed attempt.** The first version treated every requested FID as damaged. A model tester of this fix showed that a file
+which HSM has released then lost its only copy. Only files that the source can read are compared now.
+
+**Tests.** `tests/regressions/test_missing_data_upgrade.py`, on a cluster that commit 0f40599 wrote and damaged, and
+`test_resync_keeps_the_data_of_a_released_file` in `tests/sender/test_skipped_files.py`.

@@ -112,7 +112,10 @@ def test_rename_out_of_an_excluded_path_during_a_full_comparison(simulation):
     simulation.change_path_rules({"exclude": ["*.tmp"]})
     simulation.finish_replication()
     create_directories(simulation, f"{name}/day")
-    simulation.finish_replication()
+    for _ in range(3):  # The first windows recheck the directories.
+        simulation.run_cycle()
+    for shard in source.shards:
+        shard.deregister_consumer("fidsync")
     rename_path(simulation, name, f"{name}.tmp")
     list_changes = source.list_unlogged_changes
     with mock.patch.object(source, "list_unlogged_changes") as method:

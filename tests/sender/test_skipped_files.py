@@ -10,6 +10,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA, is_in_bitmap
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
 from fidsync.repository.format.tables import CHUNKS, INODES
+from fidsync.sender.state import SourceState
 from fidsync.sender.tasks.messages import InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.source.interface import SkipReason
@@ -178,3 +179,13 @@ def test_file_that_cannot_be_opened_is_pending_unless_excluded(monkeypatch):
         failing_fids.remove(fid)
         simulation.finish_replication()
         assert not simulation.find_violations()
+
+
+def test_resync_keeps_the_data_of_a_released_file(monkeypatch):
+    with create_simulation(1, **OPTIONS) as simulation:
+        file = ArchivedFile(simulation, monkeypatch)
+        expected = file.read_backup()
+        file.change_state(is_released=True)
+        SourceState(simulation.source, "fidsync").request_resync(file.fid)
+        simulation.run_cycle()
+        assert file.read_backup() == expected

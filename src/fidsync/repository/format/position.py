@@ -90,6 +90,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     unreadable_fids: BitMap64 = default_to_empty()
     unwalked_fids: BitMap64 = default_to_empty()  # Unreadable when a walk could have found them.
     unverified_fids: BitMap64 = default_to_empty()  # Unread, and affected by damage.
+    requested_fids: BitMap64 = default_to_empty()  # Unread, and named by `fidsync resync`.
     # Records that were never cleared name these, so a change of their times is not logged.
     uncleared_fids: BitMap64 = default_to_empty()
     exclude_patterns: list[str] = []  # Those of the point. Only files that they match lack data.

@@ -83,7 +83,7 @@ def find_changes(
         unrecorded_fids |= dirty.directories
 
     compared_fids = unrecorded_fids | rebuild.fids | plan.unlogged_fids
-    compared_fids |= plan.excluded_fids
+    compared_fids |= plan.excluded_fids | rebuild.requested_fids
     unread_fids, uncleared_fids = BitMap64(), BitMap64()
     if base:
         compared_fids |= base.cut.open_fids - plan.cut.open_fids  # A CLOSE record can be lost.
@@ -118,6 +118,7 @@ def find_changes(
         damaged_fids=rebuild.unverified_fids,
         unverified_fids=rebuild.unverified_fids,
         unverified_range=rebuild.unverified_range,
+        requested_fids=rebuild.requested_fids,
         exclude_patterns=plan.exclude_patterns,
         priority_patterns=plan.priority_patterns,
         mislinked_fids=mislinked_fids,

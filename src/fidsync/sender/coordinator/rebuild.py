@@ -19,6 +19,7 @@ class Rebuild(NamedTuple):
     directories: BitMap64  # To be listed, if they are directories.
     unverified_fids: BitMap64  # Their data is compared by hash,
     unverified_range: tuple[int, int]  # at this offset and length.
+    requested_fids: BitMap64  # Named by `fidsync resync`. Not a subset.
     has_lost_inodes: bool
     cursors: dict[str, int | None]
     orphan_base_point_id: int
@@ -28,8 +29,8 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
     base, plan = state.position, steps.plan
     old_cursors = base.rebuild_cursors if base else {}
     retried_fids = base.unverified_fids if base else BitMap64()
-    # A request that names a file does not trust its `data_version`.
-    retried_fids = retried_fids | BitMap64(plan.resync_requests.values())
+    requested_fids = BitMap64(plan.resync_requests.values())
+    requested_fids |= base.requested_fids if base else BitMap64()
     fids = {table.name: BitMap64() for table in (ENTRIES, INODES, CHUNKS, PENDING)}
     cursors: dict[str, int | None] = {}
     for damage in state.damage:
@@ -57,7 +58,8 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
         fids=unverified_fids | fids[ENTRIES.name] | fids[INODES.name],
         directories=fids[ENTRIES.name],
         unverified_fids=unverified_fids,
-        unverified_range=_get_damaged_range([] if retried_fids else state.damage),
+        unverified_range=_get_damaged_range([] if retried_fids or requested_fids else state.damage),
+        requested_fids=requested_fids,
         has_lost_inodes=any(damage.table == INODES.name for damage in state.damage),
         cursors=cursors,
         orphan_base_point_id=orphan_base_point_id,

@@ -115,6 +115,7 @@ def replicate_window(
         unreadable_fids=inodes.unreadable_fids,
         unwalked_fids=unwalked_fids,
         unverified_fids=inodes.unread_fids & changes.rebuild.fids,
+        requested_fids=inodes.unread_fids & changes.rebuild.requested_fids,
         uncleared_fids=changes.uncleared_fids - inodes.absent_fids,
         exclude_patterns=changes.included.point_patterns,
         inclusion=changes.included.inclusion,

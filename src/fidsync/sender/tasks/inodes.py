@@ -114,6 +114,9 @@ def _store_inodes(
     directories = select_fids(inodes, IS_DIRECTORY)
     inodes = pl.concat([inodes, OPTIONAL_INODE_SCHEMA.to_frame()], how="diagonal")
     inodes, priority_fids = _apply_path_rules(task, paths, inodes, directories)
+    if task.requested_fids:  # A released file cannot be verified, so it would lose its data.
+        fids = task.requested_fids & select_fids(inodes, IS_FILE & pl.col("skip_reason").is_null())
+        task = task.add_unverified_fids(fids)
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids

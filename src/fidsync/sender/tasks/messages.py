@@ -1,5 +1,6 @@
 """The tasks that the coordinator sends to senders, and their results."""
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet
@@ -82,6 +83,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     damaged_fids: BitMap64  # Their `inodes` row in the base may be outdated.
     unverified_fids: BitMap64  # So may their data, within `unverified_range`.
     unverified_range: tuple[int, int]  # Offset and length.
+    requested_fids: BitMap64  # The readable files among them count as unverified.
     exclude_patterns: list[str]
     priority_patterns: list[str]
     mislinked_fids: BitMap64  # Not a subset: it also applies to the ancestors of `fids`.
@@ -89,6 +91,11 @@ class InodeTask(Request[InodeResult], kw_only=True):
     has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
+
+    def add_unverified_fids(self, fids: BitMap64) -> "InodeTask":
+        return replace(
+            self, damaged_fids=self.damaged_fids | fids, unverified_fids=self.unverified_fids | fids
+        )
 
 
 class ChunkResult(TaskResult, frozen=True):

@@ -4,7 +4,6 @@ import stat
 from typing import NamedTuple
 
 import polars as pl
-from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type, is_in_bitmap, select_fids, to_series
@@ -59,10 +58,7 @@ def mark_suspects(
     unchanged_fids = select_fids(unchanged, pl.col("size") > 0)
     unchanged_fids = snapshot.select_stored_fids(unchanged_fids, rollback.storage_servers)
     fids = (fids - BitMap64(unchanged["fid"])) | unchanged_fids | retyped_fids
-    task = replace(
-        task, damaged_fids=task.damaged_fids | fids, unverified_fids=task.unverified_fids | fids
-    )
-    return Suspects(task, base, unchanged_fids)
+    return Suspects(task.add_unverified_fids(fids), base, unchanged_fids)
 
 
 def restrict_spans(context: TaskContext, suspects: Suspects, spans: pl.DataFrame) -> pl.DataFrame:
