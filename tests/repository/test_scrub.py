@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
 from fidsync.repository import losses
 from fidsync.repository.format import catalog
@@ -314,6 +315,29 @@ def test_every_result_that_a_lost_run_changes_is_marked_damaged(repository):
         assert BitMap64(wrong_fids) == queries.find_damaged_directories(view, fids)
         entries = queries.drop_damaged_entries(view, read_table(view, ENTRIES))
         assert entries.select("parent_fid", "name").rows() == list(expected.entries)
+
+
+@pytest.mark.parametrize(
+    ("is_rebuild", "max_fid_set_bytes"), [(True, 512), (True, 0), (False, 512)]
+)
+def test_lost_entries_of_a_directory_with_an_unchanged_inode_are_marked_damaged(
+    repository, monkeypatch, is_rebuild, max_fid_set_bytes
+):
+    def lose_newest_entries():
+        *_, run = (run for run in list_runs(repository) if run.table == ENTRIES.name)
+        delete_copies(repository.store, run.object_key)
+        return run_scrub(repository)
+
+    monkeypatch.setattr("fidsync.repository.format.runs.MAX_FID_SET_BYTES", max_fid_set_bytes)
+    model = Model(repository)
+    fid = model.add_file("file", b"data")
+    model.publish()
+    damage = lose_newest_entries().damage if is_rebuild else []
+    window = Window(repository)
+    window.set_entry(ROOT_FID, b"file", fid)
+    window.publish(rebuild_cursors={item.object_key: None for item in damage})
+    view = repository.open_view(lose_newest_entries(), window.point_id)
+    assert list(queries.find_damaged_directories(view, BitMap64([ROOT_FID]))) == [ROOT_FID]
 
 
 def test_older_points_are_repaired_from_the_data_that_was_sent_again(repository):

@@ -50,10 +50,13 @@ def add_damage(catalog: Catalog, manifest: Manifest, added: Iterable[Damage]) ->
     """Append the `added` records. Above `MAX_DAMAGE_RECORDS`, each absorbs those of its kind."""
     records = list(manifest.damage)
     for damage in added:
+        # A rebuild writes the rows of an earlier loss again, also those of unchanged inodes.
+        earlier = [item for item in records if item.table == damage.table]
         older_ids = (
             point.point_id
             for point in catalog.scan_points(manifest)
             if point.is_complete and point.point_id < damage.min_point_id
+            if not any(item.affects_point(point.epoch, point.point_id) for item in earlier)
         )
         # One object can cause several records, and windows identify each by its key.
         used_keys = {item.object_key for item in records}

@@ -18,7 +18,7 @@ class Damage(Bounds, frozen=True, kw_only=True):
     table: str
     epoch: int
     fids: BitMap64 | None = None  # The values of the rows' first key column, if they are known.
-    complete_point_id: int = 0  # The newest complete point before `min_point_id`, if any.
+    complete_point_id: int = 0  # The newest intact complete point before `min_point_id`, if any.
     repaired_point_id: int | None = None  # The first later point that is not affected.
     # The `hash_pack_key` of each damaged pack, or None for a lost run. The rows that refer to such
     # a pack are intact, and a read of the lost bytes fails its checksum.

@@ -107,6 +107,8 @@ def omit_failed_object(catalog: Catalog, manifest: Manifest, error: Exception) -
 def _select_changed_fids(view: View, damage: Damage, fids: BitMap64) -> BitMap64:
     """A change of entries or data also writes the inode's row, so an older inode had none."""
     candidates = damage.select_fids(fids)
+    if damage.fids is not None and damage.max_point_id <= view.point_id:
+        return candidates  # Each has lost a row. A comparison can write one for an unchanged inode.
     inodes = view.read_inodes(candidates - find_damaged_inodes(view, candidates))
     unchanged = inodes.filter(pl.col("point_id") <= damage.complete_point_id)
     return candidates - to_bitmap(unchanged["fid"])
