@@ -57,6 +57,15 @@ def test_receiver_that_outlived_an_outage_does_not_age_later_points(repository, 
     assert prune_points(repository, RetentionConfig()) == []
 
 
+def test_commit_of_a_command_does_not_set_the_clock_of_a_receiver_back(repository, monkeypatch):
+    Window(repository).publish()
+    monkeypatch.setattr(time, "monotonic_ns", (time.monotonic_ns() + HOUR_NS).__int__)
+    expected = repository.chain.read_clock()
+    Repository.open(repository.store.url).add_hold("audit", None)
+    repository.read_manifest()
+    assert repository.chain.read_clock() == expected
+
+
 def test_points_do_not_expire_while_nothing_is_published(repository, monkeypatch):
     History(repository).publish_windows(3)
     monkeypatch.setattr(time, "monotonic_ns", (time.monotonic_ns() + 99 * DAY_NS).__int__)

@@ -64,6 +64,7 @@ class ManifestChain:
         self._lock = threading.Lock()
         self._last_synced: Manifest | None = None
         self._clock_offset_ns = -time.monotonic_ns()
+        self._publication_clock_ns: int | None = None  # Of the last point that this process read.
 
     def initialize(self) -> None:
         """Create the first manifest, or upgrade the repository if it exists."""
@@ -90,7 +91,8 @@ class ManifestChain:
         """Return the repository clock, in nanoseconds.
 
         It continues from the newest manifest at the rate of the local monotonic clock, and stops
-        while no process is running. It overstates no interval by more than `MAX_CLOCK_LEAD_NS`.
+        while no process is running. It overstates no interval between publications by more than
+        `MAX_CLOCK_LEAD_NS`.
         """
         return time.monotonic_ns() + self._clock_offset_ns
 
@@ -174,10 +176,17 @@ class ManifestChain:
                 return committed
 
     def _adjust_clock(self, newest: Manifest) -> None:
-        """Follow the writer of a new manifest, also backward: its clock stopped if it restarted."""
+        """Follow the writer of a new manifest, whose clock stopped until it started.
+
+        Only a publication sets this clock back, because points age by their publisher's clock.
+        """
         if newest.sequence != self.last_read_sequence:
             offset_ns = newest.clock_ns - time.monotonic_ns()
-            lead_ns = min(max(self._clock_offset_ns - offset_ns, 0), MAX_CLOCK_LEAD_NS)
+            lead_ns = max(self._clock_offset_ns - offset_ns, 0)
+            publication_ns = newest.last_point.clock_ns if newest.last_point else 0
+            if publication_ns != self._publication_clock_ns:
+                lead_ns = min(lead_ns, MAX_CLOCK_LEAD_NS)
+            self._publication_clock_ns = publication_ns
             self._clock_offset_ns = offset_ns + lead_ns
             self.last_read_sequence = newest.sequence
 
