@@ -44,6 +44,7 @@ def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorRe
         with contextlib.suppress(FidsyncError):  # The receiver creates it, or reports the error.
             repository = Repository(open_cached_store(config, peers)[0])
             repository.chain.read_newest()
+            repository.store.initialize()  # It refuses a store on which commits are unsafe.
             break
         time.sleep(1)
     repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)

@@ -57,6 +57,7 @@ class Receiver:
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
         self._config = config
         self._node = node
+        self._initialization_error: str | None = None
         self._maintenance_error: str | None = None
         self._request_error: str | None = None
         self._request_error_time = -math.inf
@@ -95,14 +96,22 @@ class Receiver:
 
     def _initialize_repository(self) -> bool:
         try:
-            self.repository.chain.initialize()
+            with self.leadership.watch_operation():
+                self.repository.chain.initialize()
         except (StoreError, CorruptDataError) as error:
             logger.error("cannot open the repository", extra={"error": str(error)})
-            self._maintenance_error = str(error)
+            self._initialization_error = str(error)
             return False
+        self._initialization_error = None
         return True
 
+    def _check_initialization(self) -> None:
+        """A store that failed its start-up tests can still accept writes, but not safely."""
+        if message := self._initialization_error:
+            raise StoreError(message)
+
     def _handle_request(self, handler: Callable[[Repository, Any], object], request: Any) -> object:
+        self._check_initialization()
         watch: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         if isinstance(request, messages.LEADER_REQUEST_TYPES):
             watch = self.leadership.watch_operation(count_committed_runs(request))
@@ -121,6 +130,7 @@ class Receiver:
             raise
 
     def _probe_storage(self, repository: Repository, _request: messages.ProbeStorage) -> None:
+        self._check_initialization()
         min_start_time = time.monotonic() - _PROBE_REUSE_SECONDS
         while self._passed_probe_time < min_start_time:
             with self._probe_lock:
@@ -150,4 +160,4 @@ class Receiver:
     def _list_errors(self) -> list[str]:
         is_recent = time.monotonic() - self._request_error_time < _ERROR_REPORT_SECONDS
         errors = (self._request_error if is_recent else None, self._maintenance_error)
-        return [error for error in errors if error]
+        return [error for error in (self._initialization_error, *errors) if error]

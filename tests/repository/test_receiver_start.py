@@ -1,0 +1,47 @@
+"""A receiver uses no repository that it cannot use safely."""
+
+from unittest import mock
+
+import pytest
+
+from fidsync.cli import receiver as command
+from fidsync.receiver import messages
+from fidsync.receiver.handlers import HANDLERS
+from fidsync.receiver.node import Receiver
+from fidsync.receiver.peers import GetLeaderStatus
+from fidsync.repository.repository import Repository
+from fidsync.repository.store import directory
+from fidsync.repository.store.base import StoreError
+from tests.repository.model import Window
+
+
+@pytest.fixture
+def config(create_cluster):
+    return create_cluster(receivers=2, start=False).config
+
+
+def refuse_store():
+    return mock.patch.object(directory, "check_mount_options", side_effect=StoreError("unsafe"))
+
+
+def test_receiver_commits_nothing_until_it_accepts_the_store(config):
+    Window(Repository.open(config.repository, create=True)).publish()
+    receiver, request = Receiver(config, config.receivers[0]), messages.AddHold("audit", 1)
+    with refuse_store():
+        assert not receiver._initialize_repository()
+    with pytest.raises(StoreError, match="unsafe"):
+        receiver._handle_request(HANDLERS[messages.AddHold], request)
+    assert not receiver.leadership.handlers[GetLeaderStatus](GetLeaderStatus()).is_healthy
+
+    assert receiver._initialize_repository()
+    assert receiver._handle_request(HANDLERS[messages.AddHold], request) == 1
+
+
+def test_maintenance_waits_while_the_store_is_refused(config, monkeypatch):
+    Repository.open(config.repository, create=True)
+    for name in ("configure_logging", "run_maintenance", "time"):
+        monkeypatch.setattr(command, name, mock.Mock())
+    command.time.sleep.side_effect = TimeoutError
+    with refuse_store(), pytest.raises(TimeoutError):
+        command._maintain_repository(config, config.receivers[0], mock.Mock())
+    command.run_maintenance.assert_not_called()
