@@ -1,5 +1,6 @@
 """A receiver uses no repository that it cannot use safely."""
 
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -8,7 +9,7 @@ from fidsync.cli import receiver as command
 from fidsync.receiver import messages
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.node import Receiver
-from fidsync.receiver.peers import GetLeaderStatus
+from fidsync.receiver.peers import GetLeaderStatus, LeaderStatus, Peers
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import directory
 from fidsync.repository.store.base import StoreError
@@ -45,3 +46,11 @@ def test_maintenance_waits_while_the_store_is_refused(config, monkeypatch):
     with refuse_store(), pytest.raises(TimeoutError):
         command._maintain_repository(config, config.receivers[0], mock.Mock())
     command.run_maintenance.assert_not_called()
+
+
+@pytest.mark.parametrize("is_healthy", [False, True])
+def test_receiver_creates_no_repository_beside_that_of_a_healthy_peer(config, is_healthy):
+    status = LeaderStatus(leader_index=1, is_healthy=is_healthy, sequence=5, clock_ns=0)
+    with mock.patch.object(Peers, "call", return_value=status):
+        assert Receiver(config, config.receivers[0])._initialize_repository() != is_healthy
+    assert Path(config.repository).exists() != is_healthy

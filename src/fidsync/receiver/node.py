@@ -97,6 +97,7 @@ class Receiver:
     def _initialize_repository(self) -> bool:
         try:
             with self.leadership.watch_operation():
+                self._refuse_second_repository()
                 self.repository.chain.initialize()
         except (StoreError, CorruptDataError) as error:
             logger.error("cannot open the repository", extra={"error": str(error)})
@@ -104,6 +105,19 @@ class Receiver:
             return False
         self._initialization_error = None
         return True
+
+    def _refuse_second_repository(self) -> None:
+        """An empty location is an unmounted file system if another receiver has a repository."""
+        chain, nodes = self.repository.chain, self._config.receivers
+        if chain.find_newest_sequence() is not None:
+            return
+        indexes = (index for index, node in enumerate(nodes) if node != self._node)
+        peer = self._peers.find_healthy_receiver(indexes)
+        if peer and chain.find_newest_sequence() is None:  # The peer may just have created it.
+            raise StoreError(
+                f"{self.repository.store.url} is not a repository on this host, but "
+                f"{nodes[peer.leader_index].name} has one; check that its file system is mounted"
+            )
 
     def _check_initialization(self) -> None:
         """A store that failed its start-up tests can still accept writes, but not safely."""

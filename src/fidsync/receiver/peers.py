@@ -9,7 +9,7 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -95,7 +95,11 @@ class Peers:
 
     def find_leader(self) -> LeaderStatus | None:
         """Return the status of the first healthy receiver before this one, if there is one."""
-        for index in range(self.own_index):
+        return self.find_healthy_receiver(range(self.own_index))
+
+    def find_healthy_receiver(self, indexes: Iterable[int]) -> LeaderStatus | None:
+        """Return the status of the first healthy one of `indexes`, with its index as the leader."""
+        for index in indexes:
             with contextlib.suppress(FidsyncError):
                 status = self.call(index, GetLeaderStatus(), _TIMEOUT_SECONDS)
                 if status.is_healthy:
