@@ -14,6 +14,7 @@ from fidsync.repository.store.base import ObjectMissingError, open_backend
 from fidsync.repository.store.cache import CachedStore
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.keyring import create_key_file
+from fidsync.repository.store.redundancy import get_copy_key
 from tests.faults.damage import damage_cached_file
 from tests.repository.model import History, Window, create_maintenance, list_runs
 from tests.support.waiting import wait_until
@@ -88,6 +89,15 @@ def test_cache_does_not_hide_a_lost_object(backend, directory):
     for read_object in (store.get, store.require_object):
         with pytest.raises(ObjectMissingError):
             read_object(key)
+
+
+def test_lookup_fails_if_only_the_cache_has_a_run(backend, directory):
+    history = publish_history(store := CachedStore(backend, directory))
+    backend.delete(key := list_runs(history.repository)[0].object_key)
+    history.check_points(Repository(store))
+    backend.delete(get_copy_key(key))
+    with pytest.raises(ObjectMissingError, match=key):
+        history.check_points(Repository(store))
 
 
 def test_hung_disk_delays_one_read(backend, directory, monkeypatch):
