@@ -2,9 +2,11 @@
 
 import contextlib
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from fidsync.repository import liveness, pins
 from fidsync.repository.maintenance.copies import record_losses
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from tests.repository.model import History, Window, create_maintenance
@@ -76,3 +78,16 @@ def test_intact_objects_are_not_recorded_as_lost_after_one_failed_read(repositor
     assert record_losses(repository, repository.catalog.list_object_keys(manifest)) == manifest
     create_maintenance(repository).collect_garbage(lists_all=True)
     history.check_points()
+
+
+def test_pin_does_not_age_while_the_collector_cannot_read_it(repository, monkeypatch):
+    monitor, timeout_seconds = pins.PinMonitor(repository.store), int(pins.PIN_TIMEOUT_SECONDS)
+
+    def list_pins(seconds):
+        monkeypatch.setattr(liveness, "time", mock.Mock(monotonic=lambda: seconds))
+        return monitor.list_pinned_sequences()
+
+    with repository.pin_manifest() as manifest:
+        assert list_pins(0) == list_pins(2 * timeout_seconds) == {manifest.sequence}
+        *_, sequences = map(list_pins, range(2 * timeout_seconds, 3 * timeout_seconds, 10))
+        assert sequences == set()

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Hashable, Iterable, Iterator
@@ -36,13 +37,20 @@ def renew_periodically(interval_seconds: float, renew: Callable[[], object]) -> 
 
 
 class AgeTracker(Generic[T]):
-    """Measures on the local monotonic clock how long values stay unchanged."""
+    """Measures on the local monotonic clock how long values stay unchanged.
 
-    def __init__(self) -> None:
-        self._first_seen: dict[T, float] = {}
+    The interval between two calls counts as at most `max_step_seconds`.
+    """
+
+    def __init__(self, max_step_seconds: float = math.inf) -> None:
+        self._max_step_seconds = max_step_seconds
+        self._ages: dict[T, float] = {}
+        self._call_time = 0.0
 
     def measure_ages(self, values: Iterable[T]) -> dict[T, float]:
         """Return the seconds for which each value has been passed to every call."""
         now = time.monotonic()
-        self._first_seen = {value: self._first_seen.get(value, now) for value in values}
-        return {value: now - first_seen for value, first_seen in self._first_seen.items()}
+        step_seconds = min(now - self._call_time, self._max_step_seconds)
+        ages = {value: age + step_seconds for value, age in self._ages.items()}
+        self._ages, self._call_time = {value: ages.get(value, 0.0) for value in values}, now
+        return self._ages

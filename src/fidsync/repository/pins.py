@@ -27,6 +27,8 @@ PIN_RENEWAL_SECONDS = 60.0
 PIN_TIMEOUT_SECONDS = 900.0
 EMPTY_PIN_TIMEOUT_SECONDS = 60.0
 
+# A longer interval between two listings can be an outage, in which no reader could renew its pin.
+_MAX_AGE_STEP_SECONDS = 30.0
 _PIN_KEY_PATTERN = re.compile(rf"{PIN_PREFIX}[0-9a-f]{{32}}\.json(\.[0-9a-f]+\.tmp)?")
 
 logger = logging.getLogger(__name__)
@@ -64,7 +66,7 @@ class PinMonitor:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._tracker = AgeTracker[tuple[str, Pin]]()
+        self._tracker = AgeTracker[tuple[str, Pin]](_MAX_AGE_STEP_SECONDS)
 
     def list_pinned_sequences(self) -> set[int] | None:
         """Delete expired pins and return the others, or None while a pin is empty."""
