@@ -26,6 +26,7 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
+    check_mirror_tree,
     get_default_index_path,
     read_mirror_status,
 )
@@ -71,7 +72,7 @@ def run_command(
     """
     index_path = index_path or get_default_index_path(destination)
     if is_status:
-        _print_status(index_path, as_json)
+        _print_status(destination, index_path, as_json)
         return
     if as_json and not is_once:
         raise ConfigurationError("--json requires --once or --status")
@@ -107,7 +108,7 @@ def run_command(
                 "`fidsync promote` is releasing the mirror; let it finish, or repeat it"
             )
         case _Outcome.UPDATED:
-            _print_status(index_path, as_json)
+            _print_status(destination, index_path, as_json)
 
 
 def _update_mirror(mirror: Mirror, as_json: bool) -> None:
@@ -123,8 +124,9 @@ def _update_mirror(mirror: Mirror, as_json: bool) -> None:
     )
 
 
-def _print_status(index_path: Path, as_json: bool) -> None:
+def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
     status = read_mirror_status(index_path)
+    check_mirror_tree(destination, index_path)
     if as_json:
         print_json(status)
     elif status.point_id is not None:
@@ -132,6 +134,11 @@ def _print_status(index_path: Path, as_json: bool) -> None:
     elif status.lost_file_count and status.target_point_id is None:
         print_line(
             f"The mirror lacks {status.lost_file_count:,} entries of point {status.base_point_id}."
+        )
+    elif status.rejected_inode_count and status.target_point_id is None:
+        print_line(
+            f"The mirror lacks attributes of {status.rejected_inode_count:,} inodes of point "
+            f"{status.base_point_id}, which the destination rejected."
         )
     else:
         base = "an empty tree" if status.base_point_id is None else f"point {status.base_point_id}"
