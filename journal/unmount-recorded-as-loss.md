@@ -19,6 +19,9 @@ sets, packs and the listing of pins.
   lookup relative to that descriptor. Listings, deletions and `mkdir` always use the descriptor.
 - `record_losses` reads each run and page again inside its commit. That also covers an S3 server that
   answers 404 while its disk is absent.
+- A longer absence of only some objects is still recorded as a loss. While a retained point is affected,
+  the collector keeps the runs, pages and, for `chunks`, packs of the writers up to the lost object's.
+  Keeping only the named object would not preserve the runs of a page or the packs of a run.
 
 ## Rejected
 
@@ -31,7 +34,8 @@ sets, packs and the listing of pins.
 ## Cost
 
 About three more system calls for each listing, deletion and directory level of a write, and about ten
-for a read of a missing object. A successful read costs the same.
+for a read of a missing object. A successful read costs the same. After a real loss, garbage up to the
+repository's size at that time stays until the affected points are pruned.
 
 ## Test
 

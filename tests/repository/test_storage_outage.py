@@ -8,9 +8,11 @@ import pytest
 
 from fidsync.repository import liveness, pins
 from fidsync.repository.maintenance.copies import record_losses
+from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.store.base import ObjectMissingError, StoreError
-from tests.repository.model import History, Window, create_maintenance
-from tests.repository.test_scrub import generate_fids, run_scrub
+from fidsync.repository.store.redundancy import put_redundant
+from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
+from tests.repository.test_scrub import delete_copies, generate_fids, publish_chunks, run_scrub
 
 
 @pytest.fixture(params=["absent root", "empty mount point"])
@@ -78,6 +80,27 @@ def test_intact_objects_are_not_recorded_as_lost_after_one_failed_read(repositor
     assert record_losses(repository, repository.catalog.list_object_keys(manifest)) == manifest
     create_maintenance(repository).collect_garbage(lists_all=True)
     history.check_points()
+
+
+@pytest.mark.parametrize("is_page", [False, True])
+def test_object_that_reappears_is_kept_while_a_point_needs_it(repository, monkeypatch, is_page):
+    monkeypatch.setattr("fidsync.repository.format.catalog.RUNS_PER_PAGE", 1 if is_page else 8)
+    publish_chunks(repository, 1)
+    store, maintenance = repository.store, create_maintenance(repository)
+    maintenance.collect_garbage()
+    keys, pages = set(store.list_keys("data/")), repository.read_manifest().run_pages
+    key = pages[0].key if is_page else list_runs(repository)[0].object_key
+    data = store.get(key)
+    delete_copies(store, key)
+    assert run_scrub(repository).damage
+    put_redundant(store, key, data)
+
+    publish_chunks(repository, 1)
+    maintenance.collect_garbage(lists_all=True)
+    assert keys <= set(store.list_keys("data/"))
+    prune_points(repository, KEEP_NOTHING)
+    maintenance.collect_garbage()
+    assert keys.isdisjoint(store.list_keys("data/"))
 
 
 def test_pin_does_not_age_while_the_collector_cannot_read_it(repository, monkeypatch):

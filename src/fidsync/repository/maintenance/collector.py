@@ -19,6 +19,7 @@ from collections.abc import Iterable, Iterator
 import polars as pl
 
 from fidsync.repository.chain import KEPT_MANIFEST_COUNT
+from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
     MANIFEST_PREFIX,
@@ -28,6 +29,7 @@ from fidsync.repository.format.manifest import (
     parse_sequence,
 )
 from fidsync.repository.format.runs import Run, read_pack_usage
+from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.ledger import Ledger, LedgerInvalidError, sum_counts
 from fidsync.repository.maintenance.listing import take_prefix_ids
 from fidsync.repository.pins import PinMonitor
@@ -37,6 +39,8 @@ from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 
 KEYS_PER_BATCH = 200_000  # Bounds memory, and the work that a crash discards.
+
+_TABLE_SUFFIXES = (".parquet", ".runs.json")
 
 logger = logging.getLogger(__name__)
 
@@ -153,6 +157,13 @@ class _Pass:
         self._stats = stats
         self._stop = stop
         self._unreadable_runs: list[Run] = []
+        losses = [
+            damage
+            for damage in roots.newest.damage
+            if damage.object_key.partition("#")[0].endswith(_TABLE_SUFFIXES)
+        ]
+        self._kept_runs_end = _get_end_key(losses)
+        self._kept_packs_end = _get_end_key(item for item in losses if item.table == CHUNKS.name)
 
     def run_steps(self, deleted_run_keys: set[str], lists_all: bool) -> None:
         # The previous pass has usually deleted these, but it may have crashed.
@@ -235,7 +246,8 @@ class _Pass:
             self._ledger.add_counts(sum_counts([changes, packs]), self._sweep_packs)
             changes = changes.clear()
             if len(keys) < KEYS_PER_BATCH:
-                self._state.object_keys = self._roots.object_keys
+                kept_keys = set(filter(self._may_hold_lost_rows, dropped_keys))
+                self._state.object_keys = self._roots.object_keys | kept_keys
                 return
 
     def _scan_keys(self, prefixes: list[str]) -> Iterator[str]:
@@ -253,6 +265,7 @@ class _Pass:
             for damage in newest.damage
         )
         is_kept = (packs["pack_data_bytes"] > 0) & has_damage
+        is_kept |= packs["pack_key"] < self._kept_packs_end
         for run in self._unreadable_runs:
             first_key, last_key = run.pack_key_range or ("", "")
             is_kept |= (packs["pack_key"] >= first_key) & (packs["pack_key"] <= last_key)
@@ -269,7 +282,15 @@ class _Pass:
             and sequence <= self._roots.newest.sequence
             and sequence not in self._open_ids
             and key not in self._roots.object_keys
+            and not self._may_hold_lost_rows(key)
         )
+
+    def _may_hold_lost_rows(self, key: str) -> bool:
+        """An object that is recorded as lost can reappear, as the only copy of a point's rows.
+
+        A record does not name the runs of a lost page, or those of the records that it absorbed.
+        """
+        return key < self._kept_runs_end and key.endswith(_TABLE_SUFFIXES)
 
     def _delete_objects(self, keys: Iterable[str], *, is_counted: bool = True) -> None:
         keys = list(filter(self._may_delete, keys))
@@ -278,6 +299,12 @@ class _Pass:
         self._store.delete_objects(keys + copy_keys)
         self._stats.deleted_count += len(keys) * is_counted
         self._stats.deletion_seconds += time.monotonic() - start_time
+
+
+def _get_end_key(losses: Iterable[Damage]) -> str:
+    """Return an exclusive upper bound of the keys of the writers up to those of `losses`."""
+    end_ids = ((parse_sequence(damage.object_key) or 0) + 1 for damage in losses)
+    return max(map(get_plan_prefix, end_ids), default="")
 
 
 def _sum_changes(frames: list[pl.DataFrame]) -> pl.DataFrame:
