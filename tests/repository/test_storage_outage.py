@@ -1,18 +1,26 @@
 """A repository that is absent for a time has lost nothing."""
 
 import contextlib
+import errno
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from fidsync.recovery.verification import scrub
 from fidsync.repository import liveness, pins
 from fidsync.repository.maintenance.copies import record_losses
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import put_redundant
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
-from tests.repository.test_scrub import delete_copies, generate_fids, publish_chunks, run_scrub
+from tests.repository.test_scrub import (
+    delete_copies,
+    fail_reads,
+    generate_fids,
+    publish_chunks,
+    run_scrub,
+)
 
 
 @pytest.fixture(params=["absent root", "empty mount point"])
@@ -114,3 +122,13 @@ def test_pin_does_not_age_while_the_collector_cannot_read_it(repository, monkeyp
         assert list_pins(0) == list_pins(2 * timeout_seconds) == {manifest.sequence}
         *_, sequences = map(list_pins, range(2 * timeout_seconds, 3 * timeout_seconds, 10))
         assert sequences == set()
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO])
+def test_verify_reports_a_read_error_as_an_error(repository, monkeypatch, error_number):
+    publish_chunks(repository, 1)
+    [run] = list_runs(repository)
+    task = scrub._ObjectTask(repository.store.url, {run.object_key: run.checksum})
+    fail_reads(monkeypatch, run.object_key, error_number)
+    with pytest.raises(StoreError, match=run.object_key):
+        scrub.check_object_batch(task)

@@ -29,6 +29,8 @@ from fidsync.repository.query.damaged_chunks import (
 )
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import MediaError
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 
 class _ObjectTask(NamedTuple):
@@ -124,7 +126,13 @@ def check_object_batch(task: _ObjectTask) -> dict[str, str]:
     store = open_cached_repository(task.url).store
 
     def check_object(key: str) -> dict[str, FidsyncError]:
-        return read_copies(store, key, task.checksums[key]).errors
+        data, errors = read_copies(store, key, task.checksums[key])
+        # A media error can be transient, so it never proves the loss of the last copy.
+        damage_errors = LOSS_ERRORS if data is None else (*LOSS_ERRORS, MediaError)
+        for error in errors.values():
+            if not isinstance(error, damage_errors):
+                raise error
+        return errors
 
     results = store.call_concurrently(*(partial(check_object, key) for key in task.checksums))
     return {key: str(error) for errors in results for key, error in errors.items()}
