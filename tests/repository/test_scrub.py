@@ -5,6 +5,7 @@ import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -142,6 +143,24 @@ def test_running_receiver_restores_a_manifest_and_a_page_from_memory(repository,
         run_scrub(repository)
     scrub.Scrub(repository, 1, threading.Event()).check_metadata()
     assert run_scrub(repository) == manifest
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_loss_of_the_newest_manifest_undoes_no_confirmed_command(repository, is_deleted):
+    Window(repository).publish()
+    store, lock_end = repository.store, datetime.now(UTC) + timedelta(days=1)
+    for run_command in (
+        lambda: repository.add_hold("audit", 1),
+        lambda: repository.add_hold("audit", 1, lock_end=lock_end),
+        repository.promote_backup,
+        lambda: repository.begin_epoch("other", "fidsync"),
+    ):
+        run_command()
+        expected = repository.read_manifest()
+        key = get_manifest_key(expected.sequence)
+        delete_copies(store, key) if is_deleted else put_redundant(store, key, b"corrupt")
+        Repository(store).chain.supersede_lost_manifest()
+        assert replace(repository.read_manifest(), sequence=expected.sequence) == expected
 
 
 def test_large_fid_sets_are_stored_once_and_survive_collection(repository, small_limits):

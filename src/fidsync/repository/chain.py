@@ -41,6 +41,8 @@ REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8
 _COPY_POLL_SECONDS = 0.02
+_OBJECT_FIELDS = ("inline_runs", "run_pages", "point_pages", "fid_sets")
+_PROTECTION_FIELDS = ("promoted", "failback_count", "holds", "hold_locks")
 
 T = TypeVar("T")
 
@@ -190,12 +192,15 @@ class ManifestChain:
             self._clock_offset_ns = offset_ns + lead_ns
             self.last_read_sequence = newest.sequence
 
-    def duplicate_newest(self) -> None:
-        """Append a copy of the newest manifest, unless its predecessor has the same objects."""
+    def duplicate_newest(self) -> Manifest | None:
+        """Append and return a copy of the newest manifest, unless another can substitute for it."""
         newest, previous = self.apply_to_newest(self.read_previous)
-        fields = operator.attrgetter("inline_runs", "run_pages", "point_pages", "fid_sets")
-        if fields(newest) != fields(previous):
-            self._append_manifest(replace(_upgrade_manifest(newest), sequence=newest.sequence + 1))
+        fields = operator.attrgetter(*_OBJECT_FIELDS, *_PROTECTION_FIELDS)
+        if fields(newest) == fields(previous):
+            return None
+        return self._append_manifest(
+            replace(_upgrade_manifest(newest), sequence=newest.sequence + 1)
+        )
 
     def read_previous(self, manifest: Manifest) -> Manifest:
         """Return the predecessor of `manifest`, or `manifest` if none is intact."""
@@ -221,7 +226,7 @@ class ManifestChain:
         """If the newest manifest is lost, undo its commit and return True.
 
         The collector keeps the objects of its predecessor. Only an operator may decide this,
-        because the commit can have been a promotion or a hold.
+        because the commit can have published a point.
         """
         sequence = self.find_newest_sequence() or 0
         if self.restore_newest():

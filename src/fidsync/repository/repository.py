@@ -1,7 +1,7 @@
 """A repository: the commits that replication makes, and the views that recovery reads."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from typing import Self
 
@@ -129,7 +129,7 @@ class Repository:
 
     def promote_backup(self) -> Manifest:
         """Fence the source, so that it cannot publish until a failback. Idempotent."""
-        return self.chain.commit(lambda manifest: replace(close_writers(manifest), promoted=True))
+        return self._commit_twice(lambda manifest: replace(close_writers(manifest), promoted=True))
 
     def begin_epoch(
         self, source_identity: str, consumer: str, point_id: int | None = None
@@ -139,7 +139,7 @@ class Repository:
         The former primary continues its epoch from its position. The tables of any other source
         start empty, and share the data of `point_id`, by default the newest point.
         """
-        return self.chain.commit(
+        return self._commit_twice(
             lambda base: accept_source(self.catalog, base, source_identity, consumer, point_id)
         )
 
@@ -170,7 +170,7 @@ class Repository:
                 manifest = set_lock(manifest, label, lock_end)
             return replace(manifest, holds=manifest.holds | {label: held_id})
 
-        return self.chain.commit(update).holds[label]
+        return self._commit_twice(update).holds[label]
 
     def release_hold(self, *labels: str) -> None:
         """Remove the holds with these `labels` that exist, or none if one is locked."""
@@ -183,7 +183,12 @@ class Repository:
             }
             return replace(manifest, holds=holds)
 
-        self.chain.commit(update)
+        self._commit_twice(update)
+
+    def _commit_twice(self, update: Callable[[Manifest], Manifest]) -> Manifest:
+        """Return once two manifests have `update`, so that losing the newest cannot undo it."""
+        manifest = self.chain.commit(update)
+        return self.chain.duplicate_newest() or manifest
 
 
 def _check_open(manifest: Manifest, plan_id: int) -> None:
