@@ -15,7 +15,9 @@ from fidsync.repository.maintenance.retention import (
     prune_points,
     select_expired_points,
 )
+from fidsync.repository.query.pending import find_exact_point
 from fidsync.repository.repository import Repository
+from tests.recovery.model import Model
 from tests.repository.model import KEEP_NOTHING, History, Window
 
 
@@ -130,6 +132,27 @@ def test_hour_with_only_partial_points_keeps_the_complete_point_before_it(reposi
     ]
     expired = select_expired_points(points, (), RetentionConfig(0, 5400, 0))
     assert [point.point_id for point in expired] == [0, 2, 3]
+
+
+@pytest.mark.parametrize("renamed_path", ["run", "run/checkpoint"])
+def test_last_exact_point_of_a_pending_path_survives_its_replacement(repository, renamed_path):
+    model = Model(repository)
+    model.publish()
+    model.add_directory("run")
+    fid = model.add_file("run/checkpoint", b"confirmed")
+    model.pending = {model.add_file("other", b"data"): 4}
+    exact_id = model.publish()
+    model.pending = {fid: 9}
+    model.publish()
+    for index in range(2):
+        model.add_directory(f"new-{index}")
+        model.pending = {model.add_file(f"new-{index}/checkpoint", b"data"): 4}
+        model.rename(renamed_path, f"old-{index}")
+        model.rename(renamed_path.replace("run", f"new-{index}"), renamed_path)
+        model.publish()
+    prune_points(repository, KEEP_NOTHING)
+    point = find_exact_point(repository, repository.read_manifest(), [b"/run/checkpoint"])
+    assert point.point_id == exact_id
 
 
 def test_newest_and_held_points_are_never_pruned(repository, small_limits):

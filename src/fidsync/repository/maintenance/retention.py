@@ -4,6 +4,7 @@ A point's age is its distance from the last point on the repository clock, less 
 publication. So no wall clock can expire history, and neither can an outage.
 """
 
+import functools
 import itertools
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -12,11 +13,16 @@ import polars as pl
 from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.ancestors import read_ancestor_links
+from fidsync.changelog.columns import to_bitmap, to_series
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import RetentionConfig
 from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.epochs import list_used_epochs
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.format.tables import PENDING
+from fidsync.repository.format.tables import ENTRIES, PENDING
+from fidsync.repository.query.links import read_links
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
 HOUR_NS = 3600 * 10**9
@@ -155,16 +161,46 @@ def _list_prunable_ids(
         return expired_ids
     if len(partial_ids) < _MIN_PARTIAL_POINT_COUNT < points[-1].pending_file_count:
         return expired_ids - partial_ids
-    start_ids = BitMap64()
-    for rows in repository.open_view(manifest, points[-1].point_id).scan_table(PENDING):
-        start_ids.update(rows.group_by("fid").agg(id=pl.min("changed_point_id"))["id"].unique())
-    preceding = [
-        point
-        for point, successor in itertools.pairwise(points)
-        if start_ids.range_cardinality(point.point_id + 1, successor.point_id + 1)
-    ]
-    # Of one hour, the first is exact for all these subtrees.
-    return expired_ids - {p.point_id for p in _select_last_points(reversed(preceding), HOUR_NS)}
+    view = repository.open_view(manifest, points[-1].point_id)
+    start_ids, pending_fids = BitMap64(), BitMap64()
+    for rows in view.scan_table(PENDING):
+        start_ids |= _list_start_ids(rows)
+        pending_fids |= to_bitmap(rows["fid"])
+    links, checked_ids = None, set[int]()
+    while True:
+        preceding = [
+            point
+            for point, successor in itertools.pairwise(points)
+            if start_ids.range_cardinality(point.point_id + 1, successor.point_id + 1)
+        ]
+        # Of one hour, the first is exact for all these subtrees.
+        kept_ids = {point.point_id for point in _select_last_points(reversed(preceding), HOUR_NS)}
+        if (point_id := max(kept_ids - checked_ids, default=0)) <= complete_id:
+            return expired_ids - kept_ids
+        # The same path can already be pending there, as a file that was replaced since.
+        if links is None:
+            links = read_ancestor_links(functools.partial(read_links, view), pending_fids)
+        earlier = repository.open_view(manifest, point_id)
+        start_ids |= _list_start_ids(earlier.read_rows(PENDING, _resolve_links(earlier, links)))
+        checked_ids.add(point_id)
+
+
+def _list_start_ids(pending: pl.DataFrame) -> BitMap64:
+    start_id = pl.min_horizontal("changed_point_id", "point_id").min()
+    return BitMap64(pending.group_by("fid").agg(id=start_id)["id"].unique())
+
+
+def _resolve_links(view: View, links: pl.DataFrame) -> BitMap64:
+    """Return the FIDs that `view` has at the paths which the `links` of another point form."""
+    fids = BitMap64([ROOT_FID])
+    parents = to_series(fids).to_frame().select(parent_fid="fid", resolved_fid="fid")
+    while len(children := links.join(parents, on="parent_fid")):
+        links = links.join(parents, on="parent_fid", how="anti")
+        keys = children.select("name", parent_fid="resolved_fid", linked_fid="fid")
+        entries = keys.join(view.lookup_entries(keys), on=ENTRIES.key_columns)
+        parents = entries.select(parent_fid="linked_fid", resolved_fid="fid")
+        fids |= to_bitmap(entries["fid"])
+    return fids
 
 
 def _list_period_ends(points: Sequence[Point], period_ns: int) -> list[Point]:
