@@ -110,9 +110,12 @@ def run_command(
         verification = verifier.check_backup()
         if is_repair:
             verifier.repair_metadata()
-        if is_repair and config_path and scrubber.checkpoint.damaged_fids:
-            with hold_new_snapshot() as (_, snapshot):
-                verifier.repair_chunks(verification, snapshot.open_snapshot())
+        try:
+            if is_repair and config_path and scrubber.checkpoint.damaged_fids:
+                with hold_new_snapshot() as (_, snapshot):
+                    verifier.repair_chunks(verification, snapshot.open_snapshot())
+        finally:  # The source can be unreachable.
+            verifier.report_damaged_packs(records_losses=is_repair)
         if is_repair and config_path and is_against_source:
             with open_source_state(config := load_config(config_path)) as (_, state):
                 report_progress("Resyncing the differences", 0, None)

@@ -35,13 +35,19 @@ from fidsync.repository.format.packs import expand_slices
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS, TABLES
 from fidsync.repository.maintenance.copies import record_losses, repair_manifests, repair_objects
-from fidsync.repository.maintenance.repair import create_chunk_mover, rewrite_runs
+from fidsync.repository.maintenance.repair import (
+    create_chunk_mover,
+    record_damaged_packs,
+    rewrite_runs,
+)
+from fidsync.repository.maintenance.reports import report_damage
 from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.query.damage import list_damage, omit_lost_objects
 from fidsync.repository.query.damaged_chunks import read_damaged_rows
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key
+from fidsync.repository.store.base import MediaError
+from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Snapshot
 
@@ -155,6 +161,24 @@ class Verifier:
             verification.damaged_objects = self._describe_damage(manifest, remaining)
         repaired = damaged.join(remaining, on=[*CHUNKS.key_columns, "hash"], how="anti")
         verification.repaired_chunk_count = repaired.height
+
+    def report_damaged_packs(self, *, records_losses: bool) -> None:
+        """Direct the scrub to them. Only the scrub can tell whether a media error persists."""
+        repository, pack_keys = self._repository, self._scrubber.checkpoint.damaged_fids.keys()
+        if not pack_keys or repository.chain.read_newest().format_version == 1:
+            return
+
+        def is_readable_or_lost(key: str) -> bool:
+            try:
+                with suppress(*LOSS_ERRORS):
+                    repository.store.get(key)
+            except MediaError:
+                return False
+            return True
+
+        report_damage(repository, pack_keys, blocks=True)
+        if records_losses:
+            record_damaged_packs(repository, set(filter(is_readable_or_lost, pack_keys)))
 
     def _open_view(self, manifest: Manifest) -> View:
         point_id = self._point_id

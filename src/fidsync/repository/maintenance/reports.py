@@ -17,10 +17,12 @@ _recent_reports: MutableMapping[tuple[str, str], None] = cachetools.TTLCache(102
 _lock = threading.Lock()
 
 
-def report_damage(repository: Repository, pack_keys: Iterable[str] = ()) -> None:
+def report_damage(
+    repository: Repository, pack_keys: Iterable[str] = (), *, blocks: bool = False
+) -> None:
     """Make the scrub examine `pack_keys`, and the objects that this process failed to read.
 
-    Does not block. A report that cannot be written is repeated by the next failure.
+    It waits for the write only with `blocks`. The next failure repeats a report that is lost.
     """
     store, data = repository.store, encode_json(sorted({*pack_keys, *take_failed_keys()}))
     key = f"{REPORT_PREFIX}{compute_checksum(data)}.json"
@@ -33,7 +35,10 @@ def report_damage(repository: Repository, pack_keys: Iterable[str] = ()) -> None
         with contextlib.suppress(StoreError):
             store.put(key, data)
 
-    threading.Thread(target=write_report, name="damage-report", daemon=True).start()
+    if blocks:
+        write_report()
+    else:
+        threading.Thread(target=write_report, name="damage-report", daemon=True).start()
 
 
 def take_failed_keys() -> Iterator[str]:
