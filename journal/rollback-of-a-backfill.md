@@ -11,6 +11,9 @@ plan, so a rollback during a cut passed.
 the number of pending files, which covers a point that stays partial. The coordinator records each state before it
 confirms anything from it, and checks the reply that opens a plan.
 
+A copy with equally many pending files can still lack committed ranges. By reading, that is harmless: one commit adds
+a batch's data and removes its rows from `pending`, so the copy has those ranges as pending, and they are sent again.
+
 **Rejected.** The manifest's sequence number would be simpler, but maintenance advances it in the original and `copy`
 advances it in the destination. It would refuse good copies and accept outdated ones.
 

@@ -1,19 +1,24 @@
 import contextlib
 import itertools
 import shutil
+import threading
+from datetime import UTC, datetime, timedelta
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.transfer import copy_repository
+from fidsync.repository.format.catalog import set_last_point
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.maintenance.collector import Collector
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import StoreError
+from fidsync.repository.store.base import StoreError, open_backend
 from fidsync.repository.store.directory import DirectoryStore
-from fidsync.repository.store.keyring import create_key_file
+from fidsync.repository.store.keyring import Keyring, create_key_file
 from tests.faults.wrapping import patch_function
 from tests.repository.model import History
 from tests.support.cli import run_fidsync, run_fidsync_json
@@ -186,3 +191,111 @@ def test_verify_of_the_copy_cannot_resume_from_the_original(history, repository,
         repository, tmp_path / "copy", lambda *_: repository.store.put(next(keys), b"")
     )
     assert report.is_complete and not (tmp_path / "copy/verify").exists()
+
+
+@contextlib.contextmanager
+def run_before_commit(url, function, commit_index=0):
+    """Call `function` just before the manifest with this index among the new ones is created."""
+    indexes = itertools.count()
+
+    def create_object(original, store, key, data):
+        if store.url == str(url) and key.startswith("manifests/") and next(indexes) == commit_index:
+            function()
+        return original(store, key, data)
+
+    with patch_function(DirectoryStore, "create", create_object):
+        yield
+
+
+def collect_garbage(repository):
+    return Collector(repository).delete_unreferenced_data(threading.Event(), lists_all=True)
+
+
+@pytest.fixture
+def outdated_copy(history, repository, tmp_path):
+    copy_to(repository, tmp_path / "copy")
+    history.publish_windows(3)
+    return Repository.open(str(tmp_path / "copy"))
+
+
+@pytest.mark.parametrize("is_pin_expired", [False, True])
+def test_collection_at_the_destination_does_not_damage_an_update(
+    history, repository, outdated_copy, is_pin_expired
+):
+    def run_collector():
+        if is_pin_expired:
+            store.delete_objects(store.list_keys("pins/"))
+        assert bool(collect_garbage(outdated_copy).deleted_count) == is_pin_expired
+
+    store = outdated_copy.store
+    with run_before_commit(store.url, run_collector):
+        assert copy_to(repository, store.url).is_complete
+    history.check_points(outdated_copy)
+
+
+@pytest.mark.parametrize("commit_index", [0])
+def test_concurrent_promotion_of_the_destination_is_kept(repository, outdated_copy, commit_index):
+    with (
+        run_before_commit(outdated_copy.store.url, outdated_copy.promote_backup, commit_index),
+        pytest.raises(ConfigurationError, match="has commits"),
+    ):
+        copy_to(repository, outdated_copy.store.url)
+    assert outdated_copy.read_manifest().promoted
+
+
+@pytest.mark.parametrize("lost_commit", ["point", "reused point", "promotion", "lock"])
+def test_rolled_back_repository_does_not_replace_its_copy(
+    history, repository, tmp_path, lost_commit
+):
+    shutil.copytree(repository.store.url, tmp_path / "older")
+    older = Repository.open(str(tmp_path / "older"))
+    if lost_commit == "reused point":
+        point = replace(older.read_manifest().last_point, first_cut_time_ns=12345)
+        older.chain.commit(lambda manifest: set_last_point(manifest, point))
+    elif lost_commit == "promotion":
+        repository.promote_backup()
+    elif lost_commit == "lock":
+        repository.add_hold("audit", None, lock_end=datetime.now(UTC) + timedelta(days=1))
+    else:
+        history.publish_windows()
+    copy_to(repository, tmp_path / "copy")
+    while older.read_manifest().sequence <= repository.read_manifest().sequence:
+        older.add_hold("restore", None)
+        older.release_hold("restore")
+    with pytest.raises(ConfigurationError, match="was rolled back"):
+        copy_to(older, tmp_path / "copy")
+
+
+def test_key_rotation_at_either_location_is_kept(tmp_path, monkeypatch):
+    def open_keyring(location, name):
+        return Keyring(open_backend(str(tmp_path / location)), tmp_path / name)
+
+    def rotate_key(location, old_name, new_name):
+        open_keyring(location, old_name).add_key_file(tmp_path / new_name)
+        open_keyring(location, new_name).remove_other_key_files()
+
+    def update_copy():
+        """Return the key files that open it afterwards."""
+        assert copy_to(repository, tmp_path / "copy").is_complete
+        accepted_names = []
+        for name in names:
+            with contextlib.suppress(ConfigurationError):
+                open_keyring("copy", name).get_master_key()
+                accepted_names.append(name)
+        return accepted_names
+
+    for name in (names := ["first", "second", "third", "fourth"]):
+        create_key_file(tmp_path / name)
+    monkeypatch.setenv(KEY_FILE_VARIABLE, str(tmp_path / "first"))
+    repository = Repository.open(str(tmp_path / "original"), create=True)
+    assert update_copy() == ["first"]
+    rotate_key("original", "first", "second")
+    assert update_copy() == ["second"]
+    with run_before_commit(tmp_path / "copy", lambda: rotate_key("copy", "second", "third")):
+        assert update_copy() == ["third"]
+    assert update_copy() == ["third"]
+    rotate_key("original", "second", "fourth")
+    with pytest.raises(ConfigurationError, match="key files of both"):
+        update_copy()
+    rotate_key("copy", "third", "fourth")
+    assert update_copy() == ["fourth"]

@@ -1,7 +1,8 @@
 """Copies a repository to another location, or updates such a copy.
 
 The destination receives the objects of one pinned manifest, reads them all back, and then commits
-that manifest. Until then nothing is deleted, so its earlier points stay restorable.
+that manifest. Until then nothing is deleted, so its earlier points stay restorable. Every commit
+succeeds the manifest that was checked, so a concurrent commit at the destination is a conflict.
 """
 
 import contextlib
@@ -16,10 +17,15 @@ from msgspec.structs import replace
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.transfer_keys import list_key_objects, may_replace_keys
 from fidsync.recovery.verification.checkpoint import VERIFY_PREFIX
+from fidsync.repository.copy_fence import COPY_MARKER_KEY, suspend_collection
+from fidsync.repository.format.catalog import PointMissingError, get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Run, read_pack_usage
+from fidsync.repository.locks import get_lock_end
 from fidsync.repository.maintenance.collector import Collector
 from fidsync.repository.maintenance.copies import read_copies
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY
@@ -44,11 +50,9 @@ from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key
 from fidsync.repository.store.reserve import RESERVE_PREFIX
 from fidsync.scheduler.runner import run_tasks
+from fidsync.sender.progress import describe_missing_commit, get_progress
 
-_MARKER_KEY = "copy.json"
-_LOCAL_PREFIXES = (_MARKER_KEY, PIN_PREFIX, RESERVE_PREFIX, PROBE_KEY, VERIFY_PREFIX)
-# No manifest refers to these objects, and they cannot be recomputed.
-_STATE_PREFIXES = ("encryption/", get_copy_key("encryption/"), COUNTERS_KEY)
+_LOCAL_PREFIXES = (COPY_MARKER_KEY, PIN_PREFIX, RESERVE_PREFIX, PROBE_KEY, VERIFY_PREFIX)
 _CHECKED_BATCH_BYTES = 16 << 20  # For each thread.
 
 TaskT = TypeVar("TaskT")
@@ -71,6 +75,7 @@ class _Marker(msgspec.Struct, frozen=True):
     write_id: str = ""  # Reveals two URLs of one location, such as two mounts.
     state_digests: list[str] = []  # Of the manifests before and after that commit.
     damaged_objects: list[str] = []  # The committed manifest lacks them already.
+    copied_slots: list[set[str]] = []  # See `may_replace_keys`.
 
 
 class _Threads(NamedTuple):
@@ -93,9 +98,9 @@ def copy_repository(
     with source.pin_manifest() as manifest:
         source.chain.sync_manifest(manifest)
         transfer = _Transfer(source, destination, manifest, thread_count, report_progress)
-        transfer.claim_destination()
-        transfer.copy_objects()
-        transfer.commit_manifest()
+        with transfer.claim_destination():
+            transfer.copy_objects()
+            transfer.commit_manifest()
     report = transfer.report
     if report.is_updated:
         transfer.delete_obsolete_objects()
@@ -119,11 +124,14 @@ class _Transfer:
         self._source_backend = open_backend(source.store.url)
         self._backend = open_backend(destination.store.url)
         self._marker = _Marker(manifest.repository_id, -1)
+        self._metadata_keys: set[str] = set()
+        self._pack_runs: list[Run] = []
         self._threads = _Threads(thread_count)
         self._report_progress = report_progress
         self._lock = threading.Lock()
 
-    def claim_destination(self) -> None:
+    @contextlib.contextmanager
+    def claim_destination(self) -> Iterator[None]:
         """Refuse a location that is neither empty nor an unchanged copy of the same repository."""
         source, backend = self._source_backend, self._backend
         first_url, second_url = sorted(f"{os.path.realpath(s.url)}/" for s in (source, backend))
@@ -131,17 +139,23 @@ class _Transfer:
             raise ConfigurationError(f"destination {backend.url} overlaps the repository")
         backend.initialize()
         try:
-            self._marker = decode_json(backend.get(_MARKER_KEY), _Marker, f"object {_MARKER_KEY}")
+            self._marker = decode_json(
+                backend.get(COPY_MARKER_KEY), _Marker, f"object {COPY_MARKER_KEY}"
+            )
         except ObjectMissingError:
             if any(not key.startswith(_LOCAL_PREFIXES) for key in backend.scan_keys("")):
                 raise ConfigurationError(f"destination {backend.url} is not empty") from None
         if self._marker.repository_id != self._manifest.repository_id:
             raise ConfigurationError(f"destination {backend.url} is a copy of another repository")
         self._read_copied_manifest()
-        self._write_marker(self._marker)
-        with contextlib.suppress(ObjectMissingError):
-            if source.get(_MARKER_KEY) == backend.get(_MARKER_KEY):
-                raise ConfigurationError(f"destination {backend.url} is the repository itself")
+        slots = self._marker.copied_slots
+        may_replace_keys(list_key_objects(source), list_key_objects(backend), slots)
+        with suspend_collection(self._destination.store):
+            self._write_marker(self._marker)
+            with contextlib.suppress(ObjectMissingError):
+                if source.get(COPY_MARKER_KEY) == backend.get(COPY_MARKER_KEY):
+                    raise ConfigurationError(f"destination {backend.url} is the repository itself")
+            yield
 
     def copy_objects(self) -> None:
         """Make the destination's objects intact where the source allows, and report the others."""
@@ -149,11 +163,10 @@ class _Transfer:
         results = self._run_tasks(self._copy_metadata, catalog.list_objects(manifest).items())
         lost_keys = {key for (key, _), is_intact in results if not is_intact}
         runs = [run for run in catalog.list_runs(manifest) if run.object_key not in lost_keys]
-        pack_runs = [run for run in runs if run.pack_key_range]
-        for run in pack_runs:
-            pack_keys = read_pack_usage(self._destination.store, run)["pack_key"]
-            list(self._run_tasks(self._copy_missing_pack, pack_keys))
-        pack_keys_to_repair = self._find_suspect_packs(pack_runs)
+        self._metadata_keys = catalog.list_objects(manifest).keys() - lost_keys
+        self._pack_runs = [run for run in runs if run.pack_key_range]
+        self._copy_missing_packs()
+        pack_keys_to_repair = self._find_suspect_packs(self._pack_runs)
         for key in pack_keys_to_repair - self._find_damage(self._source, runs, pack_keys_to_repair):
             self._copy_object(key)
         lost_keys |= self._find_damage(self._destination, runs, pack_keys_to_repair)
@@ -163,27 +176,39 @@ class _Transfer:
 
     def commit_manifest(self) -> None:
         """New damage prevents an update, because the earlier manifest may have intact points."""
-        damaged_objects = self.report.damaged_objects
-        while not self.report.is_updated:
+        chain, manifest, report = self._destination.chain, self._manifest, self.report
+        self._replace_deleted_objects()
+        while not report.is_updated:
             base = self._read_copied_manifest()
-            if base and not set(damaged_objects) <= set(self._marker.damaged_objects):
+            if base and not set(report.damaged_objects) <= set(self._marker.damaged_objects):
                 return
-            for key in _list_state_keys(self._source_backend):
+            self._update_keys()
+            for key in self._source_backend.list_keys(COUNTERS_KEY):  # No manifest refers to them.
                 self._copy_object(key)
-            digests = [_digest_state(item) for item in (base, self._manifest) if item]
+            digests = [_digest_state(item) for item in (base, manifest) if item]
             self._write_marker(
-                replace(self._marker, sequence=self._manifest.sequence, state_digests=digests)
+                replace(self._marker, sequence=manifest.sequence, state_digests=digests)
             )
-            # Above the IDs in the keys of all copied objects.
-            sequence = max(self._manifest.sequence, base.sequence if base else 0) + 1
-            self.report.is_updated = self._destination.chain.append_state(self._manifest, sequence)
+            # The commit must be above the IDs in the keys of all copied objects.
+            sequence = max(manifest.sequence, base.sequence if base else 0) + 1
+            if (
+                base
+                and base.sequence + 1 < sequence
+                and not chain.append_state(base, base.sequence + 1)
+            ):
+                continue
+            report.is_updated = chain.append_state(manifest, sequence)
         # The second manifest is the substitute for a lost newest one, and releases old objects.
-        self._destination.chain.append_state(self._manifest, sequence + 1)
-        self._write_marker(replace(self._marker, damaged_objects=damaged_objects))
+        chain.append_state(manifest, sequence + 1)
+        self._write_marker(
+            replace(
+                self._marker, state_digests=digests[-1:], damaged_objects=report.damaged_objects
+            )
+        )
+        self._replace_deleted_objects()
 
     def delete_obsolete_objects(self) -> None:
-        state_keys = _list_state_keys(self._backend) - _list_state_keys(self._source_backend)
-        self._backend.delete_objects([*state_keys, *self._backend.list_keys(VERIFY_PREFIX)])
+        self._backend.delete_objects(self._backend.list_keys(VERIFY_PREFIX))
         collector = Collector(self._destination)
         collector.delete_unreferenced_data(threading.Event(), lists_all=True)
         collector.delete_old_manifests()
@@ -203,11 +228,61 @@ class _Transfer:
                 f"destination {self._backend.url} has commits that did not come from "
                 f"{self._source_backend.url}" + (f"; it has the holds {labels}" if labels else "")
             )
+        if cause := self._describe_source_rollback(newest):
+            raise ConfigurationError(
+                f"{self._source_backend.url} was rolled back after it was copied to "
+                f"{self._backend.url}: {cause}; copy it to an empty location"
+            )
         return newest
+
+    def _describe_source_rollback(self, copied: Manifest) -> str | None:
+        """Sequence numbers repeat after a rollback, so this compares the history itself."""
+        manifest = self._manifest
+        actual, expected = (get_progress(summarize_manifest(item)) for item in (manifest, copied))
+        if cause := describe_missing_commit(actual, expected):
+            return cause
+        if point_ids := get_point_ids(copied) & manifest.abandoned_point_ids:
+            return f"it lacks point {point_ids.max()}"
+        for point in filter(None, [copied.last_point, copied.newest_point]):
+            with contextlib.suppress(PointMissingError, *LOSS_ERRORS):
+                other = self._source.catalog.find_point(manifest, point.point_id)
+                is_same = other.first_cut_time_ns == point.first_cut_time_ns
+                if not is_same or (point.is_complete and not other.is_complete):
+                    return f"its point {point.point_id} differs"
+        for label, end_seconds in copied.hold_locks.items():
+            if get_lock_end(copied, label) and (
+                manifest.holds.get(label) != copied.holds.get(label)
+                or manifest.hold_locks.get(label, 0) < end_seconds
+            ):
+                return f"it lacks the locked hold {label!r}"
+        return None
+
+    def _update_keys(self) -> None:
+        """Delete only what was listed, so that a concurrent rotation stays in effect."""
+        source, destination = map(list_key_objects, (self._source_backend, self._backend))
+        slots = self._marker.copied_slots
+        if not (source.object_keys and may_replace_keys(source, destination, slots)):
+            return
+        slots = [*(slots or [destination.valid_slots]), source.valid_slots]
+        self._write_marker(replace(self._marker, copied_slots=slots))
+        # New slots precede the revocations, so that some key file always opens the destination.
+        for key in sorted(source.object_keys, key=lambda key: os.path.splitext(key)[::-1]):
+            self._copy_object(key)
+        self._backend.delete_objects(sorted(destination.object_keys - source.object_keys))
+        self._write_marker(replace(self._marker, copied_slots=slots[-1:]))
+
+    def _replace_deleted_objects(self) -> None:
+        """A collector deletes the pin of a paused or isolated copy, and then its objects."""
+        object_count = self.report.copied_object_count
+        keys = [*self._metadata_keys, *map(get_copy_key, self._metadata_keys)]
+        list(self._run_tasks(self._copy_missing_object, keys))
+        self._copy_missing_packs()
+        if self.report.copied_object_count > object_count:
+            self.copy_objects()
 
     def _write_marker(self, marker: _Marker) -> None:
         self._marker = replace(marker, write_id=secrets.token_hex(16))
-        self._backend.put(_MARKER_KEY, encode_json(self._marker))
+        self._backend.put(COPY_MARKER_KEY, encode_json(self._marker))
 
     def _copy_metadata(self, item: tuple[str, str]) -> bool:
         """Return False if neither location has an intact copy of this key and checksum."""
@@ -227,7 +302,12 @@ class _Transfer:
                 store.fsync_object(key)  # A killed copy may not have synced it.
         return True
 
-    def _copy_missing_pack(self, key: str) -> None:
+    def _copy_missing_packs(self) -> None:
+        for run in self._pack_runs:
+            pack_keys = read_pack_usage(self._destination.store, run)["pack_key"]
+            list(self._run_tasks(self._copy_missing_object, pack_keys))
+
+    def _copy_missing_object(self, key: str) -> None:
         try:
             self._backend.require_object(key)
         except ObjectMissingError:
@@ -277,10 +357,6 @@ class _Transfer:
         self, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT]
     ) -> Iterator[tuple[TaskT, ResultT]]:
         return run_tasks(tasks, function, self._threads)
-
-
-def _list_state_keys(store: Store) -> set[str]:
-    return {key for prefix in _STATE_PREFIXES for key in store.list_keys(prefix)}
 
 
 def _digest_state(manifest: Manifest) -> str:

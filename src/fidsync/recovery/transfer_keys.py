@@ -1,0 +1,49 @@
+"""Gives a copy the key rotations of its original, without undoing one of its own."""
+
+import posixpath
+from typing import NamedTuple
+
+from fidsync.errors import ConfigurationError
+from fidsync.files import TEMPORARY_SUFFIX
+from fidsync.repository.store.base import Store
+from fidsync.repository.store.redundancy import get_copy_key
+
+_PREFIX = "encryption/"
+
+
+class KeyListing(NamedTuple):
+    object_keys: set[str]
+    valid_slots: set[str]
+    revoked_slots: set[str]
+
+
+def list_key_objects(store: Store) -> KeyListing:
+    keys = {*store.list_keys(_PREFIX), *store.list_keys(get_copy_key(_PREFIX))}
+    keys = {key for key in keys if not key.endswith(TEMPORARY_SUFFIX)}
+    names = [posixpath.splitext(posixpath.basename(key)) for key in keys if "/slots/" in key]
+    revoked_slots = {slot for slot, suffix in names if suffix}
+    return KeyListing(keys, {slot for slot, _ in names} - revoked_slots, revoked_slots)
+
+
+def may_replace_keys(
+    source: KeyListing, destination: KeyListing, copied_slots: list[set[str]]
+) -> bool:
+    """Return False if only the destination has rotated its keys. Raise an error if both have.
+
+    `copied_slots` has the valid slots of the last finished update, and of each interrupted one.
+    """
+    if source.valid_slots == destination.valid_slots:
+        return True
+    copied_slots = copied_slots or [  # Earlier releases did not record them.
+        (destination.valid_slots & (source.valid_slots | source.revoked_slots))
+        | (destination.revoked_slots & source.valid_slots)
+    ]
+    added_slots = destination.valid_slots.difference(source.valid_slots, *copied_slots)
+    if not (added_slots or destination.revoked_slots.intersection(*copied_slots)):
+        return True
+    if source.valid_slots != copied_slots[-1]:
+        raise ConfigurationError(
+            "the key files of both the repository and the destination have changed since the last "
+            "copy; make them equal with `fidsync key add` and `fidsync key revoke-others`"
+        )
+    return False

@@ -1,0 +1,33 @@
+"""Stops garbage collection in a repository while `fidsync copy` adds objects to it.
+
+Their keys have the writer IDs of the original, which the destination can regard as closed. So a
+copy holds an empty pin, which stops new passes, and then rewrites its marker, which stops those
+that are already running.
+"""
+
+import contextlib
+import secrets
+from collections.abc import Iterator
+
+from fidsync.encoding import encode_json
+from fidsync.repository.liveness import renew_periodically
+from fidsync.repository.pins import EMPTY_PIN_TIMEOUT_SECONDS, PIN_PREFIX, Pin
+from fidsync.repository.store.base import Store, StoreError
+
+COPY_MARKER_KEY = "copy.json"
+
+_PIN_KEY = f"{PIN_PREFIX}{'0' * 32}.json"  # Constant, so a copy removes the pin of a killed one.
+
+
+@contextlib.contextmanager
+def suspend_collection(store: Store) -> Iterator[None]:
+    def write_pin() -> None:
+        store.put(_PIN_KEY, encode_json(Pin(None, secrets.randbits(32))))
+
+    try:
+        write_pin()
+        with renew_periodically(EMPTY_PIN_TIMEOUT_SECONDS / 6, write_pin):
+            yield
+    finally:
+        with contextlib.suppress(StoreError):
+            store.delete(_PIN_KEY)
