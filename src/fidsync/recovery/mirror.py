@@ -4,10 +4,11 @@ The index is outside the destination, so that between updates the tree is exactl
 """
 
 import functools
+import itertools
 import os
 import stat
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -17,13 +18,20 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.batches import move_batches_to_pending
-from fidsync.recovery.destination.directories import Directories
-from fidsync.recovery.destination.drift import Drift, compare_directories, find_modified_directories
+from fidsync.recovery.destination.directories import Directories, closing_descriptor
+from fidsync.recovery.destination.drift import (
+    Drift,
+    compare_directories,
+    find_modified_directories,
+    is_tree_modified,
+)
+from fidsync.recovery.destination.identity import is_indexed_tree, read_directory_id
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
     DestinationState,
     ProblemKind,
+    Release,
     SubtreeVersion,
     open_index,
     read_saved_state,
@@ -36,20 +44,21 @@ from fidsync.recovery.destination.relocation import (
     apply_relocations,
 )
 from fidsync.recovery.destination.renumber import plan_by_path
-from fidsync.recovery.destination.report import Report, create_report
+from fidsync.recovery.destination.report import Report, create_report, is_expected_refusal
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import CopyPlanner, Selection, create_listing
+from fidsync.recovery.destination.staging import generate_staging_name, lock_private_directory
 from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS
 from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
     Destination,
-    lock_destination,
+    open_root,
     resolve_local_path,
 )
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.pairing import have_same_fids
-from fidsync.recovery.point import Omission, PointTree
+from fidsync.recovery.point import Omission, PointTree, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.tree import Link
@@ -79,6 +88,7 @@ class MirrorStatus(msgspec.Struct, frozen=True):
     base_point_id: int | None
     target_point_id: int | None
     lost_file_count: int  # Entries of the base point that the tree lacks.
+    rejected_inode_count: int  # Inodes that lack an attribute.
 
 
 class Mirror:
@@ -92,25 +102,35 @@ class Mirror:
         warn: ReportWarning,
     ) -> None:
         self._repository = repository
-        self._destination = destination
+        self._root = destination
         self._index = index
         self._state = state
         self._pool = pool
         self._warn = warn
-        # A retry before the first point of the failback would revert the changes of jobs.
-        self._retries_lost_files = state.omitted_count > 0 and not state.was_released
+        self._retries_lost_files = state.omitted_count + state.rejected_count > 0
+        self._retries_rejections = True  # Only in the first update, because they rarely end.
         # If set, updates go to the last point of any kind. It returns the pending links of that
         # point, each with whether the file that a base has there stays, outside the index.
         self.select_pending_links: Callable[[SubtreeVersion], dict[Link, bool]] | None = None
 
+    @property
+    def _destination(self) -> Destination:
+        return Destination(self._root.path, self._root.descriptor, self._state.staging_name)
+
     def is_current(self) -> bool:
         state, manifest = self._state, self._repository.chain.read_newest()
+        call_despite_losses(self._repository.catalog, manifest, self._check_rollback)
+        if has_unreplicated_output(state, manifest):
+            return True
         if state.target or state.is_base_incomplete or self._retries_lost_files:
             return False
         return bool(state.base and state.base.point_id == self._select_point_id(manifest))
 
     def update_tree(self, report_progress: ReportProgress = ignore_progress) -> Report:
         """Finish an interrupted update, if there is one, and update to the newest point."""
+        path = self._destination.path  # Workers open it by name.
+        if not os.path.samestat(path.stat(), os.fstat(self._destination.descriptor)):
+            raise DestinationError(f"{path} names another directory than when the mirror started")
         with self._repository.pin_manifest() as manifest:
             update = functools.partial(self._update_from_manifest, report_progress=report_progress)
             return call_despite_losses(self._repository.catalog, manifest, update)
@@ -121,6 +141,17 @@ class Mirror:
         self._check_rollback(manifest)
         newest = PointTree(self._repository.open_view(manifest, self._select_point_id(manifest)))
         self._retries_lost_files, target = False, self._state.target
+        if target and self._state.base:
+            # A plan that was saved with a fixed staging name can remove an entry with that name.
+            self._index.connection.execute(
+                "UPDATE removed SET name = ? WHERE parent_fid = ? AND name = ?",
+                [
+                    generate_staging_name().encode(),
+                    self._state.base.root_fid,
+                    self._destination.staging_path.name.encode(),
+                ],
+            )
+            self._index.commit_state(self._state)
         if target and target.point_id not in get_point_ids(manifest):
             self._abandon_update(manifest, report_progress)
         elif target:
@@ -128,9 +159,13 @@ class Mirror:
             report = self._run_update(PointTree(view), report_progress, is_resumed=True)
             if target.point_id == newest.point.point_id:
                 return report
-        base = self._state.base
-        if base and base.point_id == newest.point.point_id and not newest.point.is_complete:
-            return create_report(self._index, self._state, newest.point)
+        state = self._state
+        is_applied = state.base and state.base.point_id == newest.point.point_id
+        # Only a complete point may replace what jobs have written.
+        if has_unreplicated_output(state, manifest) or (
+            not newest.point.is_complete and (is_applied or state.was_released)
+        ):
+            return create_report(self._index, state, newest.point)
         if self._state.base and newest.damage:
             raise DamagedPointError(
                 f"point {newest.point.point_id} is damaged, so the mirror stays as it is until "
@@ -151,7 +186,7 @@ class Mirror:
     def _check_rollback(self, manifest: Manifest) -> None:
         for tree in filter(None, (self._state.base, self._state.target)):
             point_id = tree.point_id
-            if point_id > manifest.last_point_id or point_id in manifest.abandoned_point_ids:
+            if is_rolled_back(self._repository.catalog, manifest, point_id, tree.first_cut_time_ns):
                 raise DestinationError(
                     f"the mirror has data of point {point_id}, but the repository was rolled back "
                     "to an earlier point; start a new mirror in an empty directory"
@@ -162,7 +197,9 @@ class Mirror:
         root = tree.resolve_path(state.path).get_inode()
         if not stat.S_ISDIR(root.mode):
             raise ConfigurationError(f"--path {escape_text(state.path)} is not a directory")
-        target = SubtreeVersion(point.point_id, point.epoch, root.fid, point.exclude_patterns)
+        target = SubtreeVersion(
+            point.point_id, point.epoch, root.fid, point.exclude_patterns, point.first_cut_time_ns
+        )
         state.hold_label = state.hold_label or create_hold_label("mirror", self._destination.path)
         if state.base is None:
             state.listing = create_listing(root.fid)
@@ -172,6 +209,7 @@ class Mirror:
         elif not have_same_fids(tree.view.manifest, state.base.point_id, state.base.epoch, point):
             self._hold_point(tree, state.hold_label + _TARGET_LABEL_SUFFIX)  # Pairing reads both.
             relocations = self._list_relocations(tree, state.base, has_same_fids=False)
+            self._retries_rejections = True  # Their FIDs change.
             # The update touches every directory, so all are compared with the index.
             fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
             drift = self._find_drift(
@@ -185,13 +223,29 @@ class Mirror:
             drift = self._plan_changes(tree, state.base, target, BitMap64(), relocations)
             path, root_fid = self._destination.path, state.base.root_fid
             fids = find_modified_directories(index, path, root_fid, self._pool)
+            if not state.staging_name:  # The fixed one may have displaced an entry.
+                fids.add(root_fid)
             if fids - drift.modified_fids:
                 index.connection.rollback()
                 self._plan_changes(tree, state.base, target, fids, relocations)
         if state.was_released:
             accept_unexpected_entries(index)
-        state.target = target
+        state.target, state.staging_name = target, generate_staging_name()
         index.commit_state(state)
+        if state.base is None:
+            self._claim_destination()
+
+    def _claim_destination(self) -> None:
+        """Of two commands that start together, the later sees the other's staging directory."""
+        self._destination.create_staging()
+        try:
+            self._destination.check_empty()
+            self._destination.make_private()
+            self._destination.check_empty()
+        except DestinationError:
+            self._index.path.unlink()
+            self._destination.remove_staging()
+            raise
 
     def _list_relocations(
         self, tree: PointTree, base: SubtreeVersion, *, has_same_fids: bool
@@ -246,6 +300,9 @@ class Mirror:
             drift.add_missing_link(index, link)
         drift.second_links += [link for link, reason in problems if reason == Omission.SECOND_LINK]
         index.connection.execute("DELETE FROM problems")
+        if self._retries_rejections:
+            drift.modified_fids |= index.select_fids("SELECT fid FROM rejections")
+            index.connection.execute("DELETE FROM rejections")
         apply_relocations(index, relocations, drift)
         listed_fids = listed_fids | BitMap64(item.fid for item in relocations)
         listed_fids = BitMap64(
@@ -253,8 +310,7 @@ class Mirror:
             for fid in listed_fids | BitMap64(link.parent_fid for link in drift.missing_links)
             if fid == base.root_fid or index.list_base_links(fid)
         )
-        names = LOST_AND_FOUND, self._destination.staging_path.name
-        ignored_links = {Link(base.root_fid, name.encode()) for name in names} | kept_links
+        ignored_links = {Link(base.root_fid, LOST_AND_FOUND.encode()), *kept_links}
         with self._open_directories(base) as directories:
             compare_directories(index, directories, listed_fids, ignored_links, drift)
         index.connection.execute(  # Files of an abandoned update, in a directory that is missing.
@@ -282,7 +338,10 @@ class Mirror:
             runner.run_steps(STEPS)
         self._destination.remove_staging()
         report = create_report(index, state, tree.point)
+        root_report_start = len(report.rejected_attributes)
         self._destination.write_root_attributes(root, report)
+        root_reasons = [item.reason for item in report.rejected_attributes[root_report_start:]]
+        self._record_rejections(root.fid, root_reasons)
         index.set_signatures({root.fid: summarize_status(os.fstat(descriptor))})
         if is_resumed:  # Their listings may have changed during the interruption.
             index.connection.execute(
@@ -293,6 +352,25 @@ class Mirror:
         plan.complete_plan(index)
         self._commit_base(omitted_count=report.omitted_count)
         return report
+
+    def _record_rejections(self, root_fid: int, root_reasons: list[str]) -> None:
+        """Replace the rows of the inodes that the update has written or removed."""
+        connection, self._retries_rejections = self._index.connection, False
+        connection.execute(
+            "DELETE FROM rejections "
+            "WHERE NOT EXISTS (SELECT 1 FROM unchanged WHERE fid = rejections.fid)"
+        )
+        problems = self._index.list_problems(ProblemKind.ATTRIBUTE)
+        problems += [(Link(root_fid, b""), reason) for reason in root_reasons]
+        connection.executemany(  # The problem of a batch has a link, and any other the FID.
+            "REPLACE INTO rejections SELECT coalesce(max(fid), ?) FROM unchanged "
+            "WHERE parent_fid = ? AND name = ?",
+            [
+                (link.parent_fid, *link)
+                for link, reason in problems
+                if not is_expected_refusal(reason)
+            ],
+        )
 
     def _hold_point(self, tree: PointTree, label: str) -> None:
         hold_point(self._repository, tree.view.manifest, label, tree.point.point_id, self._warn)
@@ -327,10 +405,14 @@ class Mirror:
             repository_id=self._state.repository_id,
             path=self._state.path,
             inode_number=self._state.inode_number,
+            directory_id=self._state.directory_id,
+            change_time_ns=os.fstat(self._destination.descriptor).st_ctime_ns,
             base=self._state.target,
             is_base_incomplete=is_incomplete,
             omitted_count=omitted_count,
+            rejected_count=len(self._index.select_fids("SELECT fid FROM rejections")),
             hold_label=self._state.hold_label,
+            staging_name=self._state.staging_name,
         )
         self._index.commit_state(self._state)
 
@@ -350,7 +432,8 @@ def open_mirror(
     check_index_path(index_path, destination_path)
     destination_path = resolve_local_path(destination_path)
     with (
-        lock_destination(destination_path, waits=bool(shared_pool)) as destination,
+        open_root(destination_path) as destination,
+        _lock_index(index_path, destination_path, waits=bool(shared_pool)),
         WorkerPool(worker_count) as pool,
     ):
         state = read_saved_state(index_path)
@@ -363,16 +446,15 @@ def open_mirror(
             destination.check_empty()
             destination.remove_default_acl()
             if state:  # Its tree was deleted, or is only unmounted.
-                index_path.replace(f"{index_path}.{state.inode_number}")
+                _archive_index(index_path, state.inode_number)
             index_path.touch(0o600)
             state = DestinationState(
                 repository_id=repository_id, path=path, inode_number=destination.inode_number
             )
-        if state.inode_number != destination.inode_number:
-            raise DestinationError(
-                f"{index_path} describes another directory than {destination.path}; if "
-                f"{index_path}.{destination.inode_number} exists, pass it with --index"
-            )
+        else:
+            _check_tree(destination, index_path)
+            end_outdated_release(destination_path, index_path, repository.chain.read_newest())
+            state = read_mirror_state(index_path)
         if state.is_released:
             raise DestinationError(
                 f"`fidsync promote` has released {destination.path} to jobs, and an update would "
@@ -380,7 +462,85 @@ def open_mirror(
             )
         with open_index(index_path) as index:
             index.create_tables()
+            if state.directory_id != (directory_id := read_directory_id(destination.descriptor)):
+                state.directory_id = directory_id
+                if state.base or state.target:
+                    index.commit_state(state)
             yield Mirror(repository, destination, index, state, shared_pool or pool, warn)
+
+
+@contextmanager
+def open_hosts_parent(index_path: Path) -> Iterator[tuple[int, str]]:
+    """Yield the parent and the name of the directory with the mirror's lock and messages."""
+    with closing_descriptor(os.open(index_path.parent, os.O_PATH | os.O_DIRECTORY)) as parent:
+        yield parent, f"{index_path.name}.hosts"
+
+
+@contextmanager
+def _lock_index(index_path: Path, destination_path: Path, *, waits: bool) -> Iterator[None]:
+    with (
+        open_hosts_parent(index_path) as location,
+        lock_private_directory(*location, destination_path, waits=waits) as directory,
+    ):
+        for path in (index_path, Path(f"{index_path}-journal")):
+            with suppress(FileNotFoundError):
+                if path.lstat().st_uid not in (0, os.fstat(directory).st_uid):
+                    raise DestinationError(f"other users can modify {path}; choose another --index")
+        yield
+
+
+def check_mirror_tree(destination_path: Path, index_path: Path) -> None:
+    """Raise `DestinationError` unless the index at `index_path` describes `destination_path`."""
+    if not (path := resolve_local_path(destination_path)).exists():
+        raise DestinationError(f"the mirror {path} does not exist")
+    with open_root(path) as destination:
+        _check_tree(destination, index_path)
+
+
+def _check_tree(destination: Destination, index_path: Path) -> None:
+    with open_index(index_path) as index:
+        index.connection.execute("BEGIN")  # A running mirror can commit.
+        state = index.read_state()
+        if not state or not is_indexed_tree(destination, index, state):
+            raise DestinationError(
+                f"{index_path} describes another directory than {destination.path}; if "
+                f"{index_path}.{destination.inode_number} exists, pass it with --index"
+            )
+
+
+def _archive_index(index_path: Path, inode_number: int) -> None:
+    prefix = f"{index_path}.{inode_number}"
+    paths = itertools.chain([prefix], (f"{prefix}.{count}" for count in itertools.count(1)))
+    index_path.replace(next(itertools.filterfalse(os.path.lexists, paths)))
+
+
+def has_unreplicated_output(state: DestinationState, manifest: Manifest) -> bool:
+    """Return whether jobs could write to the mirror, and no point since then is complete."""
+    if not state.was_released or not state.base or state.target:
+        return False
+    return not _get_release(state).has_later_point(manifest)
+
+
+def end_outdated_release(destination_path: Path, index_path: Path, manifest: Manifest) -> None:
+    """Permit updates after a failback that did not name the mirror, unless jobs have written."""
+    state = read_mirror_state(index_path)
+    if not (state.is_released and state.base and _get_release(state).is_outdated(manifest)):
+        return
+    check_mirror_tree(destination_path, index_path)
+    ignored_links = {Link(state.base.root_fid, LOST_AND_FOUND.encode())}
+    with open_root(resolve_local_path(destination_path)) as root, open_index(index_path) as index:
+        if is_tree_modified(index, state.base.root_fid, root.descriptor, ignored_links):
+            raise DestinationError(
+                f"jobs have modified {root.path}, which has point {state.base.point_id}, and the "
+                "last failback did not copy it, so an update would delete their files; start a "
+                "new mirror in an empty directory"
+            )
+        state.is_released = False
+        index.commit_state(state)
+
+
+def _get_release(state: DestinationState) -> Release:
+    return state.release or Release(state.base.point_id if state.base else 0, 0)
 
 
 def get_default_index_path(destination_path: Path) -> Path:
@@ -402,5 +562,6 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     state = read_mirror_state(index_path)
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
-    is_equal = not (state.target or state.is_base_incomplete or state.omitted_count)
-    return MirrorStatus(base_id if is_equal else None, base_id, target_id, state.omitted_count)
+    counts = state.omitted_count, state.rejected_count
+    is_equal = not (state.target or state.is_base_incomplete or any(counts))
+    return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts)

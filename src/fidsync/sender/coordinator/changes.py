@@ -2,19 +2,21 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
-from fidsync.receiver.messages import PendingInodes, RecentInodes, ReplicationState
-from fidsync.repository.format.position import ResumePosition, Walk
+from fidsync.receiver.messages import FidPage, PendingInodes, RecentInodes, ReplicationState
+from fidsync.repository.format.position import ResumePosition, UnseenWrites, Walk
+from fidsync.sender.coordinator.audit import advance_audit, has_outdated_paths
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.inclusion import IncludedFiles, find_included_files
 from fidsync.sender.coordinator.migration import MigrationEffects, find_migration_effects
 from fidsync.sender.coordinator.rebuild import Rebuild, select_rebuild
 from fidsync.sender.coordinator.steps import InodeHints, WindowSteps
-from fidsync.sender.coordinator.walk import add_subtrees, get_walk, is_active
+from fidsync.sender.coordinator.walk import add_subtrees, get_walk
 from fidsync.sender.tasks.messages import InodeTask, ScanResult
 from fidsync.source.interface import Snapshot
 
@@ -33,11 +35,13 @@ class Changes(NamedTuple):
     rebuild: Rebuild
     walk: Walk
     included: IncludedFiles
+    audit: FidPage
     hints: InodeHints
     listed_directories: BitMap64  # Compared by listing. It can include other inodes.
     unread_fids: BitMap64  # Earlier windows could not read these inodes.
     recheck_fids: BitMap64  # For the next window,
     uncleared_fids: BitMap64  # as are these.
+    unseen_writes: UnseenWrites
     miscounted_fids: BitMap64  # Their deletion can leave a name that no record removes.
 
 
@@ -50,6 +54,7 @@ def find_changes(
     recheck_fids = scan.recheck_fids | plan.excluded_fids | growing_fids
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
+    unseen_fids = written_fids - plan.unlogged_fids - scan.dirty_sets[0].created - removed_fids
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
@@ -77,7 +82,7 @@ def find_changes(
     if may_have_restarted:
         unrecorded_fids |= dirty.directories
 
-    compared_fids = dirty.touched | unrecorded_fids | rebuild.fids | plan.unlogged_fids
+    compared_fids = unrecorded_fids | rebuild.fids | plan.unlogged_fids
     compared_fids |= plan.excluded_fids
     unread_fids, uncleared_fids = BitMap64(), BitMap64()
     if base:
@@ -93,12 +98,12 @@ def find_changes(
             compared_fids |= steps.select_inodes(PendingInodes(BitMap64([ROOT_FID])))
     included = find_included_files(steps, base, budget)
     walk = add_subtrees(walk, BitMap64(), included.fids)
-    fids = (dirty.fids | compared_fids) - (dirty.created & dirty.removed)
-    # In these cases the backup can lack the data of a file that a record merely names.
-    if not base or is_active(walk) or unread_fids or state.damage:
-        compared_fids = fids
-    elif base.exclude_patterns:
-        compared_fids |= fids - dirty.directories - dirty.removed
+    audit = advance_audit(steps, state, budget)
+    fids = (dirty.fids | compared_fids | audit.fids) - (dirty.created & dirty.removed)
+    # An outdated entry looks like a missing link. The audit that follows applies the final set.
+    mislinked_fids = BitMap64()
+    if base and not has_outdated_paths(plan, state):
+        mislinked_fids = base.mislinked_fids
 
     template = InodeTask(
         window=steps.window,
@@ -106,7 +111,6 @@ def find_changes(
         created_fids=dirty.created,
         truncated_fids=dirty.truncated,
         written_fids=dirty.written - plan.excluded_fids,
-        compared_fids=compared_fids,
         tracked_fids=fids - base.unread_fids if base and not plan.rollback else BitMap64(),
         open_fids=plan.cut.open_fids,
         growing_fids=growing_fids,
@@ -116,6 +120,7 @@ def find_changes(
         unverified_range=rebuild.unverified_range,
         exclude_patterns=plan.exclude_patterns,
         priority_patterns=plan.priority_patterns,
+        mislinked_fids=mislinked_fids,
         walk_point_id=walk.start_point_id,
         has_skipped_files=bool(base and base.skipped_file_counts),
         max_data_seconds=budget.small_file_seconds,
@@ -128,6 +133,7 @@ def find_changes(
         rebuild=rebuild,
         walk=walk,
         included=included,
+        audit=audit,
         hints=InodeHints(template, rebuild.has_lost_inodes),
         listed_directories=migration.add_striped_directories(
             scan.flagged_directories | unrecorded_fids
@@ -136,8 +142,19 @@ def find_changes(
         unread_fids=unread_fids,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,
+        unseen_writes=_update_unseen_writes(state, unseen_fids, removed_fids),
         miscounted_fids=miscounted_fids | dirty.fids if may_have_restarted else miscounted_fids,
     )
+
+
+def _update_unseen_writes(
+    state: ReplicationState, added_fids: BitMap64, removed_fids: BitMap64
+) -> UnseenWrites:
+    """These files got no new row, so `RecentInodes` omits them."""
+    old = state.position.unseen_writes if state.position else UnseenWrites()
+    if state.clock_ns - old.start_clock_ns > _WRITE_BACK_SECONDS * 1e9:
+        old = UnseenWrites(start_clock_ns=state.clock_ns, previous_fids=old.fids)
+    return replace(old, fids=(old.fids | added_fids) - removed_fids)
 
 
 def _select_changed(snapshot: Snapshot, base: ResumePosition, fids: BitMap64) -> BitMap64:
@@ -157,4 +174,5 @@ def _select_retried(
         return unread_fids
     # A server may have received writes after its last cut, which only it could report.
     recent_fids = steps.select_inodes(RecentInodes(_WRITE_BACK_SECONDS))
+    recent_fids |= base.unseen_writes.fids | base.unseen_writes.previous_fids
     return unread_fids | snapshot.select_unavailable(recent_fids)
