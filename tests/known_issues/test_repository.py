@@ -1,0 +1,76 @@
+"""Open bugs of the repository, of `verify` and of the documented readers."""
+
+import contextlib
+import errno
+import os
+from pathlib import Path
+
+from fidsync.errors import FidsyncError
+from fidsync.repository.format.manifest import get_manifest_key
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import StoreError
+from fidsync.repository.store.redundancy import get_copy_key
+from tests.known_issues.support import check_promise, parametrize_trigger
+from tests.recovery.test_verify import verify_backup
+from tests.repository.test_format import read_as_documented
+from tests.repository.test_mass_changes import NOW_NS, OLD_NS, Tree
+
+
+@parametrize_trigger("is_newest", "the loss of the newest manifest silently undoes its commit")
+def test_lost_manifest_does_not_undo_a_hold(model, run_command, is_newest):
+    point_id, store = model.publish(), model.repository.store
+    run_command("hold", "audit")
+    key = get_manifest_key(model.repository.read_manifest().sequence)
+    if not is_newest:
+        run_command("hold", "later")
+    store.delete_objects([key, get_copy_key(key)])
+    with check_promise(), contextlib.suppress(FidsyncError):  # The loss may be reported instead.
+        assert Repository.open(store.url).read_manifest().holds.get("audit") == point_id
+
+
+@parametrize_trigger("is_denied", "`verify` reports a denied read as the loss of both copies")
+def test_verify_reports_no_intact_run_as_lost(model, monkeypatch, is_denied):
+    read_bytes = Path.read_bytes
+
+    def deny_runs(path):
+        if is_denied and path.suffix == ".parquet":
+            raise OSError(errno.EACCES, os.strerror(errno.EACCES))
+        return read_bytes(path)
+
+    model.add_file("file", b"data")
+    model.publish()
+    monkeypatch.setattr(Path, "read_bytes", deny_runs)
+    with check_promise(), contextlib.suppress(StoreError):  # It may fail with the store's error.
+        assert verify_backup(model).damaged_objects == []
+
+
+@parametrize_trigger("is_excluded", "the documented `extract_file` writes zeros for excluded data")
+def test_documented_reader_returns_no_wrong_data(model, monkeypatch, is_excluded):
+    model.add_file("included", b"data")
+    model.add_file("file", b"data")
+    if is_excluded:
+        model["file"].data_version, model["file"].chunks = None, {}
+    model.publish()
+    root = Path(model.repository.store.url)
+    assert read_as_documented(root, b"/included", monkeypatch)[1] == b"data"
+    data = None
+    with contextlib.suppress(Exception):  # The recipe may omit or refuse the file.
+        _, data = read_as_documented(root, b"/file", monkeypatch)
+    with check_promise():
+        assert data in (None, b"data")
+
+
+@parametrize_trigger("keeps_header", "automatic holds compare only the first 4 KiB of a file")
+def test_mass_overwrite_holds_the_clean_point(model, keeps_header):
+    tree, header_bytes = Tree(model.repository, other_entry_count=0), 4096
+    files = tree.create_files(b"ocean", 400)
+    for file in files:
+        tree._write_file(file, tree.random.randbytes(4 * header_bytes), OLD_NS)
+    point_id = tree.publish()
+    for file in files:
+        header = file.data[: header_bytes * keeps_header]
+        tree._write_file(file, header + tree.random.randbytes(len(file.data) - len(header)), NOW_NS)
+    tree.publish()
+    tree.apply_retention()
+    with check_promise():
+        assert point_id in model.repository.read_manifest().holds.values()
