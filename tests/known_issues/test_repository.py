@@ -8,12 +8,23 @@ from pathlib import Path
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import StoreError
+from fidsync.repository.store.base import MediaError
 from fidsync.repository.store.redundancy import get_copy_key
 from tests.known_issues.support import check_promise, parametrize_trigger
-from tests.recovery.test_verify import verify_backup
 from tests.repository.test_format import read_as_documented
 from tests.repository.test_mass_changes import NOW_NS, OLD_NS, Tree
+
+
+def fail_reads(monkeypatch, pattern, error_number):
+    """Fail each read of a whole object whose path matches `pattern`."""
+    original = Path.read_bytes
+
+    def read_bytes(path):
+        if path.match(pattern):
+            raise OSError(error_number, os.strerror(error_number))
+        return original(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_bytes)
 
 
 @parametrize_trigger("is_newest", "the loss of the newest manifest silently undoes its commit")
@@ -28,20 +39,14 @@ def test_lost_manifest_does_not_undo_a_hold(model, run_command, is_newest):
         assert Repository.open(store.url).read_manifest().holds.get("audit") == point_id
 
 
-@parametrize_trigger("is_denied", "`verify` reports a denied read as the loss of both copies")
-def test_verify_reports_no_intact_run_as_lost(model, monkeypatch, is_denied):
-    read_bytes = Path.read_bytes
-
-    def deny_runs(path):
-        if is_denied and path.suffix == ".parquet":
-            raise OSError(errno.EACCES, os.strerror(errno.EACCES))
-        return read_bytes(path)
-
-    model.add_file("file", b"data")
-    model.publish()
-    monkeypatch.setattr(Path, "read_bytes", deny_runs)
-    with check_promise(), contextlib.suppress(StoreError):  # It may fail with the store's error.
-        assert verify_backup(model).damaged_objects == []
+@parametrize_trigger("is_second", "an unreadable second copy of a manifest blocks all commits")
+def test_commit_needs_one_readable_manifest_copy(model, run_command, monkeypatch, is_second):
+    point_id = model.publish()
+    key = get_manifest_key(model.repository.read_manifest().sequence)
+    fail_reads(monkeypatch, f"repository/{get_copy_key(key) if is_second else key}", errno.EIO)
+    with check_promise(MediaError):
+        run_command("hold", "audit")
+    assert model.repository.read_manifest().holds == {"audit": point_id}
 
 
 @parametrize_trigger("is_excluded", "the documented `extract_file` writes zeros for excluded data")

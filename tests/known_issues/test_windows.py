@@ -81,6 +81,19 @@ def test_unrecorded_write_on_a_failed_server_is_pending(simulation, is_deregiste
     assert_pending_without_server(simulation, path)
 
 
+@parametrize_trigger("is_evicted", "an evicted client's file does not count as recently open")
+def test_write_to_an_open_file_on_a_failed_server_is_pending(simulation, is_evicted):
+    path, client = replicate_old_file(simulation), simulation.client
+    client.execute_operation("open", path)
+    simulation.run_cycle()
+    client.execute_operation("write", length=10, value=2)
+    if is_evicted:
+        simulation.source.model.open_inodes.clear()  # An eviction logs no CLOSE.
+    else:
+        client.execute_operation("close")
+    assert_pending_without_server(simulation, path)
+
+
 @parametrize_trigger("is_server_down", "records are cleared although their inode is still unread")
 def test_records_of_a_pending_file_are_kept(simulation, is_server_down):
     source = simulation.source

@@ -1,0 +1,132 @@
+"""Open bugs after a source server is restored, added, retired or stopped."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from fidsync.cluster.topology import ClusterOptions
+from fidsync.errors import FidsyncError
+from fidsync.sender.client import hold_snapshot
+from fidsync.sim.client import SimulatorClient
+from fidsync.sim.stats import read_stats
+from fidsync.source.factory import open_source
+from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
+from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster({"replication": MANUAL_CUTS}, shards=1, storage_nodes=1)
+
+
+def copy_disk(cluster, name):
+    """Return a function that restarts the server from its present disk."""
+    directory = cluster.get_node(name).data_directory
+    cluster.kill_node(name)
+    shutil.copytree(directory, directory.with_suffix(".copy"))
+    cluster.start_nodes(name)
+
+    def restore_disk():
+        cluster.kill_node(name)
+        shutil.rmtree(directory)
+        directory.with_suffix(".copy").rename(directory)
+        cluster.start_nodes(name)
+
+    return restore_disk
+
+
+def count_source_bytes(cluster):
+    with contextlib.closing(open_source(cluster.config)) as source:
+        return source.count_bytes()
+
+
+def count_rollback_errors(cluster):
+    return cluster.read_log("sender0").count("was rolled back")
+
+
+@mark_known_issue("a restored shard revives a deleted file, whose destroyed data the backup keeps")
+def test_point_equals_the_source_after_a_shard_lost_a_deletion(cluster, client, output):
+    client.write_file("/file", b"data")
+    for _ in range(3):  # The second window reads the files of the first again.
+        sync_cluster(cluster)
+    cluster.kill_node("sender0")  # The copy must follow the last cut.
+    restore_disk = copy_disk(cluster, "mds0")
+    client.unlink("/file")
+    wait_until(lambda: count_source_bytes(cluster) == 0)
+    restore_disk()
+    expected = client.read_file("/file")
+    cluster.start()
+    sync_cluster(cluster)
+    cluster.run("restore", output)
+    with check_promise():
+        assert (output / "file").read_bytes() == expected
+
+
+@mark_known_issue("the retirement of a rolled-back server ends the refusal to publish")
+def test_retirement_does_not_accept_a_rollback(cluster):
+    cluster.update_settings({"replication": {"min_interval_seconds": 0.5}})
+    cluster.configure(ClusterOptions(storage_nodes=2))
+    cluster.start()
+    restore_disk = copy_disk(cluster, "oss1")
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/striped", b"data" * (1 << 20))
+    sync_cluster(cluster)
+    restore_disk()
+    wait_until(lambda: count_rollback_errors(cluster))
+    with contextlib.suppress(FidsyncError):  # The retirement may be refused.
+        cluster.configure(ClusterOptions(retired_names=("oss1",)))
+    point_id, error_count = read_manifest(cluster).last_point_id, count_rollback_errors(cluster)
+    cluster.start()
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/new")
+    wait_until(
+        lambda: (
+            count_rollback_errors(cluster) > error_count
+            or read_manifest(cluster).last_point_id > point_id
+        )
+    )
+    manifest = read_manifest(cluster)
+    with check_promise():
+        assert manifest.last_point_id == point_id or manifest.holds
+
+
+@mark_known_issue("a restored shard grants a FID sequence that a running client still uses")
+def test_files_created_after_a_shard_restore_have_distinct_fids(create_cluster):
+    cluster = create_cluster(shards=1, storage_nodes=1, senders=0, receivers=0)
+    restore_disk = copy_disk(cluster, "mds0")
+    with SimulatorClient(cluster.config) as old_client:
+        old_client.write_file("/lost", b"lost")
+        restore_disk()
+        with SimulatorClient(cluster.config) as client:
+            fids = [client.write_file(path, b"new") for path in ("/a", "/b")]
+        with check_promise(), contextlib.suppress(OSError):  # The old client may be refused.
+            assert old_client.write_file("/c", b"old") not in fids
+
+
+@mark_known_issue("an added shard counts as a restart, which ends an unpublished `exclude`")
+def test_exclusion_survives_an_added_shard(cluster, client):
+    sync_cluster(cluster)
+    cluster.kill_node("sender0")
+    client.write_file("/file", b"data")
+    assert "/file" in cluster.run("exclude", "/file").stdout
+    cluster.configure(ClusterOptions(shards=2))
+    cluster.start()
+    sync_cluster(cluster)
+    listing = cluster.run("exclude").stdout
+    with check_promise():
+        assert "/file" in listing
+
+
+@parametrize_trigger("is_down", "`deregister` silently leaves the snapshot of a stopped server")
+def test_deregister_destroys_or_names_each_snapshot(cluster, is_down):
+    with hold_snapshot(cluster.config, 120):
+        cluster.kill_node("sender0")
+    if is_down:
+        cluster.kill_node("oss0")
+    result = cluster.run("deregister", "--yes", expected_exit_code=None)
+    cluster.start_nodes("oss0")
+    snapshot_count = read_stats(cluster.config).snapshot_count
+    with check_promise():
+        assert snapshot_count == 0 or "oss0" in result.stdout + result.stderr
