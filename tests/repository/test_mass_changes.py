@@ -202,6 +202,19 @@ def test_recent_files_count_as_a_large_share_of_the_tree(repository, change, is_
     assert found == [(b"/data", clean_id)] * is_reported
 
 
+@pytest.mark.parametrize(
+    ("change", "created_count"),
+    [(Tree.overwrite_file, 600), (Tree.replace_with_suffix, 600), (Tree.delete_file, 280)],
+)
+def test_new_files_in_the_same_subtree_do_not_hide_a_mass_change(repository, change, created_count):
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/data", 600, NOW_NS)
+    clean_id = tree.publish()
+    tree.create_files(b"/data", created_count, NOW_NS)
+    tree.publish(change, files)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+
+
 def test_clean_point_survives_retention_and_restarts_during_a_slow_change(repository):
     tree = Tree(repository)
     files = create_project(tree)
@@ -214,12 +227,28 @@ def test_clean_point_survives_retention_and_restarts_during_a_slow_change(reposi
     assert [item.clean_point_id for item in found] == [clean_id]
 
 
-def test_earlier_isolated_changes_do_not_make_the_held_point_older(repository):
+@pytest.mark.parametrize(("first_count", "pause_window_count"), [(60, 3), (2, 10)])
+def test_change_with_a_pause_holds_the_points_before_its_start_and_its_burst(
+    repository, first_count, pause_window_count
+):
     tree = Tree(repository)
     files = create_project(tree)
-    tree.publish(Tree.overwrite_file, files[:60])
-    clean_id = [tree.publish() for _ in range(3)][-1]
-    tree.publish(Tree.overwrite_file, files[60:])
+    clean_id = tree.publish()
+    tree.publish(Tree.overwrite_file, files[:first_count])  # The sample misses the first two.
+    burst_base_id = [tree.publish() for _ in range(pause_window_count)][-1]
+    detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_file, files[first_count:])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+    assert set(repository.read_manifest().holds.values()) == {clean_id, burst_base_id}
+
+
+def test_files_that_are_overwritten_twice_are_held_before_the_first_time(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = tree.publish()
+    for _ in range(2):
+        tree.publish(Tree.overwrite_file, files)
+        tree.publish()
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
 
 

@@ -8,8 +8,14 @@ from contextlib import suppress
 from pathlib import Path
 
 from fidsync.files import write_file_atomically
-from fidsync.recovery.destination.index import DestinationError, Problem, ProblemKind, open_index
+from fidsync.recovery.destination.index import (
+    Problem,
+    ProblemKind,
+    Release,
+    open_index,
+)
 from fidsync.recovery.destination.sharing import update_on_hosts
+from fidsync.recovery.destination.staging import get_descriptor_path, open_private_directory
 from fidsync.recovery.destination.update import open_root, resolve_local_path
 from fidsync.recovery.fallbacks import Fallbacks
 from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
@@ -17,6 +23,8 @@ from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
     check_index_path,
+    check_mirror_tree,
+    open_hosts_parent,
     open_mirror,
     read_mirror_state,
 )
@@ -47,13 +55,17 @@ class SharedMirror:
 
         check_index_path(self.index_path, self.destination_path)
         digest = digest_command(description, self.repository.store.url, self.path)
-        mailbox_path = Path(f"{self.index_path}.hosts").absolute()
         with open_root(resolve_local_path(self.destination_path)) as destination:
             if not destination.is_empty() and not self.index_path.exists():
                 destination.check_empty()
-            return update_on_hosts(
-                destination, mailbox_path, digest, lead, outcome_type, self.worker_count, self.warn
-            )
+            with (
+                open_hosts_parent(self.index_path) as location,
+                open_private_directory(*location, creates=True) as directory,
+            ):
+                mailbox = get_descriptor_path(directory) / "mailbox"
+                return update_on_hosts(
+                    destination, mailbox, digest, lead, outcome_type, self.worker_count, self.warn
+                )
 
     def is_release_requested(self) -> bool:
         return _get_request_path(self.index_path).exists()
@@ -87,28 +99,28 @@ def release_mirror(
             mirror.select_pending_links = fallbacks.select_links
             update_mirror(mirror)
         else:
-            _set_released(index_path, True)
+            _set_released(index_path, release)
         return True
 
     def release_tree(links: list[Link], _mirror: Mirror) -> bool:
-        _set_released(index_path, True, links)
+        _set_released(index_path, release, links)
         return True
 
     state = read_mirror_state(index_path)
-    if state.inode_number != destination_path.stat().st_ino:
-        raise DestinationError(f"{index_path} describes another directory than {destination_path}")
+    check_mirror_tree(destination_path, index_path)
     shared = SharedMirror(repository, destination_path, index_path, state.path, worker_count, warn)
-    has_no_complete_point = not repository.read_manifest().newest_point
+    manifest = repository.read_manifest()
+    has_no_complete_point = not manifest.newest_point
+    release = Release(manifest.last_point_id, manifest.failback_count)
     while not (state := read_mirror_state(index_path)).is_released:
         write_file_atomically(_get_request_path(index_path), b"")
         with suppress(OtherCommandError):  # The running mirror first finishes its update.
             shared.run_on_hosts("release", finish_mirror, bool)
-            if fallbacks:  # A restore needs the lock that the mirror holds.
-                base = read_mirror_state(index_path).base
-                links = []
-                if base and base.point_id == fallbacks.point_id:
+            if fallbacks:
+                state, links = read_mirror_state(index_path), []
+                if state.base and state.base.point_id == fallbacks.point_id:
                     with WorkerPool(worker_count) as pool:
-                        fallbacks.restore_versions(destination_path, pool, warn)
+                        fallbacks.restore_versions(destination_path, state.staging_name, pool, warn)
                     links = fallbacks.list_present_links(destination_path)
                 shared.run_on_hosts("release", functools.partial(release_tree, links), bool)
     _get_request_path(index_path).unlink(missing_ok=True)
@@ -117,15 +129,18 @@ def release_mirror(
 
 
 def resume_mirror(index_path: Path) -> None:
-    """Permit updates again, once the repository has all that jobs have written to the mirror."""
+    """Permit updates again, from the first complete point after the failback."""
     _get_request_path(index_path).unlink(missing_ok=True)
-    _set_released(index_path, False)
+    _set_released(index_path, None)
 
 
-def _set_released(index_path: Path, is_released: bool, fallback_links: Sequence[Link] = ()) -> None:
-    state = read_mirror_state(index_path)
+def _set_released(
+    index_path: Path, release: Release | None, fallback_links: Sequence[Link] = ()
+) -> None:
+    state, is_released = read_mirror_state(index_path), release is not None
     if state.is_released != is_released:
         state.is_released, state.was_released = is_released, True
+        state.release = release or state.release
         with open_index(index_path) as index:
             index.add_problems(Problem(ProblemKind.FALLBACK, *link, "") for link in fallback_links)
             index.commit_state(state)

@@ -19,7 +19,9 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
+from fidsync.recovery.destination.sqlite_paths import get_database_uri
 from fidsync.recovery.tree import Link
+from fidsync.repository.format.manifest import Manifest
 
 # The parent of a restored path that is not a directory. It has no inode.
 SYNTHETIC_ROOT_FID = 0
@@ -55,6 +57,9 @@ CREATE TABLE IF NOT EXISTS removed (
 -- Of a copy into an empty tree: the listed files that need no row, as one Arrow stream per task.
 CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, cost INTEGER, entries BLOB);
 
+-- The batches that a restore has written. A resumed one checks that their files still exist.
+CREATE TABLE IF NOT EXISTS written_batches (id INTEGER PRIMARY KEY, entries BLOB);
+
 CREATE VIEW IF NOT EXISTS target AS
     SELECT * FROM unchanged UNION ALL SELECT fid, parent_fid, name, is_directory FROM pending;
 
@@ -68,6 +73,9 @@ CREATE TABLE IF NOT EXISTS problems (
 CREATE TABLE IF NOT EXISTS signatures (
     fid INTEGER PRIMARY KEY, signature INTEGER, inode_number INTEGER
 );
+
+-- The inodes of a mirror that lack an attribute, because the destination rejected it.
+CREATE TABLE IF NOT EXISTS rejections (fid INTEGER PRIMARY KEY);
 
 CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, state BLOB);
 """
@@ -118,6 +126,21 @@ class SubtreeVersion(msgspec.Struct, frozen=True):
     epoch: int
     root_fid: int
     exclude_patterns: list[str] = []
+    first_cut_time_ns: int = 0  # A rollback can reuse `point_id`. Older indexes have 0.
+
+
+class Release(msgspec.Struct, frozen=True):
+    """The state of the repository when a mirror or an overlay was released to jobs."""
+
+    last_point_id: int
+    failback_count: int
+
+    def has_later_point(self, manifest: Manifest) -> bool:
+        """Only a complete point counts."""
+        return bool(manifest.newest_point and manifest.newest_point.point_id > self.last_point_id)
+
+    def is_outdated(self, manifest: Manifest) -> bool:
+        return manifest.failback_count > self.failback_count and self.has_later_point(manifest)
 
 
 class Listing(msgspec.Struct):
@@ -136,6 +159,8 @@ class DestinationState(msgspec.Struct, kw_only=True):
     repository_id: str
     path: bytes
     inode_number: int  # Of the destination. A device number can change on reboot.
+    directory_id: tuple[int, int] | None = None  # Of a mirror's root. See `read_directory_id`.
+    change_time_ns: int = 0  # Of a mirror's root, after its last update.
     base: SubtreeVersion | None = None  # None for an empty destination.
     target: SubtreeVersion | None = None  # None unless an update is in progress.
     listing: Listing | None = None  # The steps begin when it has ended.
@@ -145,11 +170,14 @@ class DestinationState(msgspec.Struct, kw_only=True):
     is_base_incomplete: bool = False  # An update from `base` was abandoned.
     failure_counts: dict[str, int] = {}  # Attributes that the destination refused, by cause.
     omitted_count: int = 0  # The lost and pending entries of the last finished update.
+    rejected_count: int = 0  # The rows of `rejections` after the last finished update.
     excluded_entry_count: int = 0  # The listed entries that the path rules exclude.
     unmatched_patterns: list[bytes] = []  # Of --include, so far.
     hold_label: str = ""
+    staging_name: str = ""  # Of a mirror's last update. Empty for that of `get_staging_name`.
     is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
     was_released: bool = False  # Since `base`, so the next update looks for the jobs' renames.
+    release: Release | None = None  # The last since `base`. Older indexes lack it.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
     selection_digest: str = ""
@@ -245,8 +273,9 @@ def compute_signature(status: os.stat_result) -> int:
 @contextmanager
 def open_index(path: Path) -> Iterator[DestinationIndex]:
     """Changes that `commit_state` has not committed are rolled back on exit."""
+    uri = get_database_uri(path)
     try:
-        with closing(sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
+        with closing(sqlite3.connect(uri, uri=True, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
             connection.execute("PRAGMA cache_size = -524288")  # KiB
             # The default does not sync the deletion of the journal, which is the commit.
             connection.execute("PRAGMA synchronous = EXTRA")
