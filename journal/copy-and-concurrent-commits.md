@@ -8,7 +8,9 @@ replace its newer copy, which a test confirmed.
 saw no conflict with the successor of the manifest that was checked. A rollback was recognized only by a lower sequence
 number, which any later commits make up for.
 
-**Fix.** The copy first commits the successor of the checked manifest. It also compares histories: the repository must
+**Fix.** The copy first commits the successor of the checked manifest. That alone only moved the race to the next
+number, so the successor has the field `next_sequence`, and every writer that finds it continues there.
+The copy also compares histories: the repository must
 have the copy's points, backfills, failbacks, promotion and locked holds.
 
 | Option | Why not |

@@ -14,7 +14,7 @@ from fidsync.recovery.transfer import copy_repository
 from fidsync.repository.format.catalog import set_last_point
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import CHUNKS
-from fidsync.repository.maintenance.collector import Collector
+from fidsync.repository.maintenance.collector import Collector, _Pass
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError, open_backend
 from fidsync.repository.store.directory import DirectoryStore
@@ -233,7 +233,21 @@ def test_collection_at_the_destination_does_not_damage_an_update(
     history.check_points(outdated_copy)
 
 
-@pytest.mark.parametrize("commit_index", [0])
+def test_collector_that_is_paused_during_an_update_deletes_nothing(
+    history, repository, outdated_copy
+):
+    def run_steps(original, *arguments):
+        if next(pass_indexes) == 0:  # The update makes a pass of its own.
+            assert copy_to(repository, outdated_copy.store.url).is_complete
+        original(*arguments)
+
+    pass_indexes = itertools.count()
+    with patch_function(_Pass, "run_steps", run_steps):
+        assert not collect_garbage(outdated_copy).deleted_count
+    history.check_points(outdated_copy)
+
+
+@pytest.mark.parametrize("commit_index", range(3))
 def test_concurrent_promotion_of_the_destination_is_kept(repository, outdated_copy, commit_index):
     with (
         run_before_commit(outdated_copy.store.url, outdated_copy.promote_backup, commit_index),

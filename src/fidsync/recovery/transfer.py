@@ -190,13 +190,12 @@ class _Transfer:
                 replace(self._marker, sequence=manifest.sequence, state_digests=digests)
             )
             # The commit must be above the IDs in the keys of all copied objects.
-            sequence = max(manifest.sequence, base.sequence if base else 0) + 1
-            if (
-                base
-                and base.sequence + 1 < sequence
-                and not chain.append_state(base, base.sequence + 1)
+            if base and (
+                base.sequence < manifest.sequence or base.next_sequence is not msgspec.UNSET
             ):
+                chain.skip_sequences(base, manifest.sequence)
                 continue
+            sequence = (base or manifest).sequence + 1
             report.is_updated = chain.append_state(manifest, sequence)
         # The second manifest is the substitute for a lost newest one, and releases old objects.
         chain.append_state(manifest, sequence + 1)

@@ -15,6 +15,7 @@ from collections.abc import Callable, MutableMapping
 from typing import TypeVar
 
 import cachetools
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fidsync.errors import CorruptDataError, FidsyncError
@@ -161,6 +162,8 @@ class ManifestChain:
         """
 
         def apply_update(base: Manifest) -> Manifest | None:
+            if base.next_sequence is not UNSET:
+                return None
             if not allow_loss:
                 _require_fid_sets(base)
             base = _upgrade_manifest(base)
@@ -170,6 +173,9 @@ class ManifestChain:
         while True:
             base, manifest = self.apply_to_newest(apply_update)
             if not self._sync_copies(base, has_copy=False):
+                continue
+            if base.next_sequence is not UNSET:
+                self._complete_skip(base)
                 continue
             if manifest is None:
                 return base
@@ -235,8 +241,26 @@ class ManifestChain:
 
     def append_state(self, manifest: Manifest, sequence: int) -> bool:
         """Commit `manifest` as `sequence`, without its writers. Return False after a conflict."""
-        manifest = close_writers(_upgrade_manifest(manifest))
+        manifest = replace(close_writers(_upgrade_manifest(manifest)), next_sequence=UNSET)
         return bool(self._append_manifest(replace(manifest, sequence=sequence, compactions=[])))
+
+    def skip_sequences(self, base: Manifest, sequence: int) -> None:
+        """Try to commit the state of `base` again, as `sequence`.
+
+        Only successors conflict. So the successor of `base` names `sequence`, and a writer that
+        finds it commits there too.
+        """
+        if base.next_sequence is not UNSET:
+            self._complete_skip(base)
+        elif successor := self._append_manifest(
+            replace(_upgrade_manifest(base), sequence=base.sequence + 1, next_sequence=sequence)
+        ):
+            self._complete_skip(successor)
+
+    def _complete_skip(self, manifest: Manifest) -> None:
+        assert manifest.next_sequence is not UNSET
+        sequence = max(manifest.next_sequence, manifest.sequence + 1)
+        self._append_manifest(replace(manifest, sequence=sequence, next_sequence=UNSET))
 
     def read_checksum(self, sequence: int) -> str | None:
         """Return the checksum that both copies must have, or None for format 1, which has one."""

@@ -1,7 +1,7 @@
 """Stops garbage collection in a repository while `fidsync copy` adds objects to it.
 
 Their keys have the writer IDs of the original, which the destination can regard as closed. So a
-copy holds an empty pin, which stops new passes, and then rewrites its marker, which stops those
+copy holds an empty pin, which stops new passes, and changes a token, which stops those
 that are already running.
 """
 
@@ -10,19 +10,34 @@ import secrets
 from collections.abc import Iterator
 
 from fidsync.encoding import encode_json
+from fidsync.errors import FidsyncError
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.pins import EMPTY_PIN_TIMEOUT_SECONDS, PIN_PREFIX, Pin
 from fidsync.repository.store.base import Store, StoreError
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 COPY_MARKER_KEY = "copy.json"
 
+_TOKEN_KEY = f"{COPY_MARKER_KEY}.token"
 _PIN_KEY = f"{PIN_PREFIX}{'0' * 32}.json"  # Constant, so a copy removes the pin of a killed one.
+
+
+class CollectionSuspendedError(FidsyncError):
+    """A copy has written to the repository since a pass of the collector read its roots."""
+
+
+def read_copy_token(store: Store) -> bytes | None:
+    try:
+        return store.get(_TOKEN_KEY)
+    except LOSS_ERRORS:
+        return None
 
 
 @contextlib.contextmanager
 def suspend_collection(store: Store) -> Iterator[None]:
     def write_pin() -> None:
         store.put(_PIN_KEY, encode_json(Pin(None, secrets.randbits(32))))
+        store.put(_TOKEN_KEY, secrets.token_hex(16).encode())
 
     try:
         write_pin()
@@ -30,4 +45,5 @@ def suspend_collection(store: Store) -> Iterator[None]:
             yield
     finally:
         with contextlib.suppress(StoreError):
+            write_pin()  # A pass may have read the former manifest, but not yet the pins.
             store.delete(_PIN_KEY)

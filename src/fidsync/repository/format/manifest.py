@@ -123,6 +123,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     required_features: list[str] = []  # A release that lacks one must refuse the repository.
     repository_id: str
     sequence: int = 0
+    next_sequence: int | msgspec.UnsetType = msgspec.UNSET  # See `ManifestChain.skip_sequences`.
     clock_ns: int = 0  # See `ManifestChain.read_clock`.
 
     epoch: int = 1

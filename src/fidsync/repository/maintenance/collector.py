@@ -19,6 +19,7 @@ from collections.abc import Iterable, Iterator
 import polars as pl
 
 from fidsync.repository.chain import KEPT_MANIFEST_COUNT
+from fidsync.repository.copy_fence import CollectionSuspendedError, read_copy_token
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
@@ -90,13 +91,15 @@ class Collector:
         """Make one pass. With `lists_all`, it includes a complete audit."""
         stats = CollectionStats()
         while not stop.is_set():
-            ledger = Ledger(self._store)
+            ledger, copy_token = Ledger(self._store), read_copy_token(self._store)
             _, roots = self._repository.chain.apply_to_newest(self._read_roots)
             if roots is None:
                 break
-            collection = _Pass(self._repository, ledger, roots, stats, stop)
+            collection = _Pass(self._repository, ledger, roots, stats, stop, copy_token)
             try:
                 collection.run_steps(self._deleted_run_keys, lists_all)
+            except CollectionSuspendedError:
+                break
             except LedgerInvalidError:
                 if ledger.is_current():
                     raise
@@ -148,7 +151,9 @@ class _Pass:
         roots: _Roots,
         stats: CollectionStats,
         stop: threading.Event,
+        copy_token: bytes | None,
     ) -> None:
+        self._copy_token = copy_token
         self._repository = repository
         self._store = repository.store
         self._ledger, self._state = ledger, ledger.state
@@ -294,6 +299,8 @@ class _Pass:
 
     def _delete_objects(self, keys: Iterable[str], *, is_counted: bool = True) -> None:
         keys = list(filter(self._may_delete, keys))
+        if keys and read_copy_token(self._store) != self._copy_token:
+            raise CollectionSuspendedError(f"`fidsync copy` has written to {self._store.url}")
         copy_keys = [get_copy_key(key) for key in keys if not key.endswith(".pack")]
         start_time = time.monotonic()
         self._store.delete_objects(keys + copy_keys)
