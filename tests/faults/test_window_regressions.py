@@ -228,3 +228,13 @@ def test_records_of_a_file_on_a_stopped_storage_server_are_not_cleared(simulatio
         assert count_records() == 1
     simulation.finish_replication()
     assert count_records() == 0
+
+
+def test_write_of_an_evicted_client_that_precedes_an_outage(simulation):
+    execute_operation, name = simulation.client.execute_operation, create_old_file(simulation)
+    execute_operation("open", get_path(name))
+    simulation.run_cycle()
+    execute_operation("write", length=100, value=5)
+    simulation.source.list_open_files = BitMap64
+    simulation.toggle_storage_server()
+    assert get_fid(simulation, name) in simulation.run_cycle().position.unread_fids

@@ -70,7 +70,7 @@ class Inclusion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
 
 class UnseenWrites(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Files with a record of a write, whose data had not reached a storage server at the cut."""
+    """Files that were open or had a record of a write, but no new data on a storage server."""
 
     start_clock_ns: int = 0  # Of the period of `fids`, on the repository clock.
     fids: BitMap64 = default_to_empty()
@@ -146,6 +146,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     rollback: Rollback | None = None  # The window starts comparing the share of its servers.
     is_adopting: bool = False  # Files can share the data of a point of an earlier epoch.
     unlogged_fids: BitMap64
+    unwritten_open_fids: BitMap64 = default_to_empty()  # Open, but not among `cut.open_fids`.
     excluded_fids: BitMap64
     resync_requests: dict[str, int]  # Request ID to the FID of a subtree root.
     task_slot_count: int  # Each step is divided into at least this many tasks, if large enough.

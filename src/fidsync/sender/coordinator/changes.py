@@ -55,6 +55,7 @@ def find_changes(
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
     unseen_fids = written_fids - plan.unlogged_fids - scan.dirty_sets[0].created - removed_fids
+    unseen_fids |= plan.unwritten_open_fids  # An eviction logs no CLOSE.
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])

@@ -75,6 +75,7 @@ class CutResult(NamedTuple):
     cleared_indexes: list[int]
     unlogged_fids: BitMap64 | None  # Changed without a record since the previous cut, if known.
     rolled_back_servers: frozenset[str] = frozenset()
+    all_open_fids: BitMap64 = BitMap64()  # Also those without a known write.
 
 
 class SourceController:
@@ -115,7 +116,7 @@ class SourceController:
         # the last clear, and a write is unlogged always. After the repeated clear, each such
         # file has a record past the carry index or is in the list of open files.
         recheck_marks = self._map_shards(self._set_recheck_mark)
-        open_fids = self._source.list_open_files()
+        all_open_fids = open_fids = self._source.list_open_files()
 
         time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
         barrier = self.create_snapshot(snapshot_name)
@@ -159,7 +160,7 @@ class SourceController:
             if unavailable_servers:
                 snapshot = self._source.open_snapshot(snapshot_name, unavailable_servers)
                 unlogged_fids = unlogged_fids | snapshot.select_unavailable(open_fids)
-            open_fids &= unlogged_fids | previous.open_fids
+            open_fids = open_fids & (unlogged_fids | previous.open_fids)
         elif not previous:
             open_fids = BitMap64()
         # Hide skew between senders, but do not perpetuate the time of a clock that had jumped.
@@ -178,9 +179,8 @@ class SourceController:
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
         )
-        return CutResult(
-            cut, [point.consumer.position for point in recheck_marks], unlogged_fids, rolled_back
-        )
+        cleared_indexes = [point.consumer.position for point in recheck_marks]
+        return CutResult(cut, cleared_indexes, unlogged_fids, rolled_back, all_open_fids)
 
     @telemetry.measure("step", "clear")
     def clear_logs(self, published: Cut, end_indexes: dict[str, int]) -> None:

@@ -105,6 +105,7 @@ def create_plan(
         rollback=create_rollback(base, result.cut, result.rolled_back_servers, last_point_id + 1),
         is_adopting=state.is_adopting,
         unlogged_fids=result.unlogged_fids or BitMap64(),
+        unwritten_open_fids=result.all_open_fids - result.cut.open_fids,
         excluded_fids=controls.excluded_fids,
         resync_requests={
             id_: fid for id_, fid in controls.resync_requests.items() if id_ not in accepted_ids
