@@ -152,3 +152,23 @@ def test_change_of_attributes_copies_a_file_that_has_no_data(simulation):
     simulation.finish_replication()
     for messages in simulation.find_violations().values():
         assert all(message.startswith(f"point {point_id} ") for message in messages)
+
+
+def test_outdated_entry_of_an_unlisted_directory_is_no_lost_link(simulation):
+    names = [f"run/{index}" for index in range(8)]
+    simulation.change_path_rules({"exclude": ["*.tmp"]})
+    simulation.finish_replication()
+    for name in names:
+        create_directories(simulation, f"a.tmp/{name}/old")
+    simulation.run_cycle()
+    rename_path(simulation, "a.tmp/run", "run")
+    while not simulation.run_cycle().position.walk.pending_directories.intersect(
+        BitMap64(get_fid(simulation, name) for name in names)
+    ):
+        pass
+    for name in names:
+        rename_path(simulation, f"{name}/old", f"{name}/new")
+    simulation.source.shards[0].boot_id += "0"
+    position = simulation.run_cycle().position
+    assert position.walk.pending_directories
+    assert (position.mislinked_fids, position.next_audited_fid) == (BitMap64(), None)

@@ -66,6 +66,7 @@ def check_link_counts(repository: Repository, request: messages.CheckLinkCounts)
 def check_links(repository: Repository, request: messages.CheckLinks) -> BitMap64:
     def select_mislinked_fids(view: View, fids: BitMap64) -> BitMap64:
         names, links = view.read_rows(PARENTS, fids), decode_frame(request.links)
+        names = names.remove(is_in_bitmap(request.ignored_directories, "parent_fid"))
         return to_bitmap(names.join(links, PARENTS.key_columns, "anti")["fid"])
 
     return _check_names(repository, request, select_mislinked_fids)

@@ -172,6 +172,7 @@ class CheckLinks(Request[BitMap64]):
     runs: list[Run]
     fids: BitMap64
     links: bytes
+    ignored_directories: BitMap64  # Their entries are outdated until a walk lists them.
 
 
 class HashRanges(Request[bytes]):

@@ -163,7 +163,9 @@ class WindowSteps:
         )
         return union_bitmaps(map(self.executor.call, requests))
 
-    def select_mislinked(self, fids: BitMap64, runs: list[Run], read_links: LinkReader) -> BitMap64:
+    def select_mislinked(
+        self, fids: BitMap64, runs: list[Run], read_links: LinkReader, ignored_directories: BitMap64
+    ) -> BitMap64:
         """Return the `fids` with a name in the point that `runs` create that `read_links` omits."""
         runs = [run for run in runs if run.table == PARENTS.name]
         requests = (
@@ -172,6 +174,7 @@ class WindowSteps:
                 [run for run in runs if run.overlaps_fids(part)],
                 part,
                 encode_frame(read_links(part)),
+                ignored_directories,
             )
             for part in self._partition_fids(fids, _INODES_PER_TASK)
         )

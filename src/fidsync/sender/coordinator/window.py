@@ -74,7 +74,7 @@ def replicate_window(
         walk = replace(walk, start_point_id=None)
     suspect_fids = _select_link_suspects(plan, changes, metadata)
     old_mislinked_fids = base.mislinked_fids if base else BitMap64()
-    mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, suspect_fids)
+    mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, walk, suspect_fids)
     next_audited_fid = 0 if mislinked_fids - old_mislinked_fids else changes.audit.next_fid
     # The audit starts after a full walk, whose pending directories keep points partial until then.
     is_auditing = next_audited_fid is not None and not walk.start_point_id
@@ -281,6 +281,7 @@ def _find_mislinked(
     base: ResumePosition | None,
     changes: Changes,
     metadata: Metadata,
+    walk: Walk,
     suspect_fids: BitMap64,
 ) -> BitMap64:
     """Windows match `paths.exclude` against an inode's links, but a restore against its entries."""
@@ -289,7 +290,10 @@ def _find_mislinked(
         fids = fids | suspect_fids | to_bitmap(steps.lookup_ancestors(changes.audit.fids)["fid"])
     read_links = functools.partial(read_trusted_links, snapshot, BitMap64())
     return steps.select_mislinked(
-        fids - metadata.inodes.absent_fids, metadata.entries.runs, read_links
+        fids - metadata.inodes.absent_fids,
+        metadata.entries.runs,
+        read_links,
+        walk.pending_directories & walk.missing_fids,
     )
 
 
