@@ -31,13 +31,15 @@ def probe_disk_calls(root, record_event):
             record_event(PathLinked(key, get_key(root, source_path)))
         original(source_path, path, **options)
 
-    def create_directory(original, path, *arguments, **options):
+    def create_directory(original, name, *arguments, dir_fd=None, **options):
+        parent_path = "" if dir_fd is None else os.readlink(f"/proc/self/fd/{dir_fd}")
+        path = os.path.join(parent_path, os.fsdecode(name))
         if key := get_key(root, path):
             # A command without probes can have created a directory such as `pins`.
             if not os.path.exists(path) or ("/" not in key and key not in top_directories):
                 record_event(PathLinked(key, None))
             top_directories.add(key.partition("/")[0])
-        original(path, *arguments, **options)
+        original(name, *arguments, dir_fd=dir_fd, **options)
 
     stack = contextlib.ExitStack()
     wrappers = {"fsync": sync_file, "mkdir": create_directory}

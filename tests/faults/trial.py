@@ -12,9 +12,11 @@ import time
 import traceback
 from collections import ChainMap
 
+import pytest
+
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
-from fidsync.errors import FidsyncError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.monitoring.reader import StatusReader
 from fidsync.sender.client import request_sync
 from fidsync.sender.state import SourceState
@@ -26,7 +28,7 @@ from tests.faults.cluster import FaultCluster
 from tests.faults.consistency import list_windows
 from tests.faults.features import enable_encryption, list_plaintext_keys
 from tests.faults.injector import CLIENT_FAULTS, Injector
-from tests.faults.model import CHECKED_ROOT, encode_path
+from tests.faults.model import CHECKED_ROOT, encode_path, is_excluded
 from tests.faults.reader import PointReader, compare_restored_tree
 from tests.faults.tables import ParquetTables, ViewTables
 from tests.support.cli import run_fidsync, start_fidsync
@@ -227,7 +229,7 @@ class Trial(contextlib.ExitStack):
         has_recovered = has_recovered and self.wait_for_point()
         self._observer_stack.close()
         if has_recovered:
-            self._record_sync(RECOVERY_TIMEOUT_SECONDS, path=self.shared_directories[0])
+            self._check_path_sync(self.shared_directories[0])
             self.resync_idle_subtree()
             self.reader.read_all_points()
             self._verify_against_source()
@@ -365,6 +367,14 @@ class Trial(contextlib.ExitStack):
         if not self.options.load_rate:  # Its scans of the load's changes would starve the reader.
             repeater = self._repeat_action("restorability", 2, self.reader.check_mirror)
             self._observer_stack.enter_context(repeater)
+
+    def _check_path_sync(self, path):
+        """An excluded path must be refused. Its parent, which no rule matches, then replaces it."""
+        if is_excluded(path, self.cluster.load_config().paths.exclude):
+            with pytest.raises(ConfigurationError, match="is excluded"):
+                self._record_sync(RECOVERY_TIMEOUT_SECONDS, path=path)
+            path = CHECKED_ROOT
+        self._record_sync(RECOVERY_TIMEOUT_SECONDS, path=path)
 
     def _record_sync(self, timeout_seconds, hold_label=None, path=None):
         start_ns, paths = time.monotonic_ns(), [encode_path(path)] if path else []
