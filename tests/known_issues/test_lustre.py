@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import os
 import stat
 from unittest import mock
 
@@ -19,10 +20,12 @@ from fidsync.errors import ConfigurationError
 from fidsync.sender.coordinator.migration import find_migration_effects
 from fidsync.sender.state import SourceState
 from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
+from fidsync.source.interface import SkipReason
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi, node
 from fidsync.source.lustre.agent.files import MountedFiles
 from fidsync.source.lustre.agent.reader import SnapshotReader
+from fidsync.source.lustre.properties import decode_layout, encode_layout
 from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.simulation.source import FAILING_SERVER, MemorySnapshot
 from tests.faults.test_isolation import get_fid
@@ -30,8 +33,11 @@ from tests.faults.wrapping import patch_function
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
 from tests.known_issues.test_windows import create_file_on_failing_server
 from tests.recovery.model import create_failure
+from tests.sender.test_skipped_files import ArchivedFile
 from tests.source.test_lustre_agent import CONSUMER, open_source
 from tests.source.test_lustre_change_tracking import publish_cut, take_cut
+from tests.source.test_lustre_layouts import encode_layout_value, read_capture
+from tests.source.test_lustre_reader import FIDS, create_file
 
 FIRST_FID = parse_fid("0x200000404:0x1:0x0")
 
@@ -192,3 +198,54 @@ def test_migrated_files_with_large_xattrs_fail_no_window(migrate_files, monkeypa
     monkeypatch.setattr(MountedFiles, "read_inode", read_inode)
     with check_promise(BatchTooLargeError):
         assert not migrate_files(600).directories
+
+
+@parametrize_trigger("is_unlisted", "the agent reads no SELinux label, which `listxattr` omits")
+def test_selinux_label_is_read(reader, monkeypatch, is_unlisted):
+    def get_xattr(_path, name, **_options):
+        if os.fsdecode(name) != "security.selinux":
+            raise OSError(errno.ENODATA, name)
+        return b"label"
+
+    names = [] if is_unlisted else ["security.selinux"]
+    monkeypatch.setattr(os, "listxattr", mock.Mock(return_value=names))
+    monkeypatch.setattr(os, "getxattr", get_xattr)
+    [inode] = reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))
+    with check_promise():
+        assert b"label" in (inode.xattrs or b"")
+
+
+@mark_known_issue("the version of an unwritten Data-on-MDT file makes the MDS dump a kernel stack")
+def test_version_of_an_empty_data_on_mdt_file_is_not_requested(reader, tmp_path, monkeypatch):
+    request = create_file(reader, tmp_path, monkeypatch, read_capture("lov-data-on-mdt.bin"))
+    reader.status.st_size = 0
+    monkeypatch.setattr(llapi, "get_data_version", get_version := mock.Mock(return_value=1))
+    [inode] = reader.read_inodes(request)
+    assert inode.data_version is not None
+    with check_promise():
+        assert not get_version.called
+
+
+@parametrize_trigger("is_touched", "a new mtime drops the unverified copy of a released file")
+def test_released_file_keeps_its_unverified_copy(simulation, monkeypatch, is_touched):
+    file = ArchivedFile(simulation, monkeypatch)
+    file.change_state(is_released=False)
+    file.change_state(is_released=True)
+    hashes, counts = file.read_backup()
+    assert hashes and counts == {SkipReason.UNVERIFIED: 1}
+    operation = "utime" if is_touched else "chmod"
+    simulation.client.execute_operation(operation, get_path("archived"), value=2)
+    new_hashes, _ = file.read_backup()
+    with check_promise():
+        assert new_hashes == hashes
+
+
+@mark_known_issue("a stored layout lacks the parity flag and the stripe counts of erasure coding")
+def test_parity_component_survives_encoding():
+    parity_flag, stripe_counts = 0x80, bytes([4, 2])
+    flags_offset, counts = 36, slice(76, 78)  # In the first `lov_comp_md_entry_v1`.
+    value = bytearray(encode_layout_value((1, parity_flag, 0, 1 << 30, 1 << 20, [1, 2])))
+    value[counts] = stripe_counts
+    restored = encode_layout(decode_layout(bytes(value)))
+    with check_promise():
+        assert (restored[flags_offset], restored[counts]) == (parity_flag, stripe_counts)

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import time
 from unittest import mock
 
 import pytest
@@ -18,6 +19,7 @@ from fidsync.source.lustre.properties import (
     encode_properties,
     read_flags,
 )
+from tests.faults.simulation.run import patch_for_new_threads
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.recovery.model import create_failure
 from tests.recovery.test_selection import SINCE_START, read_files
@@ -134,9 +136,9 @@ def test_repeated_restore_into_the_source_writes_nothing(model, run_command, out
         publish_deletions(model, *reversed(staged_paths.values()))
     else:
         model.publish()
-    report = json.loads(run_command(*arguments).stdout)
-    with check_promise():
-        assert report["written_entry_count"] == 0
+    with check_promise(message=".fidsync-staging"):  # The failed command names these paths.
+        report = json.loads(run_command(*arguments).stdout)
+    assert report["written_entry_count"] == 0
 
 
 @parametrize_trigger("skips_existing", "--skip-existing omits the immutable and append flags")
@@ -163,6 +165,19 @@ def test_restore_resumes_in_its_last_step(model, output, monkeypatch, lacks_xatt
     with check_promise(DestinationError, "is not empty"):
         restore_point(model.repository, output, worker_count=1)
     assert_trees_equal(output, model.describe_tree())
+
+
+@parametrize_trigger("skips_existing", "a paused host repeats a finished `restore --skip-existing`")
+def test_restarted_host_leaves_a_finished_restore(model, run_command, output, skips_existing):
+    arguments = "restore", *["--skip-existing"] * skips_existing, output
+    model.publish()
+    run_command(*arguments)
+    (output / "projects/ocean/a.nc").unlink()
+    watchdog = mock.Mock(restart_count=1, start_time_ns=0)
+    with mock.patch("fidsync.recovery.shared_restore.get_watchdog", return_value=watchdog):
+        run_command(*arguments)
+    with check_promise():
+        assert read_files(output) == {}
 
 
 @parametrize_trigger("is_modified", "`mirror --status` misses the writes of another program")
@@ -197,3 +212,15 @@ def test_diff_lists_the_changes_of_its_path(model, run_command, is_renamed, is_r
     result = run_command("diff", old_id, new_id, "--path=/projects/ocean", "--json")
     with check_promise():
         assert json.loads(result.stdout) != []
+
+
+@parametrize_trigger("is_clock_behind", "`--at` trusts the clock of the coordinator")
+def test_at_selects_no_later_point(model, run_command, output, is_clock_behind):
+    hour_ns, now_ns = 3600 * 10**9, time.time_ns()
+    with patch_for_new_threads("time.time_ns", lambda: now_ns - 3 * hour_ns):
+        point_id = model.publish(time.time_ns())
+    model.add_file("new")
+    model.publish(now_ns - 2 * hour_ns * is_clock_behind)
+    report = json.loads(run_command("restore", "--at=1h ago", "--json", output).stdout)
+    with check_promise():
+        assert report["point_id"] == point_id

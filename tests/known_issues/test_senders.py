@@ -6,15 +6,27 @@ import time
 
 import pytest
 
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
-from fidsync.repository.query.resolution import lookup_names
+from fidsync.repository.repository import Repository
 from fidsync.rpc import protocol
 from tests.known_issues.support import check_promise, mark_known_issue
 from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
 from tests.support.waiting import wait_until
 
 NODE_NAMES = ["link", "receiver0", "sender0"]
+
+
+def has_name(cluster, name):
+    """Whether the root directory has `name` in the last point, complete or partial."""
+    repository = Repository.open(cluster.config.repository)
+    _, fid = repository.chain.apply_to_newest(
+        lambda manifest: repository.open_view(manifest, manifest.last_point_id).lookup_entry(
+            ROOT_FID, name
+        )
+    )
+    return bool(fid)
 
 
 def count_oversized_windows(cluster):
@@ -70,13 +82,8 @@ def test_status_names_senders_with_different_path_rules(cluster, start_senders):
 
 
 @mark_known_issue("one inode that exceeds the frame limit fails every window")
-def test_points_continue_beside_oversized_xattrs(cluster, source, model, monkeypatch):
+def test_points_continue_beside_oversized_xattrs(cluster, source, monkeypatch):
     """The source servers get a frame limit of 1 MiB, so that the test needs no 256 MiB."""
-
-    def has_other_file():
-        manifest = model.repository.read_manifest()
-        view = model.repository.open_view(manifest, manifest.last_point_id)
-        return lookup_names(view, [b"other"])[-1] == other_fid
 
     monkeypatch.setattr(protocol, "MAX_FRAME_BYTES", 1 << 20)
     cluster.start_nodes(*NODE_NAMES)
@@ -84,7 +91,7 @@ def test_points_continue_beside_oversized_xattrs(cluster, source, model, monkeyp
     source.client.write_file("/large", b"data")
     for index in range(17):
         source.client.setxattr("/large", f"user.{index}", bytes(64 << 10))
-    other_fid = source.client.write_file("/other", b"data")
-    wait_until(lambda: has_other_file() or count_oversized_windows(cluster) >= 3, 180)
+    source.client.write_file("/other", b"data")
+    wait_until(lambda: has_name(cluster, b"other") or count_oversized_windows(cluster) >= 3, 180)
     with check_promise():
-        assert has_other_file()
+        assert has_name(cluster, b"other")

@@ -12,6 +12,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
+from tests.known_issues.test_senders import has_name
 from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
 from tests.support.waiting import wait_until
 
@@ -42,10 +43,6 @@ def count_source_bytes(cluster):
         return source.count_bytes()
 
 
-def count_rollback_errors(cluster):
-    return cluster.read_log("sender0").count("was rolled back")
-
-
 @mark_known_issue("a restored shard revives a deleted file, whose destroyed data the backup keeps")
 def test_point_equals_the_source_after_a_shard_lost_a_deletion(cluster, client, output):
     client.write_file("/file", b"data")
@@ -64,32 +61,24 @@ def test_point_equals_the_source_after_a_shard_lost_a_deletion(cluster, client, 
         assert (output / "file").read_bytes() == expected
 
 
-@mark_known_issue("the retirement of a rolled-back server ends the refusal to publish")
-def test_retirement_does_not_accept_a_rollback(cluster):
-    cluster.update_settings({"replication": {"min_interval_seconds": 0.5}})
+@mark_known_issue("no cut checks a server that was rolled back and then retired")
+def test_rollback_before_a_retirement_is_detected(cluster):
     cluster.configure(ClusterOptions(storage_nodes=2))
     cluster.start()
     restore_disk = copy_disk(cluster, "oss1")
     with SimulatorClient(cluster.config) as client:
         client.write_file("/striped", b"data" * (1 << 20))
     sync_cluster(cluster)
+    cluster.kill_node("sender0")
     restore_disk()
-    wait_until(lambda: count_rollback_errors(cluster))
     with contextlib.suppress(FidsyncError):  # The retirement may be refused.
         cluster.configure(ClusterOptions(retired_names=("oss1",)))
-    point_id, error_count = read_manifest(cluster).last_point_id, count_rollback_errors(cluster)
-    cluster.start()
     with SimulatorClient(cluster.config) as client:
         client.mkdir("/new")
-    wait_until(
-        lambda: (
-            count_rollback_errors(cluster) > error_count
-            or read_manifest(cluster).last_point_id > point_id
-        )
-    )
-    manifest = read_manifest(cluster)
+    cluster.start()
+    wait_until(lambda: has_name(cluster, b"new") or "rolled back" in cluster.read_log("sender0"))
     with check_promise():
-        assert manifest.last_point_id == point_id or manifest.holds
+        assert not has_name(cluster, b"new") or read_manifest(cluster).holds
 
 
 @mark_known_issue("a restored shard grants a FID sequence that a running client still uses")

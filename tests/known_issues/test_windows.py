@@ -1,4 +1,4 @@
-"""Open bugs of the windows that are cut while a storage server is down."""
+"""Open bugs of the windows that are cut while a storage server or a file cannot be read."""
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import RecordType
@@ -48,29 +48,6 @@ def assert_pending_without_server(simulation, path):
         assert not PendingTree(view).is_exact(path.encode())
 
 
-@parametrize_trigger("has_restart", "the window after a shard restart reads no resync flag")
-def test_flagged_write_on_a_failed_server_is_pending(simulation, has_restart):
-    path = replicate_old_file(simulation)
-    overwrite_file(simulation, path)
-    pad_logs(simulation)
-    simulation.enforce_cap()
-    if has_restart:
-        for shard in simulation.source.shards:
-            shard.boot_id += "0"
-    assert_pending_without_server(simulation, path)
-
-
-@parametrize_trigger("has_cut", "a file whose CLOSE changed no row does not count as recent")
-def test_late_write_back_on_a_failed_server_is_pending(simulation, has_cut):
-    path, client = replicate_old_file(simulation), simulation.client
-    client.execute_operation("open", path)
-    client.execute_operation("close")
-    if has_cut:
-        simulation.run_cycle()
-    client.execute_operation("write", path, length=10, value=2)  # It has no record.
-    assert_pending_without_server(simulation, path)
-
-
 @parametrize_trigger("is_deregistered", "lost records hide the writes on a server that is down")
 def test_unrecorded_write_on_a_failed_server_is_pending(simulation, is_deregistered):
     path = replicate_old_file(simulation)
@@ -94,19 +71,13 @@ def test_write_to_an_open_file_on_a_failed_server_is_pending(simulation, is_evic
     assert_pending_without_server(simulation, path)
 
 
-@parametrize_trigger("is_server_down", "records are cleared although their inode is still unread")
-def test_records_of_a_pending_file_are_kept(simulation, is_server_down):
-    source = simulation.source
+@parametrize_trigger("fails_stat", "unreadable attributes keep points partial despite `exclude`")
+def test_unreadable_file_of_an_excluded_path_leaves_points_complete(simulation, fails_stat):
+    simulation.change_path_rules({"exclude": ["*.tmp"]})
     simulation.finish_replication()
-    fid = get_fid(simulation, create_file_on_failing_server(simulation))
-    if is_server_down:
-        source.unavailable_servers = [FAILING_SERVER]
-    else:
-        source.unreadable_fids = {fid}
-    for _ in range(2):
-        point = simulation.run_cycle().last_point
-        simulation.finish_jobs()
-    assert point.pending_file_count == 1
-    logs = [shard.get_log_state("fidsync") for shard in source.shards]
+    write_blocks(simulation, "file.tmp", data_seed=1, block_count=1)
+    simulation.source.failing_method = "read_inodes" if fails_stat else "read_data"
+    simulation.source.unreadable_fids = {get_fid(simulation, "file.tmp")}
+    point = simulation.run_cycle().last_point
     with check_promise():
-        assert any(log.consumer.position < log.current_index for log in logs)
+        assert point.is_complete
