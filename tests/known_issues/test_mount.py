@@ -44,8 +44,7 @@ def test_mount_of_all_points_serves_no_replaced_repository(model, monkeypatch, i
         assert read_latest() == b"new"
 
 
-@parametrize_trigger("has_lookup", "a mount never forgets that an object was missing")
-def test_mount_is_readable_after_the_repository_returns(model, tmp_path, has_lookup):
+def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
     from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
 
     model.add_file("file", b"data")
@@ -55,12 +54,10 @@ def test_mount_is_readable_after_the_repository_returns(model, tmp_path, has_loo
     with repository.open_point() as view:
         file_system = PointFileSystem(repository, view, lambda: None)
         root.rename(tmp_path / "unmounted")
-        if has_lookup:
-            with contextlib.suppress(OSError):
-                read_file(file_system, "/file")
+        with pytest.raises(OSError):
+            read_file(file_system, "/file")
         (tmp_path / "unmounted").rename(root)
-        with check_promise(OSError, f"[Errno {errno.EIO}]"):
-            assert read_file(file_system, "/file") == b"data"
+        assert read_file(file_system, "/file") == b"data"
 
 
 @requires_root

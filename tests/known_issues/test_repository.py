@@ -7,15 +7,10 @@ from pathlib import Path
 
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import get_manifest_key
-from fidsync.repository.maintenance.retention import prune_points
-from fidsync.repository.query.pending import ExactPointFinder
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import MediaError
 from fidsync.repository.store.redundancy import get_copy_key
-from tests.faults.simulation.scenarios import get_path, write_blocks
-from tests.faults.test_isolation import get_fid
 from tests.known_issues.support import check_promise, parametrize_trigger
-from tests.repository.model import KEEP_NOTHING
 from tests.repository.test_format import read_as_documented
 from tests.repository.test_mass_changes import NOW_NS, OLD_NS, Tree
 
@@ -85,38 +80,3 @@ def test_mass_overwrite_holds_the_clean_point(model, keeps_header):
     tree.apply_retention()
     with check_promise():
         assert point_id in model.repository.read_manifest().holds.values()
-
-
-@parametrize_trigger("is_replaced", "retention follows a pending FID, and not its path")
-def test_last_exact_point_of_a_pending_path_is_kept(simulation, is_replaced):
-    def write_pending_file(name):
-        write_blocks(simulation, name, data_seed=2, block_count=1)
-        simulation.source.unreadable_fids.add(get_fid(simulation, name))
-
-    def publish_window():
-        point_id = simulation.run_cycle().last_point_id
-        simulation.finish_jobs()
-        return point_id
-
-    def find_exact_point_id():
-        finder = ExactPointFinder(repository, repository.read_manifest())
-        return finder.find_point([path.encode()]).point_id
-
-    repository, client, path = simulation.open_repository(), simulation.client, get_path("file")
-    simulation.finish_replication()
-    write_pending_file("burst")
-    publish_window()
-    client.execute_operation("create", path)
-    client.execute_operation("close")
-    point_id = publish_window()
-    write_pending_file("file")
-    client.execute_operation("unlink", get_path("burst"))
-    publish_window()
-    write_pending_file("file.tmp")
-    if is_replaced:
-        client.execute_operation("rename", get_path("file.tmp"), path)
-    publish_window()
-    assert find_exact_point_id() == point_id
-    prune_points(repository, KEEP_NOTHING)
-    with check_promise():
-        assert find_exact_point_id() == point_id

@@ -1,23 +1,18 @@
 """Open bugs of `verify`."""
 
 import contextlib
-import errno
 import shutil
-from pathlib import Path
 
 import pytest
 
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.verification import checkpoint
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import StoreError
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
-from tests.known_issues.test_repository import fail_reads
 from tests.known_issues.test_senders import NODE_NAMES
 from tests.recovery.model import corrupt_packs
 from tests.recovery.test_verify import verify_backup
 from tests.support.backup import sync_cluster
-from tests.support.cli import run_fidsync
 
 
 @pytest.fixture
@@ -43,15 +38,6 @@ def publish_file(model):
     return data
 
 
-@parametrize_trigger("is_denied", "`verify` reports a denied read as the loss of both copies")
-def test_verify_reports_no_intact_run_as_lost(model, monkeypatch, is_denied):
-    publish_file(model)
-    if is_denied:
-        fail_reads(monkeypatch, "*.parquet", errno.EACCES)
-    with check_promise(), contextlib.suppress(StoreError):  # It may fail with the store's error.
-        assert verify_backup(model).damaged_objects == []
-
-
 @parametrize_trigger("is_reused", "`verify --checkpoint` resumes the checkpoint of another copy")
 def test_damaged_copy_fails_verify(model, interrupt_verify, tmp_path, is_reused):
     data = publish_file(model)
@@ -71,15 +57,6 @@ def test_verify_saves_its_progress_in_metadata(model, interrupt_verify, monkeypa
     path = interrupt_verify("Checking metadata")
     with check_promise():
         assert path.exists()
-
-
-@mark_known_issue("`verify --repair` records no damaged pack, so older versions can be pruned")
-def test_repair_records_a_damaged_pack(model, run_command, repository_arguments):
-    corrupt_packs(Path(model.repository.store.url), publish_file(model))
-    run_fidsync("verify", "--repair", *repository_arguments, expected_exit_code=3)
-    listing = run_command("points").stdout
-    with check_promise():
-        assert "damaged" in listing
 
 
 @mark_known_issue("one unreadable file of the source ends `verify --against-source`")

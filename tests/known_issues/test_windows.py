@@ -1,12 +1,14 @@
-"""Open bugs of the windows that are cut while a storage server or a file cannot be read."""
+"""Open bugs of windows and backfill jobs."""
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import RecordType
 from fidsync.repository.query.pending import PendingTree
+from fidsync.sender.coordinator.pending import SpanQueue
 from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.simulation.source import FAILING_SERVER
 from tests.faults.test_isolation import get_fid
 from tests.known_issues.support import check_promise, parametrize_trigger
+from tests.sender.test_spans import compute_spans
 
 
 def create_file_on_failing_server(simulation):
@@ -81,3 +83,14 @@ def test_unreadable_file_of_an_excluded_path_leaves_points_complete(simulation, 
     point = simulation.run_cycle().last_point
     with check_promise():
         assert point.is_complete
+
+
+@parametrize_trigger("is_link_idle", "the limit of tasks per hole assumes 128 MiB per task")
+def test_truncated_sparse_file_needs_few_tasks(is_link_idle):
+    queue = SpanQueue()
+    queue.add_spans(compute_spans([(100_000, 100 << 40, [], [])]))
+    for _ in range(200):
+        if queue.cost_bytes:
+            queue.take_spans(1 << 20 if is_link_idle else 128 << 20)
+    with check_promise():
+        assert queue.cost_bytes == 0
