@@ -11,7 +11,7 @@ from tests.recovery.conftest import (  # noqa: F401
     skip_syncfs,
 )
 from tests.recovery.test_properties import destination  # noqa: F401
-from tests.recovery.test_selection import output  # noqa: F401
+from tests.recovery.test_selection import mountpoint, output  # noqa: F401
 from tests.rpc.conftest import tls  # noqa: F401
 from tests.sim.file_system import FileSystem
 from tests.source.test_lustre_agent import captured_node, start_agents  # noqa: F401

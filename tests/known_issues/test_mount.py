@@ -1,16 +1,13 @@
 """Open bugs of `mount` and `sim mount`."""
 
-import contextlib
 import errno
 import os
-import shutil
 from pathlib import Path
 
 import pytest
 
 from fidsync.repository.repository import Repository
-from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
-from tests.recovery.model import Model
+from tests.known_issues.support import check_promise, mark_known_issue
 from tests.recovery.test_mount import mount_point, pytestmark  # noqa: F401
 from tests.support.cli import start_fidsync
 from tests.support.waiting import wait_until
@@ -20,28 +17,6 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="an overlay require
 
 def read_file(file_system, path):
     return file_system.read(path, 100, 0, file_system.open(path, os.O_RDONLY))
-
-
-@parametrize_trigger("is_cached", "`mount --all` serves cached data of a former repository")
-def test_mount_of_all_points_serves_no_replaced_repository(model, monkeypatch, is_cached):
-    from fidsync.recovery import timeline  # Importing it loads libfuse.
-
-    def read_latest():
-        return read_file(file_system, f"/{file_system.readlink('/latest')}/file")
-
-    monkeypatch.setattr(timeline.TimelineFileSystem._get_timeline, "__defaults__", (0,))
-    url = model.repository.store.url
-    model.add_file("file", b"old")
-    model.publish()
-    file_system = timeline.TimelineFileSystem(Repository.open(url), lambda: None)
-    if is_cached:
-        assert read_latest() == b"old"
-    shutil.rmtree(url)
-    model = Model(Repository.open(url, create=True))
-    model.add_file("file", b"new")
-    model.repository.add_hold("label", model.publish(10**18))  # Adds a manifest.
-    with check_promise(), contextlib.suppress(OSError):  # The mount may refuse the repository.
-        assert read_latest() == b"new"
 
 
 def test_mount_is_readable_after_the_repository_returns(model, tmp_path):

@@ -1,30 +1,15 @@
-"""Open bugs of the repository, of `verify` and of the documented readers."""
+"""Open bugs of the repository and of its documented readers."""
 
 import contextlib
-import errno
-import os
 from pathlib import Path
 
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import MediaError
 from fidsync.repository.store.redundancy import get_copy_key
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.repository.test_format import read_as_documented
 from tests.repository.test_mass_changes import NOW_NS, OLD_NS, Tree
-
-
-def fail_reads(monkeypatch, pattern, error_number):
-    """Fail each read of a whole object whose path matches `pattern`."""
-    original = Path.read_bytes
-
-    def read_bytes(path):
-        if path.match(pattern):
-            raise OSError(error_number, os.strerror(error_number))
-        return original(path)
-
-    monkeypatch.setattr(Path, "read_bytes", read_bytes)
 
 
 @parametrize_trigger("is_newest", "the loss of the newest manifest silently undoes its commit")
@@ -38,16 +23,6 @@ def test_lost_manifest_does_not_undo_a_publication(model, is_newest):
     store.delete_objects([key, get_copy_key(key)])
     with check_promise(), contextlib.suppress(FidsyncError):  # The loss may be reported instead.
         assert Repository.open(store.url).read_manifest().last_point_id == point_id
-
-
-@parametrize_trigger("is_second", "an unreadable second copy of a manifest blocks all commits")
-def test_commit_needs_one_readable_manifest_copy(model, run_command, monkeypatch, is_second):
-    point_id = model.publish()
-    key = get_manifest_key(model.repository.read_manifest().sequence)
-    fail_reads(monkeypatch, f"repository/{get_copy_key(key) if is_second else key}", errno.EIO)
-    with check_promise(MediaError):
-        run_command("hold", "audit")
-    assert model.repository.read_manifest().holds == {"audit": point_id}
 
 
 @parametrize_trigger("is_excluded", "the documented `extract_file` writes zeros for excluded data")

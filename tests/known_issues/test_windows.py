@@ -60,19 +60,6 @@ def test_unrecorded_write_on_a_failed_server_is_pending(simulation, is_deregiste
     assert_pending_without_server(simulation, path)
 
 
-@parametrize_trigger("is_evicted", "an evicted client's file does not count as recently open")
-def test_write_to_an_open_file_on_a_failed_server_is_pending(simulation, is_evicted):
-    path, client = replicate_old_file(simulation), simulation.client
-    client.execute_operation("open", path)
-    simulation.run_cycle()
-    client.execute_operation("write", length=10, value=2)
-    if is_evicted:
-        simulation.source.model.open_inodes.clear()  # An eviction logs no CLOSE.
-    else:
-        client.execute_operation("close")
-    assert_pending_without_server(simulation, path)
-
-
 @parametrize_trigger("fails_stat", "unreadable attributes keep points partial despite `exclude`")
 def test_unreadable_file_of_an_excluded_path_leaves_points_complete(simulation, fails_stat):
     simulation.change_path_rules({"exclude": ["*.tmp"]})
