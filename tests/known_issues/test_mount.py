@@ -1,16 +1,13 @@
 """Open bugs of `mount` and `sim mount`."""
 
-import contextlib
 import errno
 import os
-import shutil
 from pathlib import Path
 
 import pytest
 
 from fidsync.repository.repository import Repository
-from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
-from tests.recovery.model import Model
+from tests.known_issues.support import check_promise, mark_known_issue
 from tests.recovery.test_mount import mount_point, pytestmark  # noqa: F401
 from tests.support.cli import start_fidsync
 from tests.support.waiting import wait_until
@@ -22,30 +19,7 @@ def read_file(file_system, path):
     return file_system.read(path, 100, 0, file_system.open(path, os.O_RDONLY))
 
 
-@parametrize_trigger("is_cached", "`mount --all` serves cached data of a former repository")
-def test_mount_of_all_points_serves_no_replaced_repository(model, monkeypatch, is_cached):
-    from fidsync.recovery import timeline  # Importing it loads libfuse.
-
-    def read_latest():
-        return read_file(file_system, f"/{file_system.readlink('/latest')}/file")
-
-    monkeypatch.setattr(timeline.TimelineFileSystem._get_timeline, "__defaults__", (0,))
-    url = model.repository.store.url
-    model.add_file("file", b"old")
-    model.publish()
-    file_system = timeline.TimelineFileSystem(Repository.open(url), lambda: None)
-    if is_cached:
-        assert read_latest() == b"old"
-    shutil.rmtree(url)
-    model = Model(Repository.open(url, create=True))
-    model.add_file("file", b"new")
-    model.repository.add_hold("label", model.publish(10**18))  # Adds a manifest.
-    with check_promise(), contextlib.suppress(OSError):  # The mount may refuse the repository.
-        assert read_latest() == b"new"
-
-
-@parametrize_trigger("has_lookup", "a mount never forgets that an object was missing")
-def test_mount_is_readable_after_the_repository_returns(model, tmp_path, has_lookup):
+def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
     from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
 
     model.add_file("file", b"data")
@@ -55,12 +29,10 @@ def test_mount_is_readable_after_the_repository_returns(model, tmp_path, has_loo
     with repository.open_point() as view:
         file_system = PointFileSystem(repository, view, lambda: None)
         root.rename(tmp_path / "unmounted")
-        if has_lookup:
-            with contextlib.suppress(OSError):
-                read_file(file_system, "/file")
+        with pytest.raises(OSError):
+            read_file(file_system, "/file")
         (tmp_path / "unmounted").rename(root)
-        with check_promise(OSError, f"[Errno {errno.EIO}]"):
-            assert read_file(file_system, "/file") == b"data"
+        assert read_file(file_system, "/file") == b"data"
 
 
 @requires_root
