@@ -241,6 +241,12 @@ def fail_reads(monkeypatch, key, error_number):
     monkeypatch.setattr(Path, "read_bytes", wrap_function(Path.read_bytes))
 
 
+def test_media_error_on_the_second_copy_of_a_manifest_blocks_no_commit(repository, monkeypatch):
+    manifest = Window(repository).publish()
+    fail_reads(monkeypatch, get_copy_key(get_manifest_key(manifest.sequence)), errno.EIO)
+    assert Repository(repository.store).promote_backup().last_point == manifest.last_point
+
+
 def publish_chunks(repository, *fids):
     """Publish a window that also completes the rebuild of all damage."""
     cursors = {damage.object_key: None for damage in repository.read_manifest().damage}

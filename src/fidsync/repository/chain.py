@@ -29,7 +29,13 @@ from fidsync.repository.format.manifest import (
     get_manifest_key,
     parse_sequence,
 )
-from fidsync.repository.store.base import ObjectMissingError, Store, StoreError, compute_checksum
+from fidsync.repository.store.base import (
+    MediaError,
+    ObjectMissingError,
+    Store,
+    StoreError,
+    compute_checksum,
+)
 from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 
 # A manifest is deleted only when the chain is at least this far past it.
@@ -359,7 +365,7 @@ class ManifestChain:
         try:
             existing = self._store.get(copy_key)
             verify_envelope(copy_key, existing)
-        except LOSS_ERRORS:
+        except (*LOSS_ERRORS, MediaError):
             self._store.put(copy_key, data)
             return True
         if existing != data:
