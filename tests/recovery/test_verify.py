@@ -207,6 +207,18 @@ def test_root_must_be_a_directory(model):
     assert problem.paths == [b"/"]
 
 
+def test_checkpoint_of_another_location_is_not_resumed(model, repository_arguments, tmp_path):
+    model.add_file("file", data := model.random.randbytes(100))
+    model.publish()
+    corrupt_packs(tmp_path, data)
+    repository_id, path = model.repository.read_manifest().repository_id, tmp_path / "checkpoint"
+    saved = checkpoints.Checkpoint(
+        repository_id=repository_id, point_id=None, next_key=(2, 0, 0, 0)
+    )
+    checkpoints.CheckpointFile(path).write_checkpoint(saved)
+    run_fidsync("verify", *repository_arguments, "--checkpoint", path, expected_exit_code=3)
+
+
 def test_scrub_resumes_between_two_versions_of_one_chunk(model, tmp_path, monkeypatch):
     model.add_file("file")
     for _ in range(3):

@@ -97,7 +97,12 @@ def run_command(
 
     def verify_backup(pool: WorkerPool, location: CheckpointLocation | None) -> Verification:
         comparison = Comparison() if is_against_source else None
-        initial = Checkpoint(repository_id=repository_id, point_id=point_id, comparison=comparison)
+        initial = Checkpoint(
+            repository_id=repository_id,
+            repository_url=repository.store.url if checkpoint_path else None,
+            point_id=point_id,
+            comparison=comparison,
+        )
         writer = CheckpointWriter(location, initial)
         if writer.is_resumed:
             print_warning("continuing an interrupted verify; what it has checked is not read again")

@@ -32,6 +32,7 @@ class Comparison(msgspec.Struct):
 
 class Checkpoint(msgspec.Struct, kw_only=True):
     repository_id: str
+    repository_url: str | None = None  # In a file, because copies share their `repository_id`.
     point_id: int | None  # None for all retained points, or with `comparison`.
     comparison: Comparison | None = None
     # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
@@ -81,8 +82,9 @@ CheckpointLocation = CheckpointFile | CheckpointObject
 
 class CheckpointWriter:
     def __init__(self, location: CheckpointLocation | None, initial: Checkpoint) -> None:
-        self.checkpoint = saved = (location.read_checkpoint() if location else None) or initial
-        self.is_resumed = saved is not initial
+        saved = (location.read_checkpoint() if location else None) or initial
+        self.checkpoint = saved if saved.repository_url == initial.repository_url else initial
+        self.is_resumed = self.checkpoint is not initial
         self._location = location
         self._save_time = time.monotonic()
         scopes = {(c.repository_id, c.point_id, c.comparison is None) for c in (saved, initial)}
