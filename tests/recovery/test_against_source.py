@@ -5,6 +5,7 @@ import os
 import random
 from contextlib import closing, nullcontext, suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import polars as pl
 import pytest
@@ -17,6 +18,7 @@ from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import hold_snapshot, request_sync
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs, drop_file_data
 from tests.support.waiting import wait_until
@@ -41,6 +43,27 @@ def compare_point(repository, point_id, snapshot):
         repository, lambda: held
     )
     return writer.checkpoint.comparison.problems
+
+
+def test_unreadable_file_does_not_stop_the_comparison(cluster, client):
+    fids = {name: client.write_file(name, b"data") for name in ("unreadable", "changed")}
+    old_id = request_sync(cluster.config, 120)
+    client.write_file("changed", b"x", 1)
+    with (
+        hold_snapshot(cluster.config, 120) as reply,
+        closing(open_source(cluster.config)) as source,
+    ):
+        snapshot = source.open_snapshot(reply.snapshot_name)
+
+        def read_data(ranges):
+            if fids["unreadable"] in ranges["fid"]:
+                raise UnreadableFileError("injected")
+            return snapshot.read_data(ranges)
+
+        failing = mock.Mock(wraps=snapshot, read_data=read_data)
+        problems = compare_point(Repository.open(cluster.config.repository), old_id, failing)
+    assert list(problems[compare.UNREADABLE_DESCRIPTION]) == [fids["unreadable"]]
+    assert list(problems["data differs from the source"]) == [fids["changed"]]
 
 
 def test_comparison_finds_each_kind_of_difference(cluster, client, monkeypatch):

@@ -54,6 +54,7 @@ from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot, Source
 
 SNAPSHOT_SECONDS = 300.0
+UNREADABLE_DESCRIPTION = "unreadable at the source, so not compared"
 
 _MAX_SNAPSHOT_LOSS_COUNT = 3  # In a row.
 _BATCH_INODE_COUNT = 20_000
@@ -143,7 +144,8 @@ class SourceComparer:
         first_tasks = itertools.chain(itertools.islice(tasks, 1), take_until(tasks, deadline))
         for (handle, _, rows), differences in self._pool.run_tasks(compare, first_tasks):
             for subject, fids in differences.items():
-                add_problems(comparison.problems, {f"{subject} differs from the source": fids})
+                suffix = "" if subject == UNREADABLE_DESCRIPTION else " differs from the source"
+                add_problems(comparison.problems, {subject + suffix: fids})
             fid = rows["fid"][-1]
             comparison.next_key = (fid, rows["offset"][-1] + 1) if table is CHUNKS else (fid + 1, 0)
             comparison.row_count += rows.height
@@ -167,6 +169,29 @@ def _open_cached_snapshot(handle: SnapshotHandle) -> Snapshot:
 
 
 def compare_inodes(task: _CompareTask) -> Problems:
+    return _isolate_unreadable_files(_compare_inode_rows, task)
+
+
+def compare_chunks(task: _CompareTask) -> Problems:
+    return _isolate_unreadable_files(_compare_chunk_rows, task)
+
+
+def _isolate_unreadable_files(
+    compare: Callable[[_CompareTask], Problems], task: _CompareTask
+) -> Problems:
+    """Bisect `task` after a read error, so that all its other files are compared."""
+    with suppress(UnreadableFileError):
+        return compare(task)
+    if len(fids := to_bitmap(task.rows["fid"])) == 1:
+        return {UNREADABLE_DESCRIPTION: fids}
+    problems: Problems = {}
+    for part in (fids[: len(fids) // 2], fids[len(fids) // 2 :]):
+        rows = task.rows.filter(is_in_bitmap(part))
+        add_problems(problems, _isolate_unreadable_files(compare, task._replace(rows=rows)))
+    return problems
+
+
+def _compare_inode_rows(task: _CompareTask) -> Problems:
     view, snapshot, inodes = open_cached_view(task.view), task.snapshot.open_snapshot(), task.rows
     fids = to_bitmap(inodes["fid"])
     for fid in fids & view.point.excluded_fids:
@@ -205,7 +230,7 @@ def _select_readable_files(source_inodes: pl.DataFrame) -> pl.DataFrame:
     return files.filter(pl.col("skip_reason").is_null()) if "skip_reason" in files else files
 
 
-def compare_chunks(task: _CompareTask) -> Problems:
+def _compare_chunk_rows(task: _CompareTask) -> Problems:
     handle, snapshot, chunks = task.view, task.snapshot.open_snapshot(), task.rows
     # The inode comparison reports the files that are absent or shorter at the source.
     inodes = _select_readable_files(snapshot.read_inodes(to_bitmap(chunks["fid"])))

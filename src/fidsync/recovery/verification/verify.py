@@ -16,6 +16,7 @@ from fidsync.recovery.handle import create_handle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import get_excluded_fids
 from fidsync.recovery.verification.checkpoint import Comparison
+from fidsync.recovery.verification.compare import UNREADABLE_DESCRIPTION
 from fidsync.recovery.verification.damage import (
     Damage,
     describe_damaged_packs,
@@ -114,6 +115,8 @@ class Verifier:
                 problems |= check_structure(create_handle(self._repository, view), self._pool)
             orphan_fids = problems.pop(ORPHAN_DESCRIPTION, ())
             self.problem_fids = union_bitmaps(problems.values())
+            # A resync would make these pending, although the backup has their only readable copy.
+            self.problem_fids -= problems.get(UNREADABLE_DESCRIPTION, BitMap64())
             lost_keys = self._list_lost_keys()
             return Verification(
                 point_id=view.point_id,
