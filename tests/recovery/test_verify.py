@@ -219,6 +219,27 @@ def test_checkpoint_of_another_location_is_not_resumed(model, repository_argumen
     run_fidsync("verify", *repository_arguments, "--checkpoint", path, expected_exit_code=3)
 
 
+def test_check_of_metadata_resumes_and_keeps_its_findings(model, tmp_path, monkeypatch):
+    model.add_file("file", b"data")
+    model.publish()
+    keys, indexes = sorted(run.object_key for run in list_runs(model.repository)), []
+    model.repository.store.delete(keys[0])
+    monkeypatch.setattr(scrub, "BATCH_BYTES", 1)
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
+
+    def interrupt_once(step, completed, total):
+        if (step, total) == ("Checking metadata", len(keys)):
+            indexes.append(completed)
+            if len(indexes) == len(keys):
+                raise KeyboardInterrupt
+
+    options = {"checkpoint": tmp_path / "checkpoint", "progress": interrupt_once}
+    with pytest.raises(KeyboardInterrupt):
+        verify_backup(model, **options)
+    assert verify_backup(model, **options).damaged_copies == keys[:1]
+    assert indexes == [0, 1, 2, 3, 0, 3]
+
+
 def test_scrub_resumes_between_two_versions_of_one_chunk(model, tmp_path, monkeypatch):
     model.add_file("file")
     for _ in range(3):

@@ -35,6 +35,8 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     repository_url: str | None = None  # In a file, because copies share their `repository_id`.
     point_id: int | None  # None for all retained points, or with `comparison`.
     comparison: Comparison | None = None
+    last_object_key: str = ""  # Runs and FID sets are checked in key order.
+    damaged_object_keys: set[str] = set()  # A resumed run checks these again.
     # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
     next_key: tuple[int, int, int, int] = (0, 0, 0, 0)
     chunk_count: int = 0

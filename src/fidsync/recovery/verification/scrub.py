@@ -30,7 +30,7 @@ from fidsync.repository.query.damaged_chunks import (
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import MediaError
-from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS
 
 
 class _ObjectTask(NamedTuple):
@@ -55,30 +55,43 @@ class Scrubber:
         self._repository = repository
         self._writer = writer
         self._bytes_per_second = bytes_per_second
+        self._batch_bytes = min(BATCH_BYTES, int(bytes_per_second or BATCH_BYTES))
         self._report_progress = report_progress
         self._next_read_time = time.monotonic()
 
     def check_objects(
         self, checksums: dict[str, str], runs: list[Run], pool: WorkerPool
     ) -> dict[str, str]:
-        """Check both copies of these objects. Return the error of each damaged copy, by its key."""
-        sizes = {run.object_key: run.size for run in runs}
+        """Check both copies of these objects. Return the error of each damaged copy, by its key.
+
+        With `runs`, the check continues from `checkpoint` and updates it.
+        """
+        checkpoint, sizes = self.checkpoint, {run.object_key: run.size for run in runs}
+        last_key = checkpoint.last_object_key if runs else ""
 
         def list_batches() -> Iterator[dict[str, str]]:
             batch: dict[str, str] = {}
             batch_bytes = 0
-            for index, (key, checksum) in enumerate(checksums.items()):
+            for index, (key, checksum) in enumerate(sorted(checksums.items())):
+                if key <= last_key and key not in checkpoint.damaged_object_keys:
+                    continue
                 self._report_progress("Checking metadata", index, len(checksums))
                 self._limit_rate(2 * sizes.get(key, 0))
                 batch[key] = checksum
-                if (batch_bytes := batch_bytes + sizes.get(key, 0)) >= BATCH_BYTES:
+                if (batch_bytes := batch_bytes + sizes.get(key, 0)) >= self._batch_bytes:
                     yield batch
                     batch, batch_bytes = {}, 0
             yield batch
 
         tasks = (_ObjectTask(self._repository.store.url, batch) for batch in list_batches())
-        results = pool.run_tasks(check_object_batch, tasks)
-        return {key: error for _, errors in results for key, error in errors.items()}
+        all_errors: dict[str, str] = {}
+        for (_, batch), errors in pool.run_tasks(check_object_batch, tasks):
+            all_errors |= errors
+            if runs:
+                checkpoint.damaged_object_keys |= {key.removeprefix(COPY_PREFIX) for key in errors}
+                checkpoint.last_object_key = max([checkpoint.last_object_key, *batch])
+                self._writer.save_periodically()
+        return all_errors
 
     def check_chunks(self, runs: list[Run], view: View | None, pool: WorkerPool) -> None:
         """Check the chunks of `view`, or all versions in `runs`, and update `checkpoint`."""
@@ -109,10 +122,9 @@ class Scrubber:
             pages = view.scan_table(CHUNKS, start)
         else:
             pages = scan_stored_chunks(self._repository.scanner, runs, start)
-        batch_bytes = min(BATCH_BYTES, int(self._bytes_per_second or BATCH_BYTES))
         for page in pages:
             unchecked = page.remove(pl.col("point_id") < point_id, fid=fid, offset=offset)
-            for batch in split_by_length(unchecked, batch_bytes):
+            for batch in split_by_length(unchecked, self._batch_bytes):
                 self._limit_rate(int(batch["length"].sum()))
                 yield batch
 
