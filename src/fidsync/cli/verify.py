@@ -153,7 +153,8 @@ def _supersede_lost_manifest(url: str) -> None:
     if Repository(open_store(url)).chain.supersede_lost_manifest():
         print_warning(
             "both copies of the newest manifest were lost, so its commit was undone; "
-            "if it was a `promote`, `hold`, `release` or `failback`, repeat that command"
+            "repeat a last `promote`, `hold`, `release` or `failback` only if it did not finish, "
+            "or if an earlier release ran it"
         )
 
 
