@@ -32,8 +32,11 @@ class Comparison(msgspec.Struct):
 
 class Checkpoint(msgspec.Struct, kw_only=True):
     repository_id: str
+    repository_url: str | None = None  # In a file, because copies share their `repository_id`.
     point_id: int | None  # None for all retained points, or with `comparison`.
     comparison: Comparison | None = None
+    last_object_key: str = ""  # Runs and FID sets are checked in key order.
+    damaged_object_keys: set[str] = set()  # A resumed run checks these again.
     # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
     next_key: tuple[int, int, int, int] = (0, 0, 0, 0)
     chunk_count: int = 0
@@ -81,8 +84,9 @@ CheckpointLocation = CheckpointFile | CheckpointObject
 
 class CheckpointWriter:
     def __init__(self, location: CheckpointLocation | None, initial: Checkpoint) -> None:
-        self.checkpoint = saved = (location.read_checkpoint() if location else None) or initial
-        self.is_resumed = saved is not initial
+        saved = (location.read_checkpoint() if location else None) or initial
+        self.checkpoint = saved if saved.repository_url == initial.repository_url else initial
+        self.is_resumed = self.checkpoint is not initial
         self._location = location
         self._save_time = time.monotonic()
         scopes = {(c.repository_id, c.point_id, c.comparison is None) for c in (saved, initial)}
