@@ -16,8 +16,11 @@ otherwise create the directories that receive the files.
 real name, which a rename of the staging directory redirects. `sqlite_paths.py` registers a copy of the
 default VFS that keeps the path.
 
+Review showed that the owner check also accepts any private directory of root that the destination's owner
+renames, which the restore then emptied. A staging directory with a name that fidsync does not use is now refused.
+
 **Cost and limits.** Root cannot continue another user's restore or mirror. A file system that maps owners
 or modes is recognized with a probe file; that was not tested on NFS or SMB. A Python whose SQLite is
 static and exports no symbols has the owner check, but not the VFS.
 
-**Tests.** The first four of `tests/recovery/test_staging.py`.
+**Tests.** The first five of `tests/recovery/test_staging.py`.

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import Mirror, get_default_index_path
-from fidsync.recovery.mount import prepare_overlay
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import resume_mirror
 from tests.recovery.test_mirror import update_mirror
@@ -103,6 +102,8 @@ def test_mirror_that_the_failback_did_not_name(model, mirror, promote_mirror, is
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 def test_overlay_of_an_earlier_failover_needs_its_point_id(model, tmp_path):
+    from fidsync.recovery.mount import prepare_overlay  # Importing it loads libfuse.
+
     def select_point_id(*arguments):
         manifest, selector = model.repository.promote_backup(), PointSelector(*arguments)
         return prepare_overlay(model.repository, manifest, tmp_path / "overlay", selector).point_id

@@ -84,14 +84,16 @@ def test_existing_entries_are_never_modified(model, run_command, output, tmp_pat
     model.add_directory("ocean/new", 0o500)
     model.add_file("ocean/new/file", b"new")
     model.publish()
-    (output / "run").mkdir(0o711, parents=True)
+    (output / "run").mkdir(0o710, parents=True)
     (output / "run/b.nc").write_text("edited")
     (tmp_path / "outside").mkdir()
     (output / "logs").symlink_to(tmp_path / "outside")
     expected = model.describe_tree("ocean") | read_tree(output)
     del expected[b"logs/d"], expected[b"."]["mtime_ns"], expected[b"run"]["mtime_ns"]
     for _ in range(2):
-        run_command("restore", "--path=/ocean", "--skip-existing", output)
+        arguments = "restore", "--path=/ocean", "--skip-existing", "--json", output
+        report = json.loads(run_command(*arguments, expected_exit_code=3).stdout)
+        assert [file["path"] for file in report["lost_files"]] == ["logs"]
         assert_trees_equal(output, expected)
     assert read_files(tmp_path / "outside") == {}
 

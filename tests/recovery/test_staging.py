@@ -46,6 +46,14 @@ def test_restore_refuses_the_staging_directory_of_another_user(
     assert os.listdir(tmp_path / "outside") == []
 
 
+def test_renamed_private_directory_is_not_emptied(run_command, destination):
+    (staging := get_staging_path(destination)).mkdir(0o700)
+    (staging / "only-copy").touch()
+    with pytest.raises(DestinationError, match="did not create"):
+        run_command("restore", "--workers", 1, destination)
+    assert os.listdir(staging) == ["only-copy"]
+
+
 def test_running_restore_is_not_redirected(model, destination, tmp_path):
     def replace_staging(description, *_):
         if description == "Listing files":

@@ -26,9 +26,11 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
-    check_mirror_tree,
     get_default_index_path,
     read_mirror_status,
+)
+from fidsync.recovery.mirror_index import (
+    check_mirror_tree,
 )
 from fidsync.recovery.shared_mirror import SharedMirror
 

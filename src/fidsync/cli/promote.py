@@ -21,11 +21,12 @@ from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.failback.promotion import promote_backup
 from fidsync.recovery.fallbacks import Fallbacks
 from fidsync.recovery.mirror import (
-    end_outdated_release,
     get_default_index_path,
-    has_unreplicated_output,
+)
+from fidsync.recovery.mirror_index import (
     read_mirror_state,
 )
+from fidsync.recovery.mirror_release import end_outdated_release, has_unreplicated_output
 from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time
 from fidsync.repository.repository import Repository

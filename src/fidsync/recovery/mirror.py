@@ -4,11 +4,10 @@ The index is outside the destination, so that between updates the tree is exactl
 """
 
 import functools
-import itertools
 import os
 import stat
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -18,20 +17,18 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination import plan
 from fidsync.recovery.destination.attributes import restrict_access
 from fidsync.recovery.destination.batches import move_batches_to_pending
-from fidsync.recovery.destination.directories import Directories, closing_descriptor
+from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.drift import (
     Drift,
     compare_directories,
     find_modified_directories,
-    is_tree_modified,
 )
-from fidsync.recovery.destination.identity import is_indexed_tree, read_directory_id
+from fidsync.recovery.destination.identity import read_directory_id
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
     DestinationState,
     ProblemKind,
-    Release,
     SubtreeVersion,
     open_index,
     read_saved_state,
@@ -47,7 +44,7 @@ from fidsync.recovery.destination.renumber import plan_by_path
 from fidsync.recovery.destination.report import Report, create_report, is_expected_refusal
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import CopyPlanner, Selection, create_listing
-from fidsync.recovery.destination.staging import generate_staging_name, lock_private_directory
+from fidsync.recovery.destination.staging import generate_staging_name
 from fidsync.recovery.destination.steps import NAMESPACE_STEPS, STEPS
 from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
@@ -57,6 +54,13 @@ from fidsync.recovery.destination.update import (
 )
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
+from fidsync.recovery.mirror_index import (
+    archive_index,
+    check_indexed_tree,
+    lock_index,
+    read_mirror_state,
+)
+from fidsync.recovery.mirror_release import end_outdated_release, has_unreplicated_output
 from fidsync.recovery.pairing import have_same_fids
 from fidsync.recovery.point import Omission, PointTree, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
@@ -433,7 +437,7 @@ def open_mirror(
     destination_path = resolve_local_path(destination_path)
     with (
         open_root(destination_path) as destination,
-        _lock_index(index_path, destination_path, waits=bool(shared_pool)),
+        lock_index(index_path, destination_path, waits=bool(shared_pool)),
         WorkerPool(worker_count) as pool,
     ):
         state = read_saved_state(index_path)
@@ -446,13 +450,13 @@ def open_mirror(
             destination.check_empty()
             destination.remove_default_acl()
             if state:  # Its tree was deleted, or is only unmounted.
-                _archive_index(index_path, state.inode_number)
+                archive_index(index_path, state.inode_number)
             index_path.touch(0o600)
             state = DestinationState(
                 repository_id=repository_id, path=path, inode_number=destination.inode_number
             )
         else:
-            _check_tree(destination, index_path)
+            check_indexed_tree(destination, index_path)
             end_outdated_release(destination_path, index_path, repository.chain.read_newest())
             state = read_mirror_state(index_path)
         if state.is_released:
@@ -469,80 +473,6 @@ def open_mirror(
             yield Mirror(repository, destination, index, state, shared_pool or pool, warn)
 
 
-@contextmanager
-def open_hosts_parent(index_path: Path) -> Iterator[tuple[int, str]]:
-    """Yield the parent and the name of the directory with the mirror's lock and messages."""
-    with closing_descriptor(os.open(index_path.parent, os.O_PATH | os.O_DIRECTORY)) as parent:
-        yield parent, f"{index_path.name}.hosts"
-
-
-@contextmanager
-def _lock_index(index_path: Path, destination_path: Path, *, waits: bool) -> Iterator[None]:
-    with (
-        open_hosts_parent(index_path) as location,
-        lock_private_directory(*location, destination_path, waits=waits) as directory,
-    ):
-        for path in (index_path, Path(f"{index_path}-journal")):
-            with suppress(FileNotFoundError):
-                if path.lstat().st_uid not in (0, os.fstat(directory).st_uid):
-                    raise DestinationError(f"other users can modify {path}; choose another --index")
-        yield
-
-
-def check_mirror_tree(destination_path: Path, index_path: Path) -> None:
-    """Raise `DestinationError` unless the index at `index_path` describes `destination_path`."""
-    if not (path := resolve_local_path(destination_path)).exists():
-        raise DestinationError(f"the mirror {path} does not exist")
-    with open_root(path) as destination:
-        _check_tree(destination, index_path)
-
-
-def _check_tree(destination: Destination, index_path: Path) -> None:
-    with open_index(index_path) as index:
-        index.connection.execute("BEGIN")  # A running mirror can commit.
-        state = index.read_state()
-        if not state or not is_indexed_tree(destination, index, state):
-            raise DestinationError(
-                f"{index_path} describes another directory than {destination.path}; if "
-                f"{index_path}.{destination.inode_number} exists, pass it with --index"
-            )
-
-
-def _archive_index(index_path: Path, inode_number: int) -> None:
-    prefix = f"{index_path}.{inode_number}"
-    paths = itertools.chain([prefix], (f"{prefix}.{count}" for count in itertools.count(1)))
-    index_path.replace(next(itertools.filterfalse(os.path.lexists, paths)))
-
-
-def has_unreplicated_output(state: DestinationState, manifest: Manifest) -> bool:
-    """Return whether jobs could write to the mirror, and no point since then is complete."""
-    if not state.was_released or not state.base or state.target:
-        return False
-    return not _get_release(state).has_later_point(manifest)
-
-
-def end_outdated_release(destination_path: Path, index_path: Path, manifest: Manifest) -> None:
-    """Permit updates after a failback that did not name the mirror, unless jobs have written."""
-    state = read_mirror_state(index_path)
-    if not (state.is_released and state.base and _get_release(state).is_outdated(manifest)):
-        return
-    check_mirror_tree(destination_path, index_path)
-    ignored_links = {Link(state.base.root_fid, LOST_AND_FOUND.encode())}
-    with open_root(resolve_local_path(destination_path)) as root, open_index(index_path) as index:
-        if is_tree_modified(index, state.base.root_fid, root.descriptor, ignored_links):
-            raise DestinationError(
-                f"jobs have modified {root.path}, which has point {state.base.point_id}, and the "
-                "last failback did not copy it, so an update would delete their files; start a "
-                "new mirror in an empty directory"
-            )
-        state.is_released = False
-        index.commit_state(state)
-
-
-def _get_release(state: DestinationState) -> Release:
-    return state.release or Release(state.base.point_id if state.base else 0, 0)
-
-
 def get_default_index_path(destination_path: Path) -> Path:
     return Path(f"{resolve_local_path(destination_path)}.fidsync-index")
 
@@ -550,12 +480,6 @@ def get_default_index_path(destination_path: Path) -> Path:
 def check_index_path(index_path: Path, destination_path: Path) -> None:
     if resolve_local_path(index_path).is_relative_to(resolve_local_path(destination_path)):
         raise ConfigurationError(f"--index {index_path} is inside the destination")
-
-
-def read_mirror_state(index_path: Path) -> DestinationState:
-    if (state := read_saved_state(index_path)) is None:
-        raise DestinationError(f"no mirror has its index at {index_path}")
-    return state
 
 
 def read_mirror_status(index_path: Path) -> MirrorStatus:

@@ -23,9 +23,11 @@ from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
     check_index_path,
+    open_mirror,
+)
+from fidsync.recovery.mirror_index import (
     check_mirror_tree,
     open_hosts_parent,
-    open_mirror,
     read_mirror_state,
 )
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning

@@ -6,6 +6,7 @@ through that descriptor.
 
 import fcntl
 import os
+import re
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -16,6 +17,9 @@ from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_de
 from fidsync.recovery.destination.index import DestinationError
 
 _STAGING_PREFIX = ".fidsync-staging-"
+_CONTENT_PATTERN = re.compile(
+    r"hosts|tree|index\.sqlite.*|command-.*|(\.nfs|\.fuse_hidden)?[0-9a-f]+"
+)
 
 
 def get_staging_name(root: int) -> str:
@@ -74,6 +78,15 @@ def lock_private_directory(
             if os.path.samestat(status, os.fstat(descriptor)):
                 yield descriptor
                 return
+
+
+def list_staging(descriptor: int) -> list[str]:
+    """Refuse another private directory, which the owner of the parent can have renamed."""
+    names = os.listdir(descriptor)
+    if not all(map(_CONTENT_PATTERN.fullmatch, names)):
+        path = get_descriptor_path(descriptor).readlink()
+        raise DestinationError(f"{path} has entries that fidsync did not create; rename it")
+    return names
 
 
 def describe_conflict(path: Path) -> str:

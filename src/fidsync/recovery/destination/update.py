@@ -25,6 +25,7 @@ from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.staging import (
     get_descriptor_path,
     get_staging_name,
+    list_staging,
     lock_private_directory,
     open_private_directory,
 )
@@ -106,6 +107,7 @@ class Destination:
         """Yield a path to the staging directory that other users cannot redirect."""
         name = self.staging_path.name
         with open_private_directory(self.descriptor, name, creates=creates) as staging:
+            list_staging(staging)
             yield get_descriptor_path(staging)
 
     @contextmanager
@@ -113,6 +115,7 @@ class Destination:
         """Like `open_private_staging`, but exclusive. The directory is removed if it ends empty."""
         name = self.staging_path.name
         with lock_private_directory(self.descriptor, name, self.path, waits=waits) as staging:
+            list_staging(staging)
             try:
                 yield get_descriptor_path(staging)
             finally:
@@ -124,7 +127,7 @@ class Destination:
         while self.has_staging():
             try:
                 with open_private_directory(self.descriptor, name) as staging:
-                    for child_name in os.listdir(staging):
+                    for child_name in list_staging(staging):
                         remove_tree(staging, os.fsencode(child_name))
                 os.rmdir(name, dir_fd=self.descriptor)
             except OSError as error:  # Other hosts may be removing it too, or starting late.
