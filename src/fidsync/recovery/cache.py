@@ -21,7 +21,8 @@ _CACHE_ITEM_OVERHEAD_BYTES = 512
 _READAHEAD_BYTES = 8 * BLOCK_BYTES
 _READAHEAD_FILE_COUNT = 64
 
-_BlockKey = tuple[int, int, int]  # Point ID, FID and offset.
+_PointKey = tuple[int, int]
+_BlockKey = tuple[_PointKey, int, int]  # With the FID and the offset.
 
 
 class PointCache:
@@ -30,24 +31,24 @@ class PointCache:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._lock = threading.Lock()
-        self._entries = cachetools.LRUCache[tuple[int, str], Entry](_CACHED_ENTRY_COUNT)
+        self._entries = cachetools.LRUCache[tuple[_PointKey, str], Entry](_CACHED_ENTRY_COUNT)
         self._blocks = cachetools.LRUCache[_BlockKey, bytes](
             _BLOCK_CACHE_BYTES, lambda data: len(data) + _CACHE_ITEM_OVERHEAD_BYTES
         )
 
     def resolve_path(self, tree: PointTree, path: str) -> Entry | None:
-        names, path, point_id = [], path.rstrip("/"), tree.point.point_id
+        names, path, point_key = [], path.rstrip("/"), _get_point_key(tree)
         with self._lock:
-            while path and (point_id, path) not in self._entries:
+            while path and (point_key, path) not in self._entries:
                 path, _, name = path.rpartition("/")
                 names.append(name)
-            entry = self._entries.get((point_id, path))
-        entry = entry or self.add_entry(point_id, "", tree.resolve_path(b"/"))
+            entry = self._entries.get((point_key, path))
+        entry = entry or self.add_entry(tree, "", tree.resolve_path(b"/"))
         for name in reversed(names):
             path = f"{path}/{name}"
             if (entry := tree.lookup_entry(entry, os.fsencode(name))) is None:
                 return None
-            self.add_entry(point_id, path, entry)
+            self.add_entry(tree, path, entry)
         return entry
 
     def read_data(self, tree: PointTree, fid: int, offset: int, end: int) -> bytes:
@@ -60,21 +61,21 @@ class PointCache:
             offset += length
         return b"".join(parts)
 
-    def add_entry(self, point_id: int, path: str, entry: Entry) -> Entry:
+    def add_entry(self, tree: PointTree, path: str, entry: Entry) -> Entry:
         with self._lock:
-            self._entries[point_id, path] = entry
+            self._entries[_get_point_key(tree), path] = entry
         return entry
 
     def _read_block(self, tree: PointTree, fid: int, offset: int) -> bytes:
-        point_id = tree.point.point_id
+        point_key = _get_point_key(tree)
         with self._lock:
-            data = self._blocks.get((point_id, fid, offset))
-            is_sequential = (point_id, fid, offset - BLOCK_BYTES) in self._blocks
+            data = self._blocks.get((point_key, fid, offset))
+            is_sequential = (point_key, fid, offset - BLOCK_BYTES) in self._blocks
         if data is None:
             blocks = self._load_blocks(tree, fid, offset, is_sequential)
             with self._lock:
                 self._blocks.update(blocks)
-            data = blocks[point_id, fid, offset]
+            data = blocks[point_key, fid, offset]
         return data
 
     def _load_blocks(
@@ -95,12 +96,17 @@ class PointCache:
         is_cheap = is_in_pack.all() & (pl.col("length").sum() < SHARED_FRAME_BYTES)
         extents = read_extents(self._store, rows.filter(is_requested | is_cheap.over("fid")))
 
-        point_id = tree.point.point_id
-        blocks = {(point_id, fid, offset): b""}
+        point_key = _get_point_key(tree)
+        blocks = {(point_key, fid, offset): b""}
         for key, group in itertools.groupby(
             extents, lambda extent: (extent.fid, extent.offset - extent.offset % BLOCK_BYTES)
         ):
             block = list(group)
             if key == (fid, offset) or all(extent.data is not None for extent in block):
-                blocks[point_id, *key] = assemble_block(block)
+                blocks[point_key, *key] = assemble_block(block)
         return blocks
+
+
+def _get_point_key(tree: PointTree) -> _PointKey:
+    """A repository that is replaced or rolled back can reuse an ID."""
+    return tree.point.point_id, tree.point.first_cut_time_ns

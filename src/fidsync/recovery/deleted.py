@@ -14,12 +14,13 @@ from typing import NamedTuple
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.recovery.destination.report import Report
+from fidsync.recovery.destination.staging import is_staged_path
 from fidsync.recovery.history import resolve_at_points
 from fidsync.recovery.pairing import pair_trees
-from fidsync.recovery.paths import find_paths
+from fidsync.recovery.paths import find_paths, is_resolved, resolve_paths
 from fidsync.recovery.point import IS_EXCLUDED, Omission, PointTree, is_damaged
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.rules import PathRules
@@ -27,7 +28,7 @@ from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.tree import Inode, PathNotFoundError, get_directory_fids
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Point
-from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.format.tables import ENTRIES, INODES, Table
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
@@ -36,13 +37,23 @@ from fidsync.text import escape_text
 
 _EntryKey = tuple[int, bytes, int]  # Parent FID, name and FID.
 # An earlier point may have a version of such a file.
-_IS_UNAVAILABLE = pl.col("omission").is_in([Omission.PENDING.value, Omission.NO_INODE.value])
+_IS_UNAVAILABLE = (
+    pl.col("omission")
+    .is_in([Omission.PENDING.value, Omission.NO_INODE.value])
+    .fill_null(has_file_type(stat.S_IFREG) & pl.col("data_version").is_null())
+)
 
 
 class _Deletions(NamedTuple):
     point_id: int  # The last that has them.
     paths: list[bytes]
     excluded_paths: list[bytes]
+
+
+class _Removals(NamedTuple):
+    keys_by_point: dict[int, set[_EntryKey]]  # By the last point that has the entry.
+    deleted_fids: BitMap64  # Without the files that another has replaced.
+    move_point_ids: BitMap64  # After each, a directory changed its path.
 
 
 def restore_deleted_files(restore: Restore, time_text: str, destination_path: Path) -> Report:
@@ -125,7 +136,16 @@ def _get_root_paths(restore: Restore) -> Sequence[bytes]:
 def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletions]:
     """Yield newer points first."""
     (last_view, last_group), *epochs = _open_epochs(restore, points)
-    yield from _list_epoch_deletions(restore, last_view, last_group, BitMap64())
+
+    def select_absent(paths: list[bytes]) -> list[bytes]:
+        steps = resolve_paths(last_view, paths)
+        return [path for path in paths if not is_resolved(path, steps[path])]
+
+    def list_absent(view: View, group: list[Point], fids: BitMap64) -> Iterator[_Deletions]:
+        for point_id, paths, excluded_paths in _list_epoch_deletions(restore, view, group, fids):
+            yield _Deletions(point_id, select_absent(paths), select_absent(excluded_paths))
+
+    yield from list_absent(last_view, last_group, BitMap64())
     for view, group in epochs:
         later_points = (p for p in points if p.point_id > view.point_id and p.is_complete)
         successor = _open_view(restore, next(later_points, points[-1]))
@@ -133,9 +153,7 @@ def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletion
             _find_omitted_files(restore.repository.store, view, successor, path)
             for path in _get_root_paths(restore)
         )
-        for point_id, *lists in _list_epoch_deletions(restore, view, group, omitted_fids):
-            absent = ([p for p in paths if not _resolve_path(last_view, p)] for paths in lists)
-            yield _Deletions(point_id, *absent)
+        yield from list_absent(view, group, omitted_fids)
 
 
 def _find_directories(view: View, path: bytes, points: list[Point]) -> BitMap64:
@@ -160,18 +178,12 @@ def _list_epoch_deletions(
     restore: Restore, last_view: View, points: list[Point], omitted_fids: BitMap64
 ) -> Iterator[_Deletions]:
     """`omitted_fids` are in the last of `points`, but did not reach the next epoch."""
-    point_ids = BitMap64(point.point_id for point in points)
-    keys_by_point: dict[int, set[_EntryKey]] = defaultdict(set)
-    deleted_fids = omitted_fids.copy()  # Those that have no link left and are not found yet.
-    parent_fids, moved_fids = BitMap64(), BitMap64()
-    for rows in _scan_removals(last_view, points, _get_root_paths(restore)):
-        parent_fids |= to_bitmap(rows["parent_fid"])
-        deleted_fids |= to_bitmap(rows.filter("is_deleted")["fid"])
-        for parent_fid, name, fid, end_point_id, _ in rows.iter_rows():
-            if count := point_ids.rank(end_point_id - 1):
-                keys_by_point[point_ids[count - 1]].add((parent_fid, name, fid))
-
+    keys_by_point, deleted_fids, move_point_ids = _find_removals(restore, last_view, points)
+    deleted_fids |= omitted_fids  # Those that have no link left and are not found yet.
+    # Their last name is not selected or is excluded, which an earlier path need not have been.
+    moved_fids = omitted_fids.copy()
     unavailable: dict[_EntryKey, tuple[int, bytes]] = {}  # The last point ID, and the path.
+    excluded: dict[int, list[bytes]] = {}  # The last paths of each FID.
     searched_fids = omitted_fids  # Any of their names is selected.
     for point, successor in zip(reversed(points), [None, *reversed(points)], strict=False):
         if keys := keys_by_point[point.point_id]:
@@ -179,20 +191,25 @@ def _list_epoch_deletions(
             views = _open_view(restore, point), _open_view(restore, successor)
             renamed_fids = _select_renamed(*views, BitMap64(key[2] for key in keys) - deleted_fids)
             keys = {key for key in keys if key[2] not in renamed_fids}
+        if successor and (
+            point.point_id in move_point_ids or point.exclude_patterns != successor.exclude_patterns
+        ):
+            searched_fids = searched_fids | (moved_fids & deleted_fids)
         if not (keys := keys | unavailable.keys()) and not searched_fids:
             continue
         tree = PointTree(_open_view(restore, point))
-        # `moved_fids` were deleted after their directory had left the selected paths.
-        if (fids := BitMap64(key[2] for key in keys) & deleted_fids) & parent_fids:
-            searched_fids = searched_fids | moved_fids
         paths = _find_entry_paths(restore, tree.view, keys, searched_fids)
-        moved_fids = (moved_fids | fids) - BitMap64(key[2] for key in paths)
+        moved_fids.update(key[2] for key in keys)
         rows = tree.read_all_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
         if patterns := restore.selection.include_patterns:
             rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
         for key in _list_keys(rows.filter(_IS_UNAVAILABLE)):
             unavailable.setdefault(key, (point.point_id, paths[key]))
-        rows = rows.remove(_IS_UNAVAILABLE)
+        excluded_paths = defaultdict(list)
+        for key in _list_keys(rows.filter(IS_EXCLUDED)):
+            excluded_paths[key[2]].append(paths[key])
+        excluded = dict(excluded_paths) | excluded
+        rows = rows.remove(_IS_UNAVAILABLE | IS_EXCLUDED)
         found_keys, found_fids = set(_list_keys(rows)), to_bitmap(rows["fid"]) & deleted_fids
         unavailable = {
             key: value
@@ -201,13 +218,64 @@ def _list_epoch_deletions(
         }
         deleted_fids -= found_fids
         searched_fids = BitMap64(key[2] for key in unavailable) & deleted_fids
-        parts = rows.remove(IS_EXCLUDED), rows.filter(IS_EXCLUDED)
-        yield _Deletions(point.point_id, *([paths[k] for k in _list_keys(part)] for part in parts))
+        excluded = {fid: value for fid, value in excluded.items() if fid not in found_fids}
+        yield _Deletions(point.point_id, [paths[key] for key in _list_keys(rows)], [])
 
+    yield _Deletions(last_view.point_id, [], list(itertools.chain(*excluded.values())))
     unavailable_paths = defaultdict(list)  # Their restore reports them.
     for point_id, path in unavailable.values():
         unavailable_paths[point_id].append(path)
     yield from (_Deletions(*item, []) for item in unavailable_paths.items())
+
+
+def _find_removals(restore: Restore, view: View, points: list[Point]) -> _Removals:
+    point_ids, paths = BitMap64(point.point_id for point in points), _get_root_paths(restore)
+
+    def get_previous_id(point_id: int) -> int:
+        return point_ids[max(point_ids.rank(point_id - 1) - 1, 0)]
+
+    rows = [
+        (row[:3], get_previous_id(row[3]), *row[4:])
+        for page in _scan_removals(view, points, paths)
+        for row in page.iter_rows()
+    ]
+    deleted_fids = BitMap64(key[2] for key, _, is_deleted, *_ in rows if is_deleted)
+    last_ids = {fid: get_previous_id(id_) for fid, id_ in _scan_tombstones(view, deleted_fids)}
+    parent_fids, unlinked_fids = BitMap64(row[0][0] for row in rows), BitMap64()
+    removals = _Removals(defaultdict(set), deleted_fids, BitMap64())
+    for (*_, fid), point_id, is_deleted, is_live_directory, is_name_free in rows:
+        is_last_name = is_deleted and last_ids.get(fid, point_id) == point_id
+        if is_live_directory or (fid in parent_fids and not is_last_name):
+            removals.move_point_ids.add(point_id)
+        if is_last_name and is_name_free:
+            unlinked_fids.add(fid)
+    fids_by_point: dict[int, BitMap64] = defaultdict(BitMap64)
+    for fid in BitMap64(last_ids) - unlinked_fids:
+        fids_by_point[last_ids[fid]].add(fid)
+    for point_id, fids in fids_by_point.items():
+        old_view = restore.repository.open_view(restore.manifest, point_id)
+        deleted_fids -= _select_replaced(old_view, view, fids)
+    for key, point_id, _, is_live_directory, is_name_free in rows:
+        if key[2] in deleted_fids or (is_name_free and not is_live_directory):
+            removals.keys_by_point[point_id].add(key)
+    for path in paths:  # A rename of an ancestor removes no entry at or below `path`.
+        root_fids = [inode and inode.fid for inode in resolve_at_points(view, path, points)]
+        pairs = zip(point_ids, itertools.pairwise(root_fids), strict=False)
+        removals.move_point_ids.update(point_id for point_id, (old, new) in pairs if old != new)
+    return removals
+
+
+def _scan_tombstones(view: View, fids: BitMap64) -> Iterator[tuple[int, int]]:
+    """Yield each FID with the ID of the point that deleted it."""
+    for page in _scan_versions(view, INODES, fids):
+        yield from page.filter("deleted")["fid", "point_id"].iter_rows()
+
+
+def _select_replaced(old: View, new: View, fids: BitMap64) -> BitMap64:
+    """Return the `fids` whose names in `old` all belong to other files in `new`."""
+    links = read_links(old, fids)
+    free_links = links.join(new.lookup_entries(links), ENTRIES.key_columns, "anti")
+    return to_bitmap(links["fid"]) - to_bitmap(free_links["fid"])
 
 
 def _list_keys(rows: pl.DataFrame) -> list[_EntryKey]:
@@ -232,13 +300,17 @@ def _find_entry_paths(
         path_fids = lookup_names(view, names := split_path(root_path))
         if len(path_fids) > len(names) > 0:
             paths[path_fids[-2], names[-1], path_fids[-1]] = root_path
-    return {key: path for key, path in paths.items() if key in keys or key[2] in fids}
+    return {
+        key: path
+        for key, path in paths.items()
+        if (key in keys or key[2] in fids) and not is_staged_path(path)
+    }
 
 
 def _scan_removals(
     view: View, points: list[Point], paths: Sequence[bytes]
 ) -> Iterator[pl.DataFrame]:
-    """Yield the removed entries at or below `paths` whose name is free.
+    """Yield the removed entries at or below `paths`.
 
     `end_point_id` removed the entry, and `is_deleted` means that `view` lacks its inode.
     """
@@ -251,8 +323,10 @@ def _scan_removals(
         ).filter(~pl.col("deleted"))
         inodes = view.read_inodes(fids := to_bitmap(entries["fid"]))
         deleted_fids, live_fids = fids - to_bitmap(inodes["fid"]), get_directory_fids(inodes)
-        removals = entries.filter("is_name_free", ~is_in_bitmap(live_fids))
-        columns = *ENTRY_SCHEMA, "end_point_id", is_in_bitmap(deleted_fids).alias("is_deleted")
+        removals = entries.filter(pl.col("end_point_id") > points[0].point_id)
+        is_deleted = is_in_bitmap(deleted_fids).alias("is_deleted")
+        is_live_directory = is_in_bitmap(live_fids).alias("is_live_directory")
+        columns = *ENTRY_SCHEMA, "end_point_id", is_deleted, is_live_directory, "is_name_free"
         return removals.select(columns), deleted_fids | live_fids
 
     for parent_path, name in (posixpath.split(path) for path in paths if path != b"/"):
@@ -262,17 +336,18 @@ def _scan_removals(
     visited_fids = BitMap64()
     while directory_fids := directory_fids - visited_fids:
         visited_fids |= directory_fids
-        pages, directory_fids = _scan_entry_versions(view, directory_fids), BitMap64()
+        pages, directory_fids = _scan_versions(view, ENTRIES, directory_fids), BitMap64()
         for removals, fids in map(select_removals, pages):
             directory_fids |= fids
             yield removals
 
 
-def _scan_entry_versions(view: View, parent_fids: BitMap64) -> Iterator[pl.DataFrame]:
-    is_selected = is_in_bitmap(parent_fids, "parent_fid") & (pl.col("point_id") <= view.point_id)
+def _scan_versions(view: View, table: Table, fids: BitMap64) -> Iterator[pl.DataFrame]:
+    """`fids` are values of the first key column."""
+    is_selected = is_in_bitmap(fids, table.key_columns[0]) & (pl.col("point_id") <= view.point_id)
     return view.scanner.scan_versions(
-        ENTRIES,
-        view.list_runs(ENTRIES),
-        lambda bounds: bounds.overlaps_fids(parent_fids),
+        table,
+        view.list_runs(table),
+        lambda bounds: bounds.overlaps_fids(fids),
         lambda rows: rows.filter(is_selected),
     )

@@ -12,6 +12,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap, to_series
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.recovery.pairing import compare_inodes, have_same_fids, pair_trees
 from fidsync.recovery.paths import Paths, find_paths
 from fidsync.recovery.point import Omission, PointTree
@@ -60,7 +61,8 @@ class PointComparison:
         old_root_fid, root_fid = _find_directory(old, path), _find_directory(new, path)
         if not old_root_fid and not root_fid:
             raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
-        if have_same_fids(new.manifest, old.point_id, old.point.epoch, new.point):
+        has_same_fids = have_same_fids(new.manifest, old.point_id, old.point.epoch, new.point)
+        if has_same_fids and old_root_fid == root_fid:
             changes = self._compare_by_fid()
         else:
             pages = pair_trees(self._store, old, new, old_root_fid, root_fid)
@@ -78,6 +80,16 @@ class PointComparison:
         fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
         old_paths, old_inodes = self._read_files(old, fids)
         new_paths, new_inodes = self._read_files(new, fids)
+        # The entries of a directory that has entered or left `path` have no changed row.
+        if self._path != b"/" and (
+            moved_fids := (
+                _list_descendants(old, BitMap64(old_inodes.keys() - new_inodes.keys()))
+                | _list_descendants(new, BitMap64(new_inodes.keys() - old_inodes.keys()))
+            )
+            - fids
+        ):
+            old_paths, old_inodes = self._read_files(old, fids | moved_fids)
+            new_paths, new_inodes = self._read_files(new, fids | moved_fids)
         common_fids = BitMap64(old_inodes.keys() & new_inodes.keys())
         if new.manifest.list_rollbacks(old.point_id, new.point_id):  # Data versions mean nothing.
             pairs = to_series(common_fids).to_frame().with_columns(old_fid="fid")
@@ -130,6 +142,15 @@ def _find_directory(view: View, path: bytes) -> int | None:
         return None
     is_directory = entry.inode is None or stat.S_ISDIR(entry.inode.mode)  # Its row can be lost.
     return entry.fid if is_directory else None
+
+
+def _list_descendants(view: View, parent_fids: BitMap64) -> BitMap64:
+    fids = BitMap64()
+    while parent_fids:
+        pages = view.list_entries(parent_fids)
+        parent_fids = union_bitmaps(to_bitmap(page["fid"]) for page in pages) - fids
+        fids |= parent_fids
+    return fids
 
 
 def _find_changed_fids(earlier: View, later: View) -> BitMap64:

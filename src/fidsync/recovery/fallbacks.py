@@ -3,7 +3,6 @@
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -12,13 +11,12 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids
-from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.destination.index import SubtreeVersion
 from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.destination.update import open_root, resolve_local_path
 from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_short_path
-from fidsync.recovery.paths import find_paths
+from fidsync.recovery.paths import find_paths, is_resolved, resolve_paths
 from fidsync.recovery.point import Omission, PointTree
 from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.restore import Restore
@@ -29,16 +27,8 @@ from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import PENDING
 from fidsync.repository.query.pending import PendingTree
-from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-
-
-class _Step(NamedTuple):
-    """One component of a path."""
-
-    fid: int
-    start_point_id: int  # Since this point, the path up to here has led to `fid`.
 
 
 class _Version(NamedTuple):
@@ -65,11 +55,11 @@ class Fallbacks:
         kept_links = set()
         if base.point_id in get_point_ids(self._manifest):
             view = self._repository.open_view(self._manifest, base.point_id)
-            for path, steps in _resolve_paths(view, self._versions).items():
+            for path, steps in resolve_paths(view, self._versions).items():
                 version, link = self._versions[path], self._links[path]
                 is_same_link = [step.fid for step in steps[-2:]] == [link.parent_fid, version.fid]
                 is_current = version.start_point_id <= base.point_id <= version.point_id
-                if _exists(path, steps) and is_same_link and is_current:
+                if is_resolved(path, steps) and is_same_link and is_current:
                     kept_links.add(link)
         return {link: link in kept_links for link in self._links.values()}
 
@@ -128,12 +118,12 @@ class Fallbacks:
         repository, manifest, versions = self._repository, self._manifest, {}
         point_ids, complete_paths = get_point_ids(manifest), set()
         if manifest.newest_point:
-            resolved = _resolve_paths(repository.open_view(manifest, None), self._links)
-            complete_paths = {path for path, steps in resolved.items() if _exists(path, steps)}
+            resolved = resolve_paths(repository.open_view(manifest, None), self._links)
+            complete_paths = {path for path, steps in resolved.items() if is_resolved(path, steps)}
         paths_by_point = defaultdict(list, {manifest.last_point_id: list(self._links)})
         while paths_by_point:
             view = repository.open_view(manifest, max(paths_by_point))
-            resolved = _resolve_paths(view, paths_by_point.pop(view.point_id))
+            resolved = resolve_paths(view, paths_by_point.pop(view.point_id))
             fids = BitMap64(step.fid for steps in resolved.values() for step in steps)
             pending_ids, inodes = _read_pending_starts(view, fids), view.read_inodes(fids)
             inode_ids = dict(inodes["fid", "point_id"].rows())
@@ -142,7 +132,7 @@ class Fallbacks:
                 fid, start_id = steps[-1].fid, view.point_id
                 if starts := [max(id_, pending_ids[f]) for f, id_ in steps if f in pending_ids]:
                     start_id = min(starts)
-                elif not _exists(path, steps) or fid not in inode_ids:
+                elif not is_resolved(path, steps) or fid not in inode_ids:
                     if path not in complete_paths:  # A deletion does not hide the mirror's version.
                         continue
                 elif fid not in directory_fids:
@@ -185,28 +175,6 @@ class Fallbacks:
 
     def _get_relative_path(self, path: bytes) -> bytes:
         return os.path.relpath(path, self._root_path)
-
-
-def _resolve_paths(view: View, paths: Iterable[bytes]) -> dict[bytes, list[_Step]]:
-    """Return the root and each component that exists, with one lookup per tree level."""
-    names = {path: split_path(path) for path in paths}
-    steps = {path: [_Step(ROOT_FID, 0)] for path in names}
-    while keys := {
-        path: (steps[path][-1].fid, names[path][len(steps[path]) - 1]) for path in names
-    }:
-        rows = pl.DataFrame([(*key, 0) for key in set(keys.values())], ENTRY_SCHEMA, orient="row")
-        rows = view.lookup_entries(rows)["parent_fid", "name", "fid", "point_id"]
-        entries = {row[:2]: row[2:] for row in rows.iter_rows()}
-        for path, key in keys.items():
-            if entry := entries.get(key):
-                steps[path].append(_Step(entry[0], max(entry[1], steps[path][-1].start_point_id)))
-            if not entry or len(steps[path]) > len(names[path]):
-                del names[path]
-    return steps
-
-
-def _exists(path: bytes, steps: list[_Step]) -> bool:
-    return len(steps) > len(split_path(path))
 
 
 def _read_pending_starts(view: View, fids: BitMap64) -> dict[int, int]:

@@ -181,13 +181,13 @@ class FileSystem(abc.ABC):
 
     def _list_children(self, path: str) -> Iterator[Entry]:
         fid = self._resolve_path(path).get_inode().fid
-        point_id, prefix = self._query_point(path, lambda tree, path: (tree.point.point_id, path))
+        point_tree, prefix = self._query_point(path, lambda tree, path: (tree, path))
         for entry in iterate_directory(
             lambda query: self._query_point(path, lambda tree, _: query(tree)), fid
         ):
             # A batch costs little more than one entry, and a `stat` of each often follows.
             entry_path = os.path.join(prefix, os.fsdecode(entry.name))
-            yield self._cache.add_entry(point_id, entry_path, entry)
+            yield self._cache.add_entry(point_tree, entry_path, entry)
         if self._query_point(path, lambda tree, _: tree.find_damaged_listings(BitMap64([fid]))):
             raise OmittedError(f"the listing of {escape_text(path)} is {Omission.DAMAGED}")
 

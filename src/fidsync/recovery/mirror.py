@@ -188,6 +188,11 @@ class Mirror:
         return max(point_ids, default=None)
 
     def _check_rollback(self, manifest: Manifest) -> None:
+        if manifest.repository_id != self._state.repository_id:
+            raise DestinationError(
+                f"repository {manifest.repository_id} has replaced the mirror's; "
+                "start a new mirror in an empty directory"
+            )
         for tree in filter(None, (self._state.base, self._state.target)):
             point_id = tree.point_id
             if is_rolled_back(self._repository.catalog, manifest, point_id, tree.first_cut_time_ns):

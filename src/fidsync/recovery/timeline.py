@@ -35,11 +35,16 @@ T = TypeVar("T")
 _format_name = functools.lru_cache(100_000)(format_time)
 
 
+def _get_version(manifest: Manifest) -> tuple[str, int, int]:
+    """A repository that is replaced or rolled back can reuse a sequence number."""
+    return manifest.repository_id, manifest.sequence, manifest.clock_ns
+
+
 class _Timeline:
     """The recovery points of one manifest, by directory name."""
 
     def __init__(self, repository: Repository, manifest: Manifest) -> None:
-        self.sequence = manifest.sequence
+        self.version = _get_version(manifest)
         self.point_ids: dict[str, int] = {}
         self.time_ns = 0
         for point in repository.catalog.list_points(manifest):
@@ -68,7 +73,7 @@ class TimelineFileSystem(FileSystem):
 
     def _get_timeline(self, max_age_seconds: float = _REFRESH_SECONDS) -> _Timeline:
         def update_timeline(manifest: Manifest) -> None:
-            if manifest.sequence != self._timeline.sequence:
+            if _get_version(manifest) != self._timeline.version:
                 self._timeline = _Timeline(self._repository, manifest)
 
         with self._lock:

@@ -17,6 +17,7 @@ from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_de
 from fidsync.recovery.destination.index import DestinationError
 
 _STAGING_PREFIX = ".fidsync-staging-"
+_PATH_PATTERN = re.compile(f"/{re.escape(_STAGING_PREFIX)}[0-9a-f]+(/|$)".encode())
 _CONTENT_PATTERN = re.compile(
     r"hosts|tree|index\.sqlite.*|command-.*|(\.nfs|\.fuse_hidden)?[0-9a-f]+"
 )
@@ -30,6 +31,10 @@ def get_staging_name(root: int) -> str:
 def generate_staging_name() -> str:
     """Return a name that no existing point contains."""
     return _STAGING_PREFIX + secrets.token_hex(12)
+
+
+def is_staged_path(path: bytes) -> bool:
+    return bool(_PATH_PATTERN.search(path))
 
 
 def get_descriptor_path(descriptor: int) -> Path:

@@ -1,0 +1,140 @@
+"""`--deleted-since`, `diff --path` and `mount --all` agree with the trees of the points."""
+
+import json
+import os
+import stat
+
+import pytest
+
+from fidsync.recovery.cache import PointCache
+from fidsync.recovery.point import PointTree
+from tests.recovery.test_identity import diverged_model  # noqa: F401
+from tests.recovery.test_selection import SINCE_START, read_files
+
+
+@pytest.fixture
+def restore_deleted(run_command, tmp_path):
+    def restore_deleted(path):
+        run_command("restore", "--workers", 1, "--path", path, SINCE_START, tmp_path / "output")
+        return read_files(tmp_path / "output")
+
+    return restore_deleted
+
+
+def remove_subtree(model, path):
+    fids = set(model.list_paths(model.resolve_path(path)).values())
+    model.entries = {key: fid for key, fid in model.entries.items() if fid not in fids}
+
+
+@pytest.mark.parametrize("moved_path", ["top", "top/in", "top/in/run", "top/in/run/file"])
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_file_that_was_moved_before_its_deletion(model, restore_deleted, moved_path, is_excluded):
+    model.exclude_patterns = ["trash"] * is_excluded
+    for path in ("top", "top/in", "top/in/run"):
+        model.add_directory(path)
+    model.add_file("top/in/run/file", b"data")
+    model.publish()
+    trash = "top/in/trash" if is_excluded and "run" in moved_path else "trash"
+    model.rename(moved_path, trash)
+    if "file" not in moved_path:
+        model.add_directory(moved_path)
+    model.publish()
+    remove_subtree(model, trash)
+    model.publish()
+    assert restore_deleted("/top/in") == {"run/file": "data"}
+
+
+def test_temporary_files_and_staging_are_not_restored(model, run_command, tmp_path):
+    model.add_directory(".fidsync-staging-2")
+    for index in range(3):
+        model.add_file(f"checkpoint.{index}", b"data")
+        model.publish()
+        model.rename(f"checkpoint.{index}", "checkpoint")
+    model.unlink(".fidsync-staging-2")
+    model.publish()
+    run_command("restore", "--workers", 1, SINCE_START, tmp_path / "output")
+    assert os.listdir(tmp_path / "output") == []
+
+
+def test_file_comes_from_the_point_before_its_exclusion(model, restore_deleted):
+    model.add_file("file", b"data")
+    model.publish()
+    model["file"].data_version, model["file"].chunks = None, {}
+    model.publish()
+    model.unlink("file")
+    model.publish()
+    assert restore_deleted("/") == {"file": "data"}
+
+
+def change_randomly(model):
+    """A directory and a file never have the same name, and a file has one link."""
+    choose, paths = model.random.choice, model.list_paths()
+    directories = [path for path, fid in paths.items() if stat.S_ISDIR(model.nodes[fid].mode)]
+    path, action = (
+        choose(list(paths)),
+        choose(["create"] * 4 + ["rename"] * 3 + ["remove", "write"]),
+    )
+    is_directory = model.random.random() < 0.3 if action == "create" else path in directories
+    name = choose([b"in", b"in", b"out", b"trash"] if is_directory else [b"a", b"b", b"c"])
+    new_path = os.path.normpath(os.path.join(choose(directories), name))
+    data = b"%d" % model.random.randrange(10**9)
+    is_blocked = new_path in directories or new_path.startswith(path + b"/")
+    if action == "remove" and path != b".":
+        remove_subtree(model, path)
+    elif action == "write" and not is_directory:
+        model[path].write_chunk(0, data)
+        model[path].truncate(len(data))
+    elif action == "create" and new_path not in directories:
+        model.add_directory(new_path) if is_directory else model.add_file(new_path, data)
+    elif action == "rename" and path != b"." and not is_blocked:
+        model.rename(path, new_path)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HISTORY_SEED_COUNT", 4))))
+def test_random_history_matches_the_model(model, run_command, restore_deleted, seed):
+    model.random.seed(seed)
+    model.exclude_patterns, trees, last_keys, versions = ["trash"], [], {}, {}
+    model.add_directory("in")
+    for point_index in range(8):
+        for _ in range(15 * bool(point_index)):
+            change_randomly(model)
+        model.publish()
+        trees.append({p: fid for p, fid in model.list_paths().items() if p.startswith(b"in/")})
+        last_keys |= {fid: key for key, fid in model.entries.items()}
+        for path, fid in trees[-1].items():
+            if stat.S_ISREG(model.nodes[fid].mode) and b"trash" not in path:
+                versions[fid] = point_index, path, model.nodes[fid].chunks[0]
+    assert restore_deleted("/in") == {
+        path.removeprefix(b"in/").decode(): data.decode()
+        for fid, (_, path, data) in sorted(versions.items(), key=lambda item: item[1])
+        if fid not in model.nodes and last_keys[fid] not in model.entries and path not in trees[-1]
+    }
+    for old_id, (old, new) in enumerate(zip(trees, trees[2:], strict=False), 1):
+        if old or new:
+            output = run_command("diff", old_id, old_id + 2, "--path", "/in", "--json").stdout
+            listed_paths = {change["path"].encode()[1:] for change in json.loads(output)}
+            assert listed_paths <= old.keys() | new.keys()
+            for tree, other in [(old, new), (new, old)]:
+                assert listed_paths >= {
+                    p for p in tree.keys() - other if tree[p] not in other.values()
+                }
+
+
+def test_diff_lists_the_files_of_a_replaced_directory(model, run_command):
+    for name in ("input", "next"):
+        model.add_directory(name)
+        model.add_file(f"{name}/grid", name.encode())
+    model.publish()
+    model.rename("input", "previous")
+    model.rename("next", "input")
+    model.publish()
+    [change] = json.loads(run_command("diff", 1, 2, "--path", "/input", "--json").stdout)
+    assert (change["change"], change["path"]) == ("modified", "/input/grid")
+
+
+def test_mount_cache_separates_points_with_one_id(model, diverged_model):  # noqa: F811
+    cache = PointCache(model.repository.store)
+    for history in (model, diverged_model):
+        with history.repository.open_point(1) as view:
+            entry = cache.resolve_path(PointTree(view), "/file")
+            assert entry.inode.ctime_ns == history["file"].ctime_ns
