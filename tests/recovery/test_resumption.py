@@ -4,12 +4,16 @@ import errno
 import json
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
-from fidsync.recovery import restore, selector
+from fidsync.recovery import restore, selector, shared_restore
+from fidsync.recovery.destination import files
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.times import to_datetime
+from fidsync.repository.store.base import StoreError
+from fidsync.watchdog import Watchdog
 from tests.recovery.model import create_failure
 from tests.support.trees import assert_trees_equal
 
@@ -85,3 +89,34 @@ def test_deleted_since_keeps_its_time(model, run_restore, interrupt_restore, out
     assert os.listdir(output) == ["a"]
     assert output.stat().st_mode == model["run"].mode
     assert model.repository.read_manifest().holds == {}
+
+
+def test_paused_host_repeats_no_finished_merge(
+    model, run_restore, interrupt_restore, output, monkeypatch
+):
+    interrupt_restore(restore, "merge_directory", "--skip-existing")
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
+    assert "Restored point 1" in run_restore("--skip-existing").stdout
+    (output / "a").unlink()
+    assert "other hosts have finished" in run_restore("--skip-existing").stderr
+    assert sorted(os.listdir(output)) == ["b", "deep"]
+
+
+def test_unmounted_repository_fails_a_task_and_omits_no_file(
+    model, run_restore, output, tmp_path, monkeypatch
+):
+    load_contents, root = files.load_contents, Path(model.repository.store.url)
+
+    def load_while_unmounted(*arguments):
+        root.rename(tmp_path / "unmounted")
+        root.mkdir()
+        try:
+            return load_contents(*arguments)
+        finally:
+            (tmp_path / "unmounted").replace(root)
+
+    with monkeypatch.context() as patch, pytest.raises(StoreError):
+        patch.setattr(files, "load_contents", load_while_unmounted)
+        run_restore()
+    run_restore()
+    assert_trees_equal(output, model.describe_tree("run"))

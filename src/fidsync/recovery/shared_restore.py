@@ -81,15 +81,30 @@ class SharedRestore:
         A destination that is absent gets the attributes that `read_root` returns. A repeated
         command keeps the first result of `find_point_range`.
         """
+        state_name = _STATE_PREFIX + self._digest_command(description)
+        running_name, watchdog = f"{state_name}-running", get_watchdog()
         self._check_new_destination(read_root)
         with suppress(FileExistsError):
             resolve_local_path(self.path).mkdir(_NEW_ROOT_MODE, parents=True)
 
+        def check_unfinished(staging_path: Path) -> None:
+            """A host that was paused must not begin another restore, from a newer point."""
+            if watchdog and watchdog.restart_count and not (staging_path / running_name).exists():
+                raise MailboxRemovedError(f"the restore to {self.path} has ended")
+
+        def mark_running() -> None:
+            check_unfinished(staging_path)
+            try:
+                (staging_path / running_name).touch(0o600)
+            except FileNotFoundError as error:
+                raise MailboxRemovedError(f"the restore to {self.path} has ended") from error
+
         def add_entries(restore: Restore) -> _Merge:
+            mark_running()
             if _is_new_root(existing):
                 write_file_atomically(staging_path / _NEW_ROOT_NAME, b"")
             if find_point_range:
-                path = staging_path / f"{_STATE_PREFIX}{self._digest_command(description)}"
+                path = staging_path / state_name
                 if not path.exists():
                     read_root(restore)  # A wrong selection must leave no state.
                     write_file_atomically(path, encode_msgpack(find_point_range(restore)))
@@ -109,7 +124,9 @@ class SharedRestore:
 
         with open_root(resolve_local_path(self.path)) as existing:
             try:
+                check_unfinished(existing.staging_path)
                 with existing.open_private_staging() as staging_path:
+                    mark_running()
                     merge = self._run_on_hosts(
                         existing, staging_path, description, add_entries, _Merge
                     )
