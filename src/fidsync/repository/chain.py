@@ -41,6 +41,8 @@ REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8
 _COPY_POLL_SECONDS = 0.02
+_OBJECT_FIELDS = ("inline_runs", "run_pages", "point_pages", "fid_sets")
+_PROTECTION_FIELDS = ("promoted", "failback_count", "holds", "hold_locks")
 
 T = TypeVar("T")
 
@@ -64,6 +66,7 @@ class ManifestChain:
         self._lock = threading.Lock()
         self._last_synced: Manifest | None = None
         self._clock_offset_ns = -time.monotonic_ns()
+        self._publication_clock_ns: int | None = None  # Of the last point that this process read.
 
     def initialize(self) -> None:
         """Create the first manifest, or upgrade the repository if it exists."""
@@ -90,7 +93,8 @@ class ManifestChain:
         """Return the repository clock, in nanoseconds.
 
         It continues from the newest manifest at the rate of the local monotonic clock, and stops
-        while no process is running. It overstates no interval by more than `MAX_CLOCK_LEAD_NS`.
+        while no process is running. It overstates no interval between publications by more than
+        `MAX_CLOCK_LEAD_NS`.
         """
         return time.monotonic_ns() + self._clock_offset_ns
 
@@ -174,19 +178,29 @@ class ManifestChain:
                 return committed
 
     def _adjust_clock(self, newest: Manifest) -> None:
-        """Follow the writer of a new manifest, also backward: its clock stopped if it restarted."""
+        """Follow the writer of a new manifest, whose clock stopped until it started.
+
+        Only a publication sets this clock back, because points age by their publisher's clock.
+        """
         if newest.sequence != self.last_read_sequence:
             offset_ns = newest.clock_ns - time.monotonic_ns()
-            lead_ns = min(max(self._clock_offset_ns - offset_ns, 0), MAX_CLOCK_LEAD_NS)
+            lead_ns = max(self._clock_offset_ns - offset_ns, 0)
+            publication_ns = newest.last_point.clock_ns if newest.last_point else 0
+            if publication_ns != self._publication_clock_ns:
+                lead_ns = min(lead_ns, MAX_CLOCK_LEAD_NS)
+            self._publication_clock_ns = publication_ns
             self._clock_offset_ns = offset_ns + lead_ns
             self.last_read_sequence = newest.sequence
 
-    def duplicate_newest(self) -> None:
-        """Append a copy of the newest manifest, unless its predecessor has the same objects."""
+    def duplicate_newest(self) -> Manifest | None:
+        """Append and return a copy of the newest manifest, unless another can substitute for it."""
         newest, previous = self.apply_to_newest(self.read_previous)
-        fields = operator.attrgetter("inline_runs", "run_pages", "point_pages", "fid_sets")
-        if fields(newest) != fields(previous):
-            self._append_manifest(replace(_upgrade_manifest(newest), sequence=newest.sequence + 1))
+        fields = operator.attrgetter(*_OBJECT_FIELDS, *_PROTECTION_FIELDS)
+        if fields(newest) == fields(previous):
+            return None
+        return self._append_manifest(
+            replace(_upgrade_manifest(newest), sequence=newest.sequence + 1)
+        )
 
     def read_previous(self, manifest: Manifest) -> Manifest:
         """Return the predecessor of `manifest`, or `manifest` if none is intact."""
@@ -212,7 +226,7 @@ class ManifestChain:
         """If the newest manifest is lost, undo its commit and return True.
 
         The collector keeps the objects of its predecessor. Only an operator may decide this,
-        because the commit can have been a promotion or a hold.
+        because the commit can have published a point.
         """
         sequence = self.find_newest_sequence() or 0
         if self.restore_newest():

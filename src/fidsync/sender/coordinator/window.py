@@ -102,6 +102,9 @@ def replicate_window(
         skipped_counts[reason] += change
     dangling_fids = base.dangling_fids - metadata.reused_fids if base else BitMap64()
     parent_fids = base.dangling_parent_fids - metadata.listed_directories if base else BitMap64()
+    unread_start_indexes = plan.cut.key_by_shard(plan.start_indexes)
+    if base and base.unread_start_indexes and not plan.rollback:  # A rollback reuses indexes.
+        unread_start_indexes = base.unread_start_indexes
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -112,6 +115,7 @@ def replicate_window(
         unreadable_fids=inodes.unreadable_fids,
         unwalked_fids=unwalked_fids,
         unverified_fids=inodes.unread_fids & changes.rebuild.fids,
+        requested_fids=inodes.unread_fids & changes.rebuild.requested_fids,
         uncleared_fids=changes.uncleared_fids - inodes.absent_fids,
         exclude_patterns=changes.included.point_patterns,
         inclusion=changes.included.inclusion,
@@ -126,6 +130,8 @@ def replicate_window(
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
         next_audited_fid=next_audited_fid,
         mislinked_fids=mislinked_fids,
+        unseen_writes=changes.unseen_writes,
+        unread_start_indexes=unread_start_indexes if inodes.unread_fids else None,
     )
     return WindowResult(
         Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
