@@ -235,9 +235,9 @@ def _find_removals(restore: Restore, view: View, points: list[Point]) -> _Remova
         return point_ids[max(point_ids.rank(point_id - 1) - 1, 0)]
 
     rows = [
-        (row[:3], get_previous_id(row[3]), *row[4:])
+        ((parent_fid, name, fid), get_previous_id(end_id), is_deleted, is_directory, is_free)
         for page in _scan_removals(view, points, paths)
-        for row in page.iter_rows()
+        for parent_fid, name, fid, end_id, is_deleted, is_directory, is_free in page.iter_rows()
     ]
     deleted_fids = BitMap64(key[2] for key, _, is_deleted, *_ in rows if is_deleted)
     last_ids = {fid: get_previous_id(id_) for fid, id_ in _scan_tombstones(view, deleted_fids)}
