@@ -123,6 +123,8 @@ def run_command(
         index_path = _get_index_path(index_directory, manifest, identity)
         if not needs_failback(manifest, identity):
             print_warning("the failback to this source is already complete; nothing was copied")
+            if mirror_index_path and mirror_index_path.exists() and not directory:
+                resume_mirror(mirror_index_path)  # With --from, it could have uncopied output.
             _release_indexes(index_path, mirror_index_path)
             _print_result(manifest, identity, report, as_json)
             return
@@ -139,7 +141,7 @@ def run_command(
         failback = Failback(repository, manifest, source, config.replication.consumer, connection)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
-            failback.check_filled(repository.open_view(manifest, None))
+            failback.check_filled()
             if mirror_index_path:
                 stack.enter_context(open_copy_index(index_path))  # See `_release_indexes`.
         else:

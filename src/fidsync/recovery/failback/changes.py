@@ -5,6 +5,7 @@ import secrets
 import stat
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 from fidsync.changelog.fid import ROOT_FID
@@ -14,6 +15,7 @@ from fidsync.recovery.destination.properties import (
 )
 from fidsync.recovery.failback.change_times import ChangeTimeValidator
 from fidsync.recovery.failback.local import (
+    ABSENCE_ERRORS,
     Listing,
     open_directory,
     open_short_path,
@@ -21,6 +23,7 @@ from fidsync.recovery.failback.local import (
     scan_directories,
 )
 from fidsync.recovery.point import Omission
+from fidsync.recovery.syscalls import read_birth_time
 from fidsync.recovery.tree import Link, read_inode
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
@@ -143,8 +146,10 @@ class MirrorChanges(DirectoryChanges):
 
     shows_omitted_entries = False
 
-    def __init__(self, view: View, root: int, index: DestinationIndex) -> None:
+    def __init__(self, view: View, root: int, index: DestinationIndex, update_time_ns: int) -> None:
         super().__init__(view, root)
+        self._update_time_ns = update_time_ns  # By the file system's clock. 0 if unknown.
+        self._renamed_directories: dict[tuple[int, int], bool] = {}  # By FID and birth time.
         self.fallback_links = [link for link, _ in index.list_problems(ProblemKind.FALLBACK)]
         self._index = index
         self._changed_names: dict[bytes, set[bytes]] = {}
@@ -167,18 +172,42 @@ class MirrorChanges(DirectoryChanges):
 
     def identify_inode(self, parent_base_fid: int, path: bytes, status: os.stat_result) -> Identity:
         query = (
-            "SELECT coalesce((SELECT fid FROM temp.inodes WHERE inode_number = ?), "
-            "(SELECT fid FROM unchanged WHERE parent_fid = ? AND name = ?), 0)"
+            "SELECT (SELECT fid FROM temp.inodes WHERE inode_number = ?), "
+            "(SELECT fid FROM unchanged WHERE parent_fid = ? AND name = ?)"
         )
         parameters = status.st_ino % 2**63, parent_base_fid, os.path.basename(path)
-        [fid] = self._index.connection.execute(query, parameters).fetchone()
-        return Identity(self._get_key(status), fid)
+        fid, named_fid = self._index.connection.execute(query, parameters).fetchone()
+        is_moved_directory = fid and fid != named_fid and stat.S_ISDIR(status.st_mode)
+        if is_moved_directory and not self._is_renamed_directory(path, fid):
+            fid = None
+        return Identity(self._get_key(status), fid or named_fid or 0)
 
-    def _compare_listings(self) -> Iterator[tuple[bytes, Listing]]:
+    def _is_renamed_directory(self, path: bytes, fid: int) -> bool:
+        """Return False if `path` may be a new directory that reuses the inode number of `fid`."""
+        with suppress(*ABSENCE_ERRORS), open_directory(self._root, path) as descriptor:
+            key = fid, (birth_time_ns := read_birth_time(descriptor))
+            if key not in self._renamed_directories:  # The copy must agree with the scan.
+                is_older = 0 < birth_time_ns <= self._update_time_ns
+                self._renamed_directories[key] = is_older or self._has_base_entry(descriptor, fid)
+            return self._renamed_directories[key]
+        return False
+
+    def _has_base_entry(self, descriptor: int, fid: int) -> bool:
+        """A signature has the change time, so an entry that keeps it was never moved."""
+        for name, _, signature in self._list_base_entries(fid):
+            with suppress(FileNotFoundError):
+                if compute_signature(os.lstat(name, dir_fd=descriptor)) == signature:
+                    return True
+        return False
+
+    def _list_base_entries(self, fid: int) -> list[tuple[bytes, int, int | None]]:
         query = (
             "SELECT name, fid, signature FROM unchanged LEFT JOIN signatures USING (fid) "
             "WHERE parent_fid = ?"
         )
+        return self._index.connection.execute(query, [fid]).fetchall()
+
+    def _compare_listings(self) -> Iterator[tuple[bytes, Listing]]:
         # The base FID of each directory that is not listed yet, and the keys along its path.
         directories: dict[bytes, tuple[int, list[bytes]]] = {b"": (ROOT_FID, [])}
         differing_names = defaultdict(set)  # The mirror differed from the base before any job.
@@ -189,7 +218,7 @@ class MirrorChanges(DirectoryChanges):
             differing_names[link.parent_fid].add(link.name)
         for path, listing in scan_directories(self._root):
             base_fid, keys = directories.pop(path)
-            rows = {name: row for name, *row in self._index.connection.execute(query, [base_fid])}
+            rows = {row[0]: row[1:] for row in self._list_base_entries(base_fid)}
             # The mirror never had a lost entry, so no job has deleted it.
             absent_names = rows.keys() - listing.keys()
             names = {n for n in absent_names if not self._index.is_lost(Link(base_fid, n))}

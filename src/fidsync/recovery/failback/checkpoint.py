@@ -19,6 +19,7 @@ CREATE TABLE IF NOT EXISTS names (
 ) WITHOUT ROWID;
 -- The directories of the source whose subtree equals one with `digest` at the backup site.
 CREATE TABLE IF NOT EXISTS subtrees (fid INTEGER PRIMARY KEY, digest BLOB);
+DROP TABLE IF EXISTS temp.visited;
 CREATE TEMP TABLE visited (fid INTEGER PRIMARY KEY, digest BLOB);
 """
 

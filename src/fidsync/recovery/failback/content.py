@@ -6,9 +6,11 @@ from collections.abc import Iterable, Iterator
 
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import format_fid
 from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.tree import Extents
 from fidsync.recovery.failback.writer import HashRanges, WriterClient, hash_block
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.operations import Blocks, Write
 
 HASHED_BLOCK_BYTES = 64 << 10  # A range and its hash take 0.06% of this.
@@ -43,7 +45,13 @@ def read_block_hashes(
     hashes = writer.hash_ranges(HashRanges(state.snapshot_name, ranges) for ranges in batches)
     files = itertools.groupby(hashes, lambda row: row[0])
     for fid in sizes:
-        yield (row[1:] for row in (next(files)[1] if fid in extents else ()))
+        yield itertools.starmap(_require_hash, next(files)[1] if fid in extents else ())
+
+
+def _require_hash(fid: int, offset: int, length: int, digest: bytes) -> BlockHash:
+    if not digest:
+        raise UnreadableFileError(f"cannot read file {format_fid(fid)}")
+    return offset, length, digest
 
 
 def list_writes(

@@ -25,6 +25,8 @@ CREATE TABLE IF NOT EXISTS copies (
     size INTEGER, mtime_ns INTEGER, previous_size INTEGER, previous_mtime_ns INTEGER
 );
 CREATE INDEX IF NOT EXISTS copies_by_key ON copies (key);
+-- The local directory that last had each key.
+CREATE TABLE IF NOT EXISTS births (key BLOB PRIMARY KEY, time_ns INTEGER) WITHOUT ROWID;
 -- Names that are being created, so their FIDs are not known yet.
 CREATE TABLE IF NOT EXISTS creations (
     parent_fid INTEGER, name BLOB, key BLOB, size INTEGER, mtime_ns INTEGER
@@ -99,6 +101,16 @@ class CopyIndex:
             connection.executemany("REPLACE INTO copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)", copies)
             connection.execute("DELETE FROM creations WHERE TRUE")
             connection.executemany("INSERT INTO creations VALUES (?, ?, ?, ?, ?)", creations)
+
+    def commit_birth_times(self, times_ns: dict[bytes, int]) -> None:
+        """Detach each key that has another birth time from the copy of its former directory."""
+        with self.connection as connection:
+            connection.executemany(
+                "UPDATE copies SET key = x'' "
+                "WHERE key = (SELECT key FROM births WHERE key = ? AND time_ns != ?)",
+                times_ns.items(),
+            )
+            connection.executemany("REPLACE INTO births VALUES (?, ?)", times_ns.items())
 
     def commit_links(self, links: Iterable[tuple[int, bytes]]) -> None:
         with self.connection as connection:

@@ -4,13 +4,14 @@ import dataclasses
 import stat
 from collections.abc import Iterator
 
-from fidsync.recovery.failback.content import list_writes, read_block_hashes
+from fidsync.recovery.failback.content import BlockHash, list_writes, read_block_hashes
 from fidsync.recovery.failback.index import Copy, CopyIndex, Creation
 from fidsync.recovery.failback.source_state import SourceState
-from fidsync.recovery.failback.tree import BackupTree, Node
+from fidsync.recovery.failback.tree import BackupTree, Extents, Node
 from fidsync.recovery.failback.unreplicated import has_attributes
 from fidsync.recovery.failback.writer import WriterClient
 from fidsync.recovery.tree import Inode
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.operations import Attributes, BeginUpdate, Create, SetAttributes, Write
 
 _MAX_INLINE_FILE_BYTES = 1 << 20  # One operation creates such a file completely.
@@ -141,7 +142,7 @@ class InodeWriter:
                 continue
             if target.size != target.node.inode.size:
                 differing_targets[target.fid] = target
-            for write in list_writes(target.fid, target.node.inode.size, extents, hashes):
+            for write in self._list_file_writes(target, extents, hashes):
                 differing_targets[target.fid] = target
                 writes.append(write)
                 byte_count += sum(len(data) for _, data in write.blocks)
@@ -151,6 +152,15 @@ class InodeWriter:
                     writes, differing_targets, byte_count = [], {}, 0
         self._begin_updates(list(differing_targets.values()))
         yield from writes
+
+    def _list_file_writes(
+        self, target: Target, extents: Extents, hashes: Iterator[BlockHash]
+    ) -> Iterator[Write]:
+        try:
+            yield from list_writes(target.fid, target.node.inode.size, extents, hashes)
+        except UnreadableFileError:
+            self._state.unreadable_fids.add(target.fid)
+            target.has_vanished, target.signature = True, None
 
     def _begin_updates(self, targets: list[Target]) -> None:
         operations, copies = [], []

@@ -22,6 +22,7 @@ from fidsync.source.lustre.properties import (
     is_portable_xattr,
     read_properties,
 )
+from fidsync.source.times import clamp_time
 
 ABSENCE_ERRORS = (FileNotFoundError, NotADirectoryError)
 
@@ -84,9 +85,9 @@ def read_local_inode(path: bytes, status: os.stat_result) -> Inode:
         link_count=status.st_nlink,
         size=status.st_size,
         device=status.st_rdev,
-        atime_ns=status.st_atime_ns,
-        mtime_ns=status.st_mtime_ns,
-        ctime_ns=status.st_ctime_ns,
+        atime_ns=clamp_time(status.st_atime_ns),
+        mtime_ns=clamp_time(status.st_mtime_ns),
+        ctime_ns=clamp_time(status.st_ctime_ns),
         data_version=0,
         symlink_target=os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
         xattrs=encode_msgpack(xattrs) if xattrs else None,

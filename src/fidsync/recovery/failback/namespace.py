@@ -1,8 +1,8 @@
 """One pass of a failback: makes the source equal to the backup site's tree, from the root down.
 
 Each node of the tree claims an inode of the source: the one that an earlier pass wrote for it, or
-the one that it was in the base. A claim is only a guess, which hashes confirm. Where a directory
-claims its own FID, only the names that changed on one of the two sides are visited.
+the one that it was in the base. A file's claim is only a guess, which hashes confirm. Where a
+directory claims its own FID, only the names that changed on one of the two sides are visited.
 """
 
 import os
@@ -107,6 +107,7 @@ class NamespacePass:
         inode = self._state.read_inodes(BitMap64([ROOT_FID]))[ROOT_FID]
         stack = [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
         total_count = point.entry_count if self._state.changed_fids is None else None
+        unreadable_count = len(self._state.unreadable_fids)
         visited_count, modified_fids = 0, BitMap64(fid for fid, _ in self._state.moved_links)
         directory_count = 1
         while directories := stack[-directory_count:]:
@@ -135,7 +136,8 @@ class NamespacePass:
         )
         self._unreplicated.write_list()
         self._writer.execute_operations([SetAttributes(ROOT_FID, convert_inode(root.inode))])
-        self._checkpoint.commit_subtrees([ROOT_FID, *self.incomplete_fids])
+        if len(self._state.unreadable_fids) == unreadable_count:  # Any subtree can link to one.
+            self._checkpoint.commit_subtrees([ROOT_FID, *self.incomplete_fids])
 
     def _list_entries(self, directories: list[_Directory]) -> list[_Entry]:
         """Return the names of `directories` that may differ between the two sides."""
@@ -204,9 +206,13 @@ class NamespacePass:
 
     def _copy_entries(self, entries: list[_Entry], modified_fids: BitMap64) -> list[_Directory]:
         """Return the subdirectories. Add the parents whose entries change to `modified_fids`."""
+        self._index.commit_birth_times(
+            {n.identity.key: n.birth_time_ns for e in entries if (n := e.node) and n.birth_time_ns}
+        )
         inodes = self._state.read_inodes(BitMap64(e.fid for e in entries if e.fid))
         entries = list(self._resolve_dangling_entries(entries, inodes, modified_fids))
         entries, shared_fids = self._resolve_second_links(entries, inodes)
+        entries = self._rekey_merged_directories(entries, inodes)
         candidates = [
             [entry.fid]
             if entry.fid in shared_fids
@@ -239,7 +245,9 @@ class NamespacePass:
             if target and (target.fid or not is_first_link):
                 added_links.append((entry, target))
 
-        self._remove_entries(removed_entries, inodes, replaceable_fids)
+        merged_entries = self._remove_entries(removed_entries, inodes, replaceable_fids)
+        while merged_entries:
+            merged_entries = self._unmerge_directories(merged_entries)
         if self._state.base:
             self._index.commit_links(
                 (e.parent.fid, e.name) for e, t in links if t.fid != e.fid or not t.fid
@@ -348,6 +356,24 @@ class NamespacePass:
             return [*self._index.find_fids(key), base_fid]
         return self._index.find_fids(key)
 
+    def _rekey_merged_directories(
+        self, entries: list[_Entry], inodes: dict[int, Inode]
+    ) -> list[_Entry]:
+        """An excluded directory must not follow the one that jobs have created in its place."""
+        directory_entries = [
+            entry
+            for entry in entries
+            if entry.node and not entry.node.omission and stat.S_ISDIR(entry.node.inode.mode)
+            if entry.fid in inodes and stat.S_ISDIR(inodes[entry.fid].mode)
+        ]
+        links, results = self._select_excluded_links(directory_entries, inodes), []
+        for entry in entries:
+            if entry.node and entry.row[:2] in links:
+                identity = entry.node.identity._replace(key=b"merged:%d" % entry.fid)
+                entry = entry._replace(node=entry.node._replace(identity=identity))
+            results.append(entry)
+        return results
+
     def _protect_excluded_paths(
         self,
         entries: list[_Entry],
@@ -427,6 +453,8 @@ class NamespacePass:
         return Target(node, link)
 
     def _can_hold_node(self, inode: Inode, node: Node) -> bool:
+        if inode.fid in self._state.unreadable_fids:
+            return False
         if inode.fid in self._state.released_fids:
             signature = self._inode_writer.get_signature(inode)
             return signature is not None and signature == node.signature
@@ -434,10 +462,12 @@ class NamespacePass:
 
     def _remove_entries(
         self, entries: list[_Entry], inodes: dict[int, Inode], replaceable_fids: BitMap64
-    ) -> None:
+    ) -> list[_Entry]:
+        """Return the excluded directories that stay, and to which a pass may have added entries."""
         staged_entries, moved_entries = list[SourceEntry](), list[SourceEntry]()
         entries = [e for e in entries if e.fid in inodes and e.row[:2] not in self._renamed_links]
-        excluded_links, merged_entries = self._select_excluded_links(entries, inodes), []
+        excluded_links = self._select_excluded_links([e for e in entries if not e.node], inodes)
+        merged_entries = []
         uncounted_rows = self._inconsistencies.select_uncounted(
             [
                 e.row
@@ -458,8 +488,7 @@ class NamespacePass:
                 merged_entries.append(entry)
         self._unreplicated.move_entries(moved_entries)
         self._staging.add_entries(staged_entries)
-        if merged_entries:
-            self._unmerge_directories(merged_entries)
+        return merged_entries
 
     def _select_excluded_links(
         self, entries: list[_Entry], inodes: dict[int, Inode]
@@ -467,9 +496,8 @@ class NamespacePass:
         """Return the links that the tree never had, because the path rules exclude them."""
         links = {
             (parent.fid, name)
-            for parent, name, node, fid in entries
-            if not node
-            and parent.matcher.matches_name(name, stat.S_ISDIR(inodes[fid].mode))
+            for parent, name, _, fid in entries
+            if parent.matcher.matches_name(name, stat.S_ISDIR(inodes[fid].mode))
             and not self._index.has_link(parent.fid, name)
         }
         if not (base := self._state.base) or not links:
@@ -478,7 +506,7 @@ class NamespacePass:
         included = base.read_entries(lookup_keys(base.view, links))
         return links - set(included["parent_fid", "name"].rows())
 
-    def _unmerge_directories(self, entries: list[_Entry]) -> None:
+    def _unmerge_directories(self, entries: list[_Entry]) -> list[_Entry]:
         """Remove what earlier passes have added to excluded directories that the tree now lacks."""
         listings = self._state.list_directories(BitMap64(entry.fid for entry in entries))
         children = []
@@ -489,13 +517,14 @@ class NamespacePass:
                 _Entry(directory, name, None, fid) for name, fid in listings[entry.fid].items()
             ]
         inodes = self._state.read_inodes(BitMap64(child.fid for child in children))
-        self._remove_entries(children, inodes, self._state.select_replaceable(inodes))
+        next_level = self._remove_entries(children, inodes, self._state.select_replaceable(inodes))
         # A directory that a job has renamed is claimed later, and must then get its links again.
         self._state.moved_links.update(
             (parent.fid, name)
             for parent, name, *_ in children
             if self._index.has_link(parent.fid, name)
         )
+        return next_level
 
     def _add_links(self, links: list[tuple[_Entry, Target]]) -> None:
         directory_fids = BitMap64(t.fid for _, t in links if t.is_directory and t.inode)

@@ -68,23 +68,28 @@ class Failback:
         self._consumer = consumer
         self._connection = connection
         self._state_store = source.shards[0].state_store
+        self._unreadable_fids = BitMap64()
         self._number = get_promotion_number(manifest)
         self._marker_key = f"{manifest.repository_id}/{self._number}"
         # The number of a promotion repeats after an accepted rollback, but its last cut does not.
         cut_time_ns = manifest.last_point.cut_time_ns if manifest.last_point else 0
         self._completion_key = f"{self._marker_key}-completed-{cut_time_ns}"
 
-    def check_filled(self, view: View) -> None:
-        """Refuse a source that evidently does not hold the data of `view`."""
+    def check_filled(self) -> None:
+        """Refuse a source that evidently does not hold the data of the repository."""
         if self._is_marked():
             raise FailbackError("the source holds an unfinished copy; repeat that command")
+        if point := self._manifest.newest_point or self._manifest.last_point:
+            self._check_top_level(self._repository.open_view(self._manifest, point.point_id))
+        self._connection.call(DestroyFailbackSnapshots())
+
+    def _check_top_level(self, view: View) -> None:
         names = [name for page in view.list_entries(BitMap64([ROOT_FID])) for name in page["name"]]
         if names and not any(self._source.resolve_path(b"/" + name) for name in names):
             raise FailbackError(
                 f"the new source has none of the top-level entries of point {view.point_id}; "
                 "copy the data to it before you pass --no-copy"
             )
-        self._connection.call(DestroyFailbackSnapshots())
 
     def copy_tree(
         self,
@@ -93,7 +98,23 @@ class Failback:
         writer: WriterClient,
         report_progress: ReportProgress,
     ) -> tuple[PassReport, bool]:
-        """Run one pass. Also return whether it could read every entry that it had listed."""
+        """Run a pass. Also return whether it could read every entry that it had listed.
+
+        A pass that finds unreadable files on the source is repeated, to replace them.
+        """
+        while True:
+            unreadable_count = len(self._unreadable_fids)
+            result = self._run_pass(tree, index, writer, report_progress)
+            if len(self._unreadable_fids) == unreadable_count:
+                return result
+
+    def _run_pass(
+        self,
+        tree: BackupTree,
+        index: CopyIndex,
+        writer: WriterClient,
+        report_progress: ReportProgress,
+    ) -> tuple[PassReport, bool]:
         staging_name = b".fidsync-failback-%d" % self._number
         with self._create_snapshot() as snapshot_name:
             rollback = self._describe_repository_rollback()
@@ -112,6 +133,7 @@ class Failback:
                 fids if position.follows_base else None,
                 self._list_rewritten_files(tree) if base else None,
             )
+            state.unreadable_fids = self._unreadable_fids
             attempt_id = self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number

@@ -9,13 +9,14 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_descriptor
-from fidsync.recovery.destination.index import open_index, read_saved_state
-from fidsync.recovery.destination.update import resolve_local_path
+from fidsync.recovery.destination.identity import is_indexed_tree
+from fidsync.recovery.destination.index import DestinationState, open_index, read_saved_state
+from fidsync.recovery.destination.update import Destination, resolve_local_path
 from fidsync.recovery.failback.changes import DirectoryChanges, MirrorChanges, OverlayChanges
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.overlay import find_overlay_directory, read_overlay_base
-from fidsync.recovery.point import OmittedError, PointTree, is_damaged
+from fidsync.recovery.point import OmittedError, PointTree, is_damaged, is_rolled_back
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.holds import is_mass_deletion
@@ -41,20 +42,24 @@ def open_local_tree(
     def open_root(path: Path) -> int:
         return stack.enter_context(closing_descriptor(os.open(path, DIRECTORY_FLAGS)))
 
-    def open_base(repository_id: str, point_id: int) -> View | None:
+    def open_base(repository_id: str, point_id: int, cut_time_ns: int) -> View | None:
         if repository_id != manifest.repository_id or point_id not in get_point_ids(manifest):
+            return None
+        if is_rolled_back(repository.catalog, manifest, point_id, cut_time_ns):
             return None
         view = repository.open_view(manifest, point_id)
         return None if is_damaged(manifest, view.point) else view
 
+    def is_mirror(state: DestinationState) -> bool:
+        with open_index(mirror_index_path) as index:
+            return is_indexed_tree(Destination(directory, root), index, state)
+
     def open_changes() -> DirectoryChanges:
         if overlay_directory := find_overlay_directory(directory):
             base = read_overlay_base(overlay_directory)
-            if view := open_base(base.repository_id, base.point_id):
+            if view := open_base(base.repository_id, base.point_id, base.first_cut_time_ns):
                 return OverlayChanges(view, open_root(overlay_directory / "upper"))
-        elif (state := read_saved_state(mirror_index_path)) and (
-            state.inode_number == os.fstat(root).st_ino
-        ):
+        elif (state := read_saved_state(mirror_index_path)) and is_mirror(state):
             if state.target or not state.base or state.is_base_incomplete:
                 raise FailbackError(
                     f"the mirror {directory} is between two points; "
@@ -65,8 +70,10 @@ def open_local_tree(
                     f"{directory} mirrors only {escape_text(state.path)}, but would replace the "
                     "whole source; fail back from a point, and then copy it with rsync"
                 )
-            if view := open_base(state.repository_id, state.base.point_id):
-                return MirrorChanges(view, root, stack.enter_context(open_index(mirror_index_path)))
+            version = state.base
+            if view := open_base(state.repository_id, version.point_id, version.first_cut_time_ns):
+                index = stack.enter_context(open_index(mirror_index_path))
+                return MirrorChanges(view, root, index, state.change_time_ns)
         point_id = None if manifest.newest_point else manifest.last_point_id
         return DirectoryChanges(repository.open_view(manifest, point_id), root)
 

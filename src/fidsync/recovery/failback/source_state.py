@@ -56,6 +56,7 @@ class SourceState:
         self.changed_entries = self._compare_listings()
         self.moved_links: set[tuple[int, bytes]] = set()  # Moved aside since the snapshot.
         self.released_fids = BitMap64()  # Among the inodes that were read. They cannot be hashed.
+        self.unreadable_fids = BitMap64()  # Hashing failed, so they are replaced by new inodes.
         self._archived_fids = BitMap64()  # The subset whose archived version the base has.
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()

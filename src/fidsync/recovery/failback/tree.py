@@ -28,6 +28,7 @@ from fidsync.recovery.failback import local
 from fidsync.recovery.failback.changes import DirectoryChanges, Identity, get_base_identity
 from fidsync.recovery.point import PointTree
 from fidsync.recovery.reader import read_extents
+from fidsync.recovery.syscalls import read_birth_time
 from fidsync.recovery.tree import Inode, iterate_inodes, read_inode
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
@@ -48,6 +49,7 @@ class Node(NamedTuple):
     signature: bytes | None  # Equal signatures imply equal data.
     local_path: bytes | None  # None if the node and all below it are those of the base.
     omission: str | None = None
+    birth_time_ns: int = 0  # Of a local directory, if known. A later one can reuse its key.
 
 
 class NameSelection(NamedTuple):
@@ -200,7 +202,11 @@ class BackupTree:
         elif self.changes.change_times.is_settled(status):
             signature = _FLUSHED_PREFIX + b"%d" % compute_signature(status)
         inode = local.read_local_inode(get_short_path(descriptor, name), status)
-        return Node(self._add_base_properties(inode, identity.base_fid), identity, signature, path)
+        node = Node(self._add_base_properties(inode, identity.base_fid), identity, signature, path)
+        if identity.has_base_data or not stat.S_ISDIR(status.st_mode):
+            return node
+        with local.open_directory(descriptor, name) as subdirectory:
+            return node._replace(birth_time_ns=read_birth_time(subdirectory))
 
     def _add_base_properties(self, inode: Inode, base_fid: int) -> Inode:
         """The backup site's layouts were mapped to it, and it may support no properties at all."""

@@ -103,7 +103,11 @@ class UnreplicatedDirectory:
             entries = self._list_entries(state.changed_links, directories, inodes, staging_name)
             base_inodes, omitted_fids = state.read_base_inodes(fids)
             if is_first_pass:
-                self._index.commit_differences(self._describe_entries(entries, base_inodes))
+                root_entries = (
+                    [SourceEntry(0, b"", b"/", inodes[ROOT_FID])] if ROOT_FID in inodes else []
+                )
+                lines = self._describe_entries(root_entries + entries, base_inodes)
+                self._index.commit_differences(lines)
             # The source has the only copy of an omitted file, which therefore keeps its name.
             kept_fids = state.select_replaceable(inodes) | omitted_fids
             self._move_reachable_entries(
@@ -219,9 +223,15 @@ class UnreplicatedDirectory:
         """Find or create the absolute `paths` and their ancestors, and list them."""
         if not self._listings:
             self._listings[ROOT_FID] = self._state.list_directories(BitMap64([ROOT_FID]))[ROOT_FID]
-        if not (paths := paths - self._directory_fids.keys()):
-            return
-        self._create_directories(set(map(os.path.dirname, paths)))
+        levels = []
+        while paths := {path for path in paths if path not in self._directory_fids}:
+            levels.append(paths)
+            paths = set(map(os.path.dirname, paths))
+        for level in reversed(levels):
+            self._create_level(level)
+
+    def _create_level(self, paths: set[bytes]) -> None:
+        """The parents of `paths` must exist."""
         links = {
             path: (self._directory_fids[os.path.dirname(path)], os.path.basename(path))
             for path in paths - self._directory_fids.keys()
@@ -256,7 +266,7 @@ class UnreplicatedDirectory:
                 if stat.S_ISDIR(inode.mode):  # Its time changes with its entries.
                     base = base._replace(mtime_ns=inode.mtime_ns)
                 assert self._state.base
-                if self._state.base.view.lookup_entry(parent_fid, name) != inode.fid:
+                if name and self._state.base.view.lookup_entry(parent_fid, name) != inode.fid:
                     yield _describe_change(path, Change.RENAMED, inode)
                 elif not has_attributes(inode, base):
                     yield _describe_change(path, Change.ATTRIBUTES, inode)

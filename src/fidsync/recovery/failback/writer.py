@@ -23,6 +23,7 @@ from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.progress import ReportWarning
 from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Source
 from fidsync.source.operations import Operation, OperationExecutor, OperationResults
 
@@ -49,6 +50,8 @@ class ExecuteOperations(Request[OperationResults]):
 
 
 class HashRanges(Request[list[bytes]]):
+    """The hashes of an unreadable file are empty."""
+
     snapshot_name: str
     ranges: list[tuple[int, int, int]]  # FID, offset and length.
 
@@ -101,7 +104,16 @@ class Writer(SourceControl):
 
     def _hash_ranges(self, request: HashRanges) -> list[bytes]:
         ranges = pl.DataFrame(request.ranges, RANGE_SCHEMA, orient="row")
-        data = memoryview(self._source.open_snapshot(request.snapshot_name).read_data(ranges))
+        try:
+            data = memoryview(self._source.open_snapshot(request.snapshot_name).read_data(ranges))
+        except UnreadableFileError:
+            if ranges["fid"].n_unique() == 1:
+                return [b""] * ranges.height
+            halves = request.ranges[: ranges.height // 2], request.ranges[ranges.height // 2 :]
+            first, second = (
+                self._hash_ranges(HashRanges(request.snapshot_name, h)) for h in halves
+            )
+            return first + second
         bounds = zip(ranges["length"].cum_sum(), ranges["length"], strict=True)
         return [hash_block(data[end - length : end]) for end, length in bounds]
 

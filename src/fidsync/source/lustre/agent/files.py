@@ -26,6 +26,7 @@ from fidsync.source.lustre.properties import (
     is_portable_xattr,
     read_properties,
 )
+from fidsync.source.times import clamp_time
 
 MAX_READ_BYTES = 4 << 20
 
@@ -33,7 +34,6 @@ _PAGE_BYTES = mmap.PAGESIZE
 _STAT_ATTEMPT_COUNT = 5  # Another thread can use or take a lock while it should be cancelled.
 _MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the OST for its holes.
 _MIN_TRACKED_BYTES = 128 << 10  # A smaller file has one ZFS record.
-_MAX_TIME_NS = 2**63 - 1  # The year 2262. Lustre stores 64 bits of seconds.
 _MAX_FILE_EXTENT_COUNT = 1_000_000  # At most 28 MB in a reply.
 
 
@@ -118,9 +118,9 @@ class MountedFiles:
                 status.st_nlink,
                 status.st_size,
                 status.st_rdev,
-                _clamp_time(status.st_atime_ns),
-                _clamp_time(status.st_mtime_ns),
-                _clamp_time(status.st_ctime_ns),
+                clamp_time(status.st_atime_ns),
+                clamp_time(status.st_mtime_ns),
+                clamp_time(status.st_ctime_ns),
                 0,
                 os.readlink(path) if stat.S_ISLNK(status.st_mode) else None,
                 None,
@@ -245,10 +245,6 @@ class MountedFiles:
 def _add_properties(xattrs: dict[bytes, bytes], descriptor: int, inode: Inode) -> None:
     properties = read_properties(descriptor, stat.S_ISDIR(inode.mode))
     xattrs[PROPERTIES_XATTR] = encode_properties(properties)
-
-
-def _clamp_time(time_ns: int) -> int:
-    return max(-_MAX_TIME_NS, min(time_ns, _MAX_TIME_NS))
 
 
 def merge_nearest_extents(extents: list[ByteRange]) -> list[ByteRange]:
