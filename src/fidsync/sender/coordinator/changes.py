@@ -55,6 +55,7 @@ def find_changes(
     unrecorded_fids, removed_fids = BitMap64(), scan.dirty_sets[0].removed
     written_fids, recorded_fids = scan.dirty_sets[0].written, scan.dirty_sets[0].fids
     unseen_fids = written_fids - plan.unlogged_fids - scan.dirty_sets[0].created - removed_fids
+    unseen_fids |= plan.unwritten_open_fids  # An eviction logs no CLOSE.
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
         scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
@@ -83,7 +84,7 @@ def find_changes(
         unrecorded_fids |= dirty.directories
 
     compared_fids = unrecorded_fids | rebuild.fids | plan.unlogged_fids
-    compared_fids |= plan.excluded_fids
+    compared_fids |= plan.excluded_fids | rebuild.requested_fids
     unread_fids, uncleared_fids = BitMap64(), BitMap64()
     if base:
         compared_fids |= base.cut.open_fids - plan.cut.open_fids  # A CLOSE record can be lost.
@@ -118,6 +119,7 @@ def find_changes(
         damaged_fids=rebuild.unverified_fids,
         unverified_fids=rebuild.unverified_fids,
         unverified_range=rebuild.unverified_range,
+        requested_fids=rebuild.requested_fids,
         exclude_patterns=plan.exclude_patterns,
         priority_patterns=plan.priority_patterns,
         mislinked_fids=mislinked_fids,
