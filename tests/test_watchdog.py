@@ -24,3 +24,18 @@ def test_stopped_command_is_killed_at_its_deadline_and_restarted():
         assert process.stdout.readline() == b"1\n"
         os.kill(process.pid, signal.SIGINT)
     assert process.returncode == 7
+
+
+def test_restarted_restore_reads_the_same_path_list():
+    program = """
+import pathlib
+from fidsync import watchdog
+watchdog.start_supervisor()
+from fidsync.cli.restore import _read_path_list
+paths = _read_path_list(pathlib.Path("-"))
+if watchdog.get_watchdog().restart_count == 0:
+    watchdog.request_restart()
+print(*paths)
+"""
+    output = subprocess.check_output([sys.executable, "-c", program], input=b"/a\n/b\n")
+    assert output == b"b'/a' b'/b'\n"

@@ -8,6 +8,7 @@ import ctypes
 import functools
 import os
 import signal
+import sys
 import threading
 import time
 from multiprocessing.sharedctypes import RawValue
@@ -58,11 +59,23 @@ class Watchdog:
 
 
 _watchdog: Watchdog | None = None
+_input_descriptor: int | None = None  # What the supervisor's children have read from stdin.
 
 
 def get_watchdog() -> Watchdog | None:
     """Return None unless `start_supervisor` started this process."""
     return _watchdog
+
+
+def read_standard_input() -> bytes:
+    """Return all of standard input, also if a child before a restart has consumed it."""
+    data = sys.stdin.buffer.read()
+    if _input_descriptor is None:
+        return data
+    with open(_input_descriptor, "a+b", closefd=False) as saved_input:
+        saved_input.write(data)
+        saved_input.seek(0)
+        return saved_input.read()
 
 
 def request_restart() -> None:
@@ -82,7 +95,8 @@ def start_supervisor() -> None:
 
     Call it before any thread starts. The calling process ends as the last child does.
     """
-    global _watchdog
+    global _watchdog, _input_descriptor
+    _input_descriptor = os.memfd_create("stdin")
     _watchdog, supervisor_pid = Watchdog(time.time_ns(), 0), os.getpid()
     # A terminal interrupts both processes, and `kill` only this one. Either must count once.
     signal.signal(signal.SIGUSR1, signal.default_int_handler)

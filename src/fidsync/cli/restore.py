@@ -4,7 +4,6 @@ import codecs
 import functools
 import os
 import re
-import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -35,6 +34,7 @@ from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_restore import SharedRestore
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.query.resolution import normalize_path
+from fidsync.watchdog import read_standard_input
 
 
 def run_command(
@@ -143,7 +143,7 @@ def run_command(
 
 
 def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
-    data = sys.stdin.buffer.read() if list_path == Path("-") else list_path.read_bytes()
+    data = read_standard_input() if list_path == Path("-") else list_path.read_bytes()
     if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) and b"\0" in data:
         with suppress(UnicodeError):  # A name can start with these bytes.
             data = data.decode("utf-16").encode()
