@@ -10,6 +10,9 @@ resumed without a hold or a comparison, and differed from the source.
 **Fix.** The state store keeps the names of the servers that lack the last published cut. Cuts are refused until a failback
 accepts that. If one of them is retired, its share is unknown, so a full comparison follows.
 
+**Failed attempt.** The first version never forgot a name, so putting the newer disk back no longer helped, and a copying
+failback ignored the names. A model tester of this fix found both. A name now counts only while its server is retired or down.
+
 **Still open.** If no sender attempts a cut between the rollback and the retirement, nothing detects the rollback.
 
 **Cost.** One more read of the state store in each cut.

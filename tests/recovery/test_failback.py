@@ -24,6 +24,7 @@ from fidsync.config import read_settings
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback import content, local
+from fidsync.recovery.failback.changes import DirectoryChanges
 from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
 from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
@@ -221,6 +222,28 @@ def test_write_through_a_mapping_after_a_pre_copy_is_copied(empty_cluster, paren
         assert client.read_file("/run/output") == b"later"
 
 
+def test_last_pass_fails_beside_a_job_that_writes_through_a_mapping(empty_cluster, monkeypatch):
+    def write_before(owner, name):
+        original = getattr(owner, name)
+
+        def call_method(*arguments):
+            mapping[0] += 1
+            return original(*arguments)
+
+        monkeypatch.setattr(owner, name, call_method)
+
+    write_before(DirectoryChanges, "find_changes")
+    write_before(DirectoryChanges, "scan_tree")
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as live:
+        (path := Path(live, "output")).write_bytes(bytes(1))
+        with (
+            path.open("r+b") as file,
+            mmap.mmap(file.fileno(), 0) as mapping,
+            pytest.raises(FidsyncError, match="the tree changed"),
+        ):
+            run_failback(empty_cluster, "--from", live)
+
+
 def test_write_through_a_mapping_on_a_tmpfs_mirror_is_copied(create_cluster):
     cluster = create_cluster(shards=1, storage_nodes=1, senders=1, receivers=1)
     with (
@@ -255,15 +278,20 @@ def test_repository_that_was_rolled_back_into_the_failover_is_refused(
     assert_trees_equal(read_source_tree(empty_cluster.config), expected)
 
 
+@pytest.mark.parametrize(
+    ("failback_count", "message"), [(0, ": it ends at point"), (1, " into a failover")]
+)
 def test_repository_that_lacks_published_points_is_refused_until_that_is_accepted(
-    empty_cluster, model
+    empty_cluster, model, failback_count, message
 ):
     state = summarize_manifest(model.repository.read_manifest())
-    later_state = msgspec.structs.replace(state, last_point_id=state.last_point_id + 1)
+    later_state = msgspec.structs.replace(
+        state, last_point_id=state.last_point_id + 1, failback_count=failback_count
+    )
     with open_source_state(empty_cluster.config) as (_, source_state):
         publication = advance_publication(None, later_state, Controls(), None)
         source_state.publication.update_value(lambda _: publication)
-    with pytest.raises(FidsyncError, match="rolled back: it ends at point"):
+    with pytest.raises(FidsyncError, match=f"rolled back{message}"):
         run_failback(empty_cluster)
     run_in_process(empty_cluster, "resync", "/", "--accept-rollback")
     assert run_failback(empty_cluster)["is_complete"]

@@ -2,13 +2,18 @@
 
 import shutil
 
+import pytest
+
 from tests.regressions.test_source_rollback import write_files
 from tests.support.backup import assert_backup_equals_source, sync_cluster
 from tests.support.cli import run_fidsync
 from tests.support.waiting import wait_until
 
 
-def test_retirement_does_not_accept_a_rollback(create_cluster, tmp_path):
+@pytest.mark.parametrize("has_newer_disk", [False, True])
+def test_newer_disk_ends_a_rollback_but_retirement_does_not(
+    create_cluster, tmp_path, has_newer_disk
+):
     def wait_for_refusal():
         cluster.kill_node("sender0")
         log_length = len(cluster.read_log("sender0"))
@@ -26,11 +31,20 @@ def test_retirement_does_not_accept_a_rollback(create_cluster, tmp_path):
     for _ in range(3):
         sync_cluster(cluster)
     cluster.kill_node("oss1")
-    shutil.rmtree(data_directory)
+    shutil.move(data_directory, tmp_path / "newer")
     shutil.copytree(tmp_path / "empty", data_directory)
     wait_for_refusal()
+    if has_newer_disk:
+        cluster.kill_node("oss1")
+        shutil.rmtree(data_directory)
+        shutil.move(tmp_path / "newer", data_directory)
+        cluster.start_nodes()
+        assert_backup_equals_source(cluster)
+        return
     run_fidsync("cluster", "up", cluster.directory, "--retire", "oss1")
     wait_for_refusal()
     cluster.run("promote", "--yes")
+    result = cluster.run("failback", "--index-directory", tmp_path, expected_exit_code=None)
+    assert result.returncode and "oss1 was rolled back" in result.stderr
     cluster.run("failback", "--no-copy")
     assert_backup_equals_source(cluster)

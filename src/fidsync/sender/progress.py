@@ -72,10 +72,12 @@ def describe_rollback(
     """Return the cause and the remedy, if the repository must not be used as it is."""
     if not publication or publication.repository_id != progress.repository_id:
         return None
+    if publication.point_id == controls.abandoned_point_id:
+        return None
     if progress.is_promoted and progress.failback_count < publication.failback_count:
         return UNDONE_FAILBACK_MESSAGE
     cause = describe_missing_commit(progress, get_recorded_progress(publication))
-    if not cause or publication.point_id == controls.abandoned_point_id:
+    if not cause:
         return None
     message = (
         f"the repository was rolled back: {cause}; put the newer copy back, or run "

@@ -196,6 +196,9 @@ class Source(Protocol):
     def check_servers(self) -> None:
         """Raise `UnknownServerError` unless the configuration has the file system's servers."""
 
+    def list_retired_servers(self) -> list[str]:
+        """Return their names as `Shard.name` and `UnloggedChanges` had them."""
+
     def get_identity(self) -> str:
         """Return an ID that is unique to this file system and changes when it is reformatted."""
 

@@ -13,6 +13,7 @@ from contextlib import suppress
 from fidsync.recovery.failback import local
 from fidsync.recovery.syscalls import sync_file_system
 
+_KERNEL_TICK_NS = 20 * 10**6
 _MEMORY_FILE_SYSTEM_TYPES = {0x01021994, 0x858458F6, 0x958458F6}  # tmpfs, ramfs and hugetlbfs.
 
 
@@ -23,17 +24,25 @@ class ChangeTimeValidator:
         self._root = root
         self._start_time_ns = time.time_ns()
         self._flushed_devices: set[int] = set()
+        self._mount_paths = [b""]
+        self._tick_end_ns = 0  # Until then, a write can leave a listed change time as it is.
         self._has_write_back = True
         self._flush_file_system(root)
 
     def flush_mounts(self, path: bytes, listing: local.Listing) -> None:
         for name, status in listing.items():
+            tick_ns = _KERNEL_TICK_NS + (0 if status.st_ctime_ns % 10**9 else 10**9)
+            self._tick_end_ns = max(self._tick_end_ns, status.st_ctime_ns + tick_ns)
             if stat.S_ISDIR(status.st_mode) and status.st_dev not in self._flushed_devices:
-                with (
-                    suppress(*local.ABSENCE_ERRORS),
-                    local.open_directory(self._root, os.path.join(path, name)) as descriptor,
-                ):
-                    self._flush_file_system(descriptor)
+                self._mount_paths.append(os.path.join(path, name))
+                self._flush_path(self._mount_paths[-1])
+
+    def repeat_flush(self) -> None:
+        """Make every later write alter the change times that `flush_mounts` has seen."""
+        delay_ns = min(self._tick_end_ns - time.time_ns(), local.TIMESTAMP_MARGIN_NS)
+        time.sleep(max(delay_ns, 0) / 1e9)
+        for path in self._mount_paths:
+            self._flush_path(path)
 
     def may_hide_writes(self, status: os.stat_result) -> bool:
         return not self._has_write_back and stat.S_ISREG(status.st_mode) and status.st_size > 0
@@ -42,6 +51,10 @@ class ChangeTimeValidator:
         """Return whether any modification after the flush alters the change time."""
         is_old = status.st_ctime_ns < self._start_time_ns - local.TIMESTAMP_MARGIN_NS
         return is_old and not self.may_hide_writes(status)
+
+    def _flush_path(self, path: bytes) -> None:
+        with suppress(*local.ABSENCE_ERRORS), local.open_directory(self._root, path) as descriptor:
+            self._flush_file_system(descriptor)
 
     def _flush_file_system(self, descriptor: int) -> None:
         sync_file_system(descriptor)

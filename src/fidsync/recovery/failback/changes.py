@@ -59,7 +59,9 @@ class DirectoryChanges:
         self._device = os.fstat(scanned_root).st_dev
 
     def find_changes(self) -> ScanResult:
-        return self._summarize_listings(self._compare_listings())
+        result = self._summarize_listings(self._compare_listings())
+        self.change_times.repeat_flush()  # A running job has dirtied its pages since the first.
+        return result
 
     def get_digest(self, path: bytes) -> int | None:
         """Return a hash of the changes that `find_changes` saw below a directory."""

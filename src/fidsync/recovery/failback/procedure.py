@@ -38,6 +38,7 @@ from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.sender import state as sender_state
+from fidsync.sender.coordinator.rollback import list_absent_rollbacks
 from fidsync.sender.progress import UNDONE_FAILBACK_MESSAGE, describe_rollback, get_progress
 from fidsync.source.interface import Source
 
@@ -285,9 +286,12 @@ class Failback:
     ) -> tuple[bytes, BitMap64 | None]:
         """Return the cursor of the snapshot, and the changes since `cursor` if they are known."""
         changes = self._connection.call(ListSourceChanges(cursor, snapshot_name))
-        if changes.rolled_back_servers:
+        server_names = set(changes.rolled_back_servers)
+        if position := self._manifest.position:
+            server_names |= list_absent_rollbacks(self._source, self._consumer, position.cut)
+        if server_names:
             self._remove_marker()  # No pass can finish the copy, so `--no-copy` must be accepted.
-            raise _create_rollback_error(", ".join(changes.rolled_back_servers))
+            raise _create_rollback_error(", ".join(sorted(server_names)))
         return changes.cursor, changes.fids
 
 

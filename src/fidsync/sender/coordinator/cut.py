@@ -19,7 +19,7 @@ from fidsync.config import ReplicationConfig
 from fidsync.repository.format.position import Cut
 from fidsync.sender.backlog.segments import require_consumer
 from fidsync.sender.backlog.summaries import SummaryStore
-from fidsync.sender.coordinator.rollback import record_cut, record_rollback
+from fidsync.sender.coordinator.rollback import list_absent_rollbacks, record_cut, record_rollback
 from fidsync.source.errors import BarrierError, ConsumerMissingError, create_rollback_error
 from fidsync.source.interface import Barrier, Consumer, Shard, Source
 
@@ -145,15 +145,20 @@ class SourceController:
         rolled_back = frozenset(unlogged.rolled_back_servers).union(
             name for name, mark in zip(self.shard_names, marks, strict=True) if mark.is_rolled_back
         )
-        all_names = record_rollback(self._consumer, previous, rolled_back, self._source.shards[0])
-        if all_names and not accepts_rollback:
-            raise create_rollback_error(", ".join(sorted(all_names)))
+        absent_names: set[str] = set()
+        if previous:
+            arguments = self._source, self._consumer, previous
+            absent_names = list_absent_rollbacks(*arguments, unavailable_servers)
+            if rolled_back:
+                record_rollback(*arguments, rolled_back | absent_names)
+        if (rolled_back or absent_names) and not accepts_rollback:
+            raise create_rollback_error(", ".join(sorted(rolled_back | absent_names)))
         for shard in self._source.shards:
             if shard.name in rolled_back:  # Its flags can describe the records that it lost.
                 SummaryStore(shard, self._consumer).delete_summaries(sys.maxsize)
         unlogged_fids = unlogged.partial_fids if unlogged.failed_servers else unlogged.fids
         unavailable_servers = sorted(unavailable_servers + unlogged.failed_servers)
-        if all_names.difference(rolled_back, unavailable_servers):
+        if absent_names.difference(unavailable_servers):
             unlogged_fids = None  # The share of a retired server is unknown.
         if previous and unlogged_fids is not None:
             # A server that has stopped cannot say which open files it has received writes for.

@@ -4,12 +4,12 @@ Such a shard reuses indexes and FIDs, so its records cannot bring the backup up 
 soon passes the published one again, so each shard also keeps a count of cuts.
 """
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 from fidsync.repository.format.position import Cut, ResumePosition
 from fidsync.repository.format.rollback import Rollback
-from fidsync.source.interface import Shard
+from fidsync.source.interface import Shard, Source
 from fidsync.source.register import CasRegister
 
 
@@ -36,22 +36,24 @@ def record_cut(
     return CutMark(cut_count + 1, is_rolled_back=value < 0)
 
 
-def record_rollback(
-    consumer: str, previous: Cut | None, server_names: frozenset[str], root_shard: Shard
-) -> frozenset[str]:
-    """Return every server that was found to lack `previous`, even if it has been retired since."""
-    if not previous:
-        return server_names
-    value_type = tuple[str, frozenset[str]]
-    register = CasRegister(root_shard.state_store, f"{consumer}/rollback/", value_type)
+def record_rollback(source: Source, consumer: str, previous: Cut, server_names: Set[str]) -> None:
+    """Store that these servers lack the cut `previous`."""
+    value = previous.snapshot_name, sorted(server_names)
+    _get_register(source, consumer).update_value(lambda _: value)
 
-    def add_names(old: tuple[str, frozenset[str]] | None) -> tuple[str, frozenset[str]]:
-        old_names = old[1] if old and old[0] == previous.snapshot_name else frozenset()
-        return previous.snapshot_name, old_names | server_names
 
-    if server_names:
-        register.update_value(add_names)
-    return add_names(register.read_version()[1])[1]
+def list_absent_rollbacks(
+    source: Source, consumer: str, previous: Cut, unavailable_servers: Sequence[str] = ()
+) -> set[str]:
+    """Return the servers that lacked `previous`, and cannot be asked again."""
+    _, value = _get_register(source, consumer).read_version()
+    if not value or value[0] != previous.snapshot_name:
+        return set()
+    return set(value[1]).intersection([*source.list_retired_servers(), *unavailable_servers])
+
+
+def _get_register(source: Source, consumer: str) -> CasRegister[tuple[str, list[str]]]:
+    return CasRegister(source.shards[0].state_store, f"{consumer}/rollback/", tuple[str, list[str]])
 
 
 def create_rollback(

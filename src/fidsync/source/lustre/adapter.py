@@ -135,6 +135,9 @@ class LustreSource:
     def check_servers(self) -> None:
         self._router.list_targets()
 
+    def list_retired_servers(self) -> list[str]:
+        return self._router.retired_targets
+
     def get_identity(self) -> str:
         return self._router.call_target(ROOT_TARGET, messages.GetIdentity())
 

@@ -24,6 +24,7 @@ from fidsync.sim.connections import (
     get_simulator_config,
     split_by_shard,
 )
+from fidsync.sim.membership import is_storage
 from fidsync.source.errors import BarrierError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.simulator.cursor import Cursor, encode_cursor
@@ -86,6 +87,13 @@ class SimulatorSource:
 
     def check_servers(self) -> None:
         self._servers.check_membership()
+
+    def list_retired_servers(self) -> list[str]:
+        return [
+            name if is_storage(server_id) else format_shard_name(server_id)
+            for server_id, name in self._servers.names.items()
+            if server_id not in self._servers.clients
+        ]
 
     def get_identity(self) -> str:
         return self._source_config.identity  # Each server checks it against its disk.
