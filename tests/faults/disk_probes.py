@@ -13,6 +13,11 @@ def get_key(root, path):
     return os.path.relpath(path, root) if f"{path}/".startswith(f"{root}/") else None
 
 
+def resolve_path(name, dir_fd):
+    parent_path = "" if dir_fd is None else os.readlink(f"/proc/self/fd/{dir_fd}")
+    return os.path.join(parent_path, os.fsdecode(name))
+
+
 def probe_disk_calls(root, record_event):
     """Install the probes, and return a context whose exit removes them."""
     top_directories = set()
@@ -32,8 +37,7 @@ def probe_disk_calls(root, record_event):
         original(source_path, path, **options)
 
     def create_directory(original, name, *arguments, dir_fd=None, **options):
-        parent_path = "" if dir_fd is None else os.readlink(f"/proc/self/fd/{dir_fd}")
-        path = os.path.join(parent_path, os.fsdecode(name))
+        path = resolve_path(name, dir_fd)
         if key := get_key(root, path):
             # A command without probes can have created a directory such as `pins`.
             if not os.path.exists(path) or ("/" not in key and key not in top_directories):

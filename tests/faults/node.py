@@ -33,7 +33,7 @@ from fidsync.rpc.server import Server
 from fidsync.sim import server as simulator_server
 from fidsync.sim.transport import Peer
 from tests.faults import history as events
-from tests.faults.disk_probes import get_key, probe_disk_calls
+from tests.faults.disk_probes import get_key, probe_disk_calls, resolve_path
 from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.wrapping import wrap_function
 
@@ -399,16 +399,17 @@ class Probes:
             return original(descriptor)
 
         @wrap_function(os, "unlink")
-        def remove_link(original, path, **options):
+        def remove_link(original, name, *, dir_fd=None):
+            path = resolve_path(name, dir_fd)
             if not (key := get_key(root, path)) or key.endswith(".tmp"):
-                return original(path, **options)
+                return original(name, dir_fd=dir_fd)
             with saved_lock:
                 saved_path = str(self._deleted_directory / next(saved_names))
                 link_file(path, saved_path)
                 saved_paths.append(saved_path)
                 if len(saved_paths) > SAVED_DELETION_COUNT:
                     unlink_file(saved_paths.popleft())
-            original(path)
+            original(name, dir_fd=dir_fd)
             return self._record_event(events.PathUnlinked(key, saved_path))
 
 
