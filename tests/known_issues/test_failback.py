@@ -34,7 +34,6 @@ def test_change_between_passes_is_listed(cluster, source, live, operation, argum
 
 
 @pytest.mark.skipif(not shutil.which("rsync"), reason="requires rsync")
-@mark_known_issue("the runbook's rsync skips a file with a lost stripe but equal size and mtime")
 def test_rsync_replaces_a_file_with_a_lost_stripe(cluster, source, live, output, tmp_path):
     """`output` stands for the mount of a source whose storage server was rolled back."""
     source.client.mkdir("/run")
@@ -45,5 +44,4 @@ def test_rsync_replaces_a_file_with_a_lost_stripe(cluster, source, live, output,
     with Runbook(tmp_path) as runbook:
         runbook.select_cluster(cluster)
         runbook.run_next_block("A source filled by other means", LIVE=live, MOUNT=output)
-    with check_promise():
-        assert (output / "run/file").read_bytes() == b"first, last"
+    assert (output / "run/file").read_bytes() == b"first, last"
