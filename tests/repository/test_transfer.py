@@ -237,11 +237,10 @@ def test_collector_that_is_paused_during_an_update_deletes_nothing(
     history, repository, outdated_copy
 ):
     def run_steps(original, *arguments):
-        if next(pass_indexes) == 0:  # The update makes a pass of its own.
+        with mock.patch("fidsync.recovery.transfer.Collector"):  # The update's own pass is later.
             assert copy_to(repository, outdated_copy.store.url).is_complete
         original(*arguments)
 
-    pass_indexes = itertools.count()
     with patch_function(_Pass, "run_steps", run_steps):
         assert not collect_garbage(outdated_copy).deleted_count
     history.check_points(outdated_copy)

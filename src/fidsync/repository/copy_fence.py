@@ -46,4 +46,5 @@ def suspend_collection(store: Store) -> Iterator[None]:
     finally:
         with contextlib.suppress(StoreError):
             write_pin()  # A pass may have read the former manifest, but not yet the pins.
+        with contextlib.suppress(StoreError):
             store.delete(_PIN_KEY)
