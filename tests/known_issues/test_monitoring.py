@@ -20,7 +20,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 from fidsync.rpc.server import Server
 from tests.faults.simulation.run import WALL_CLOCK_OFFSET_NS, patch_for_new_threads
-from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
+from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.monitoring.test_status import CONFIG, RECEIVER, build_status
 from tests.support.waiting import wait_until
 
@@ -83,7 +83,7 @@ def is_point_stale(observer):
     return has_stale_alert(build_status(backup=backup).alerts)
 
 
-@parametrize_trigger("is_running", "a running receiver takes a rolled-back point for a new one")
+@pytest.mark.parametrize("is_running", [False, True])
 def test_old_point_is_stale_after_a_repository_rollback(clock, model, tmp_path, is_running):
     root, observer = model.repository.store.url, create_observer(model)
     model.publish(time.time_ns())
@@ -96,8 +96,7 @@ def test_old_point_is_stale_after_a_repository_rollback(clock, model, tmp_path, 
     shutil.rmtree(root)
     (tmp_path / "copy").rename(root)
     is_stale = is_point_stale(observer if is_running else create_observer(model))
-    with check_promise():
-        assert is_stale
+    assert is_stale
 
 
 @parametrize_trigger("is_clock_behind", "a new receiver takes the point age from its wall clock")
@@ -112,7 +111,6 @@ def test_old_point_is_stale_after_a_receiver_restart(clock, model, is_clock_behi
         assert is_stale
 
 
-@mark_known_issue("a receiver that retries its store is reported as unreachable")
 def test_status_names_a_repository_that_does_not_answer(read_alerts, fail_store, request):
     def wait_for_store(*_arguments):
         has_ended.wait()
@@ -123,13 +121,10 @@ def test_status_names_a_repository_that_does_not_answer(read_alerts, fail_store,
     fail_store(wait_for_store)
     for _ in range(3):  # On an overloaded host, one call can end with another error.
         alerts = read_alerts()
-        with check_promise():
-            assert any("repository" in alert.message for alert in alerts), alerts
+        assert any("repository" in alert.message for alert in alerts), alerts
 
 
-@mark_known_issue("the backup site has no point age while its store fails")
 def test_point_stays_stale_while_the_store_fails(read_alerts, fail_store):
     fail_store(StoreError("access denied"))
     alerts = read_alerts()
-    with check_promise():
-        assert has_stale_alert(alerts), alerts
+    assert has_stale_alert(alerts), alerts

@@ -92,6 +92,8 @@ class PointAgeTracker:
         cut_times, ages = {}, None
         if last_point:
             last_time_ns = last_point.cut_time_ns
+            if last_time_ns < (self._last_time_ns or 0):  # The repository was rolled back.
+                self._min_cut_time = self._previous_read_time = -math.inf
             last_time = self._convert_time(last_time_ns, last_point.backup_time_ns)
             # A point can become complete long after its cut, so the bounds do not apply to it.
             complete_time_ns = (manifest.newest_point or last_point).cut_time_ns

@@ -59,6 +59,7 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     shards: dict[int, ShardObservation | FidsyncError]  # By shard index.
     nodes: list[NodeStatus]
     backup: BackupStatus | None
+    last_known_age_seconds: float | None = None  # Of the newest point that any poll has seen.
     certificate_seconds_left: dict[str, float] = {}  # By site.
     loads: dict[str, Load] = {}  # By node name.
 
@@ -135,6 +136,8 @@ class Observer:
         if local_node not in config.senders:
             self._sites[config.backup_tls] = "backup"
         self._leader_replied = threading.Event()
+        self._partial_replies: dict[str, _NodeReply] = {}  # Of receivers that wait for their store.
+        self._last_backup: tuple[BackupStatus, float] | None = None  # With its monotonic time.
         self._subtree_probes: dict[str, Probe[list[Subtree] | None]] = {}
         self._state_probes: list[Probe[SourceObservation]] = []
         self._shard_probes: dict[int, Probe[ShardObservation]] = {}
@@ -150,7 +153,14 @@ class Observer:
         for node in config.receivers:
             client, request = connect_node(node), GetBackupStatus(point_count, not local_node)
             self._subtree_probes[node.name] = Probe(partial(client.call, ListPendingSubtrees()))
-            query = partial(_query_receiver, client, node.name, request, self._leader_replied)
+            query = partial(
+                _query_receiver,
+                client,
+                node.name,
+                request,
+                self._leader_replied,
+                self._partial_replies,
+            )
             self._node_probes[node.name, "receiver"] = Probe(query)
 
     def observe_sites(self) -> Observation:
@@ -160,18 +170,25 @@ class Observer:
             probe.start_query()
         states = [probe.wait_for_result() for probe in self._state_probes]
         shards = {index: probe.wait_for_result() for index, probe in self._shard_probes.items()}
-        replies = [_wait_for_node(*key, probe) for key, probe in self._node_probes.items()]
+        replies = [
+            _wait_for_node(*key, probe, self._partial_replies)
+            for key, probe in self._node_probes.items()
+        ]
         backups = [
             advance_ages(reply.backup, reply.reply_time) for reply in replies if reply.backup
         ]
+        # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
+        if backup := max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None):
+            self._last_backup = backup, time.monotonic()
+        last_backup = advance_ages(*self._last_backup) if self._last_backup else None
         return Observation(
             time_ns=time.time_ns(),
             includes_primary=self.source is not None,
             source=next((state for state in states if not isinstance(state, FidsyncError)), None),
             shards=shards,
             nodes=[reply.node for reply in replies],
-            # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
-            backup=max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None),
+            backup=backup,
+            last_known_age_seconds=last_backup.point_age_seconds if last_backup else None,
             certificate_seconds_left=self._check_certificates(),
             loads=_collect_loads(replies),
         )
@@ -194,10 +211,13 @@ class Observer:
         return seconds_left
 
 
-def _wait_for_node(name: str, role: str, probe: Probe[_NodeReply]) -> _NodeReply:
+def _wait_for_node(
+    name: str, role: str, probe: Probe[_NodeReply], partial_replies: dict[str, _NodeReply]
+) -> _NodeReply:
     reply = probe.wait_for_result()
     if isinstance(reply, FidsyncError):
-        return _NodeReply(NodeStatus(name=name, role=role, is_reachable=False, errors=[str(reply)]))
+        node = NodeStatus(name=name, role=role, is_reachable=False, errors=[str(reply)])
+        return partial_replies.get(name, _NodeReply(node))
     return reply
 
 
@@ -244,16 +264,26 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
 
 
 def _query_receiver(
-    client: Client, name: str, request: GetBackupStatus, leader_replied: threading.Event
+    client: Client,
+    name: str,
+    request: GetBackupStatus,
+    leader_replied: threading.Event,
+    partial_replies: dict[str, _NodeReply],
 ) -> _NodeReply:
     status = client.call(GetReceiverStatus())
     record_peer_load(name, status.load)
     node = NodeStatus(name=name, role="receiver", is_leader=status.is_leader, errors=status.errors)
     if not status.is_leader and leader_replied.wait(_LEADER_TIMEOUT_SECONDS):
         return _NodeReply(node, load=status.load)
+    message = "it answers, but its read of the repository has not ended"
+    partial_replies[name] = _NodeReply(
+        replace(node, errors=[*node.errors, message]), load=status.load
+    )
     try:
         backup = client.call(request)
     except FidsyncError as error:
         return _NodeReply(replace(node, errors=list(dict.fromkeys([*node.errors, str(error)]))))
+    finally:
+        del partial_replies[name]
     leader_replied.set()
     return _NodeReply(node, backup, time.monotonic(), status.load)

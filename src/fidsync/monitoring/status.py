@@ -21,6 +21,8 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
     elif publication and publication.recovery_point_time_ns:
         point_id = publication.recovery_point_id
         age_seconds = max(0, observation.time_ns - publication.recovery_point_time_ns) / 1e9
+    else:
+        age_seconds = observation.last_known_age_seconds
     shards = [
         ShardStatus(shard_index=index)
         if isinstance(shard, FidsyncError)
