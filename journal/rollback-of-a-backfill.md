@@ -9,7 +9,8 @@ plan, so a rollback during a cut passed.
 
 **Fix.** `sender/progress.py` also compares the newest complete point, the number of failbacks and, for equal point IDs,
 the number of pending files, which covers a point that stays partial. The coordinator records each state before it
-confirms anything from it, and checks the reply that opens a plan.
+confirms anything from it, and checks the reply that opens a plan. `sync --path` records it too, because a running
+job can make a path exact.
 
 A copy with equally many pending files can still lack committed ranges. By reading, that is harmless: one commit adds
 a batch's data and removes its rows from `pending`, so the copy has those ranges as pending, and they are sent again.

@@ -105,7 +105,6 @@ def test_files_created_after_a_shard_restore_have_distinct_fids(create_cluster):
             assert old_client.write_file("/c", b"old") not in fids
 
 
-@mark_known_issue("an added shard counts as a restart, which ends an unpublished `exclude`")
 def test_exclusion_survives_an_added_shard(cluster, client):
     sync_cluster(cluster)
     cluster.kill_node("sender0")
@@ -115,8 +114,7 @@ def test_exclusion_survives_an_added_shard(cluster, client):
     cluster.start()
     sync_cluster(cluster)
     listing = cluster.run("exclude").stdout
-    with check_promise():
-        assert "/file" in listing
+    assert "/file" in listing
 
 
 @parametrize_trigger("is_down", "`deregister` silently leaves the snapshot of a stopped server")

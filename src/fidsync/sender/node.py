@@ -86,6 +86,8 @@ class Sender:
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
         self._cycle_error_time = 0.0
+        self._cut_error: str | None = None  # The work between two cuts can fail because of it.
+        self._controls_error: str | None = None
         self._has_network_error = False
         self._background_errors: dict[str, str] = {}
 
@@ -127,7 +129,7 @@ class Sender:
         errors = set(self._background_errors.values())
         is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
         if self._cycle_error and is_recent:
-            errors.add(self._cycle_error)
+            errors.update(filter(None, [self._cycle_error, self._cut_error]))
         if self._coordinator.jobs.error and self._lease.is_held:
             errors.add(self._coordinator.jobs.error)
         if link_error := self._uplink.receivers.get_outage_error():
@@ -159,7 +161,9 @@ class Sender:
             self._cycle_error = None
             self._recover_from_failure()
         except Exception as error:
-            self._cycle_error, self._cycle_error_time = log_error("cycle", error), time.monotonic()
+            message = log_error("cycle", error)
+            self._cut_error = message if is_cut_due else self._cycle_error and self._cut_error
+            self._cycle_error, self._cycle_error_time = message, time.monotonic()
             self._has_network_error = isinstance(error, UnreachableError)
             self._recover_from_failure()
         else:
@@ -242,8 +246,12 @@ class Sender:
 
     def _load_controls(self) -> None:
         with self._controls_lock:  # Otherwise an older read could overwrite a newer one.
-            controls = self._state.read_controls()
-            self._is_paused = controls.is_paused
+            try:
+                controls = self._state.read_controls()
+            except FidsyncError as error:
+                self._controls_error = f"{self._node.name} cannot read the controls: {error}"
+                raise
+            self._is_paused, self._controls_error = controls.is_paused, None
             limit = controls.max_bytes_per_second
             self._uplink.queue.max_bytes_per_second = limit and limit / len(self._config.senders)
 
@@ -253,6 +261,8 @@ class Sender:
         self._check_pause()
 
     def _check_pause(self) -> None:
+        if self._is_paused and self._controls_error:  # It may have missed `fidsync resume`.
+            raise UnreachableError(self._controls_error)
         if self._is_paused:
             raise messages.PausedError("replication is paused; run `fidsync resume`")
 
@@ -274,6 +284,7 @@ class Sender:
         with contextlib.suppress(StoreError):
             query = FindExactPoint(request.paths, request.min_point_id)
             if point_id := self._uplink.receivers.call(query):
+                self._coordinator.record_progress()  # A running job may have made the paths exact.
                 return point_id
         time.sleep(_POLL_INTERVAL_SECONDS)
         return None

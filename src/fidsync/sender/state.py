@@ -71,9 +71,20 @@ class Controls(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def compute_instance_id(source: Source, boot_ids: Iterable[str]) -> str:
-    """Return an ID that changes if `source` is formatted or one of its shards restarts."""
-    text = " ".join([source.get_identity(), *boot_ids])
-    return hashlib.blake2b(text.encode(), digest_size=16).hexdigest()
+    """Return one word per shard, which changes if `source` is formatted or that shard restarts."""
+    identity = source.get_identity()
+    return " ".join(_hash_words(identity, boot_id) for boot_id in boot_ids)
+
+
+def is_same_instance(instance_id: str, source: Source, boot_ids: list[str]) -> bool:
+    """A restart replaces a word, whereas a new or a retired shard only adds or removes one."""
+    old, new = set(instance_id.split()), set(compute_instance_id(source, boot_ids).split())
+    legacy_id = _hash_words(source.get_identity(), *boot_ids)
+    return old <= new or new <= old or instance_id == legacy_id
+
+
+def _hash_words(*words: str) -> str:
+    return hashlib.blake2b(" ".join(words).encode(), digest_size=16).hexdigest()
 
 
 class LeaseClaim(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import format_fid
 from fidsync.repository.format.position import ResumePosition
 from fidsync.sender.coordinator.cut import CutResult
-from fidsync.sender.state import Controls, SourceState, compute_instance_id
+from fidsync.sender.state import Controls, SourceState, is_same_instance
 from fidsync.source.interface import Source
 
 logger = logging.getLogger(__name__)
@@ -25,13 +25,14 @@ def expire_exclusions(
     controls, cut = state.read_controls(), result.cut
     if not controls.excluded_fids:
         return controls
-    instance_id = compute_instance_id(source, cut.boot_ids)
-    default_id = instance_id if base else None  # Release 0.2 recorded none.
+    valid_ids: set[str | None] = {None} if base else set()  # Release 0.2 recorded none.
+    recorded_ids = set(controls.exclusion_instance_ids.values())
+    valid_ids.update(id_ for id_ in recorded_ids if is_same_instance(id_, source, cut.boot_ids))
     # `recheck_fids` has the excluded files that exist at the base's cut.
     expired_fids = BitMap64(
         fid
         for fid in controls.excluded_fids - (base.recheck_fids if base else BitMap64())
-        if controls.exclusion_instance_ids.get(fid, default_id) != instance_id
+        if controls.exclusion_instance_ids.get(fid) not in valid_ids
     )
     shard_names = result.rolled_back_servers.intersection(cut.shard_names)
     if cut.shard_names[0] in shard_names:  # Its state store can have revived ended exclusions.
