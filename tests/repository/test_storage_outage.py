@@ -12,7 +12,7 @@ from fidsync.repository import liveness, pins
 from fidsync.repository.maintenance.copies import record_losses
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.store.base import ObjectMissingError, StoreError
-from fidsync.repository.store.redundancy import put_redundant
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
 from tests.repository.test_scrub import (
     delete_copies,
@@ -132,3 +132,11 @@ def test_verify_reports_a_read_error_as_an_error(repository, monkeypatch, error_
     fail_reads(monkeypatch, run.object_key, error_number)
     with pytest.raises(StoreError, match=run.object_key):
         scrub.check_object_batch(task)
+
+
+def test_verify_reports_an_unreadable_copy_if_the_other_is_intact(repository, monkeypatch):
+    publish_chunks(repository, 1)
+    [run] = list_runs(repository)
+    task = scrub._ObjectTask(repository.store.url, {run.object_key: run.checksum})
+    fail_reads(monkeypatch, copy_key := get_copy_key(run.object_key), errno.EACCES)
+    assert scrub.check_object_batch(task).keys() == {copy_key}

@@ -29,7 +29,6 @@ from fidsync.repository.query.damaged_chunks import (
 )
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import MediaError
 from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS
 
 
@@ -139,10 +138,9 @@ def check_object_batch(task: _ObjectTask) -> dict[str, str]:
 
     def check_object(key: str) -> dict[str, FidsyncError]:
         data, errors = read_copies(store, key, task.checksums[key])
-        # A media error can be transient, so it never proves the loss of the last copy.
-        damage_errors = LOSS_ERRORS if data is None else (*LOSS_ERRORS, MediaError)
         for error in errors.values():
-            if not isinstance(error, damage_errors):
+            # A read error can be transient, so it never proves the loss of the last copy.
+            if data is None and not isinstance(error, LOSS_ERRORS):
                 raise error
         return errors
 
