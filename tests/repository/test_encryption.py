@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fidsync.errors import ConfigurationError, CorruptDataError
-from fidsync.repository.store.base import open_store
+from fidsync.repository.store.base import StoreError, open_store
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
 
@@ -140,3 +140,41 @@ def test_delayed_repair_does_not_undo_a_revocation(backend, new_keyring, tmp_pat
 
     new_keyring.add_key_file(tmp_path / "key")
     assert Keyring(backend, tmp_path / "key").get_master_key() == new_keyring.get_master_key()
+
+
+@pytest.fixture
+def mount_repository(store, tmp_path):
+    """Return a function that replaces the root of `store` by one with another master key."""
+    other_store = open_encrypted(open_store(str(tmp_path / "other")), tmp_path / "key")
+    other_store.initialize()
+    other_store.put("existing", b"data")
+
+    def replace_root():
+        (tmp_path / "store").rename(tmp_path / "hidden")
+        (tmp_path / "other").rename(tmp_path / "store")
+
+    return replace_root
+
+
+@pytest.mark.parametrize("method", ["put", "create"])
+def test_stale_master_key_encrypts_no_object(store, backend, tmp_path, mount_repository, method):
+    mount_repository()
+    with pytest.raises(StoreError, match="master key"):
+        getattr(store, method)("new", b"data")
+    assert backend.list_keys("new") == []
+    getattr(store, method)("new", b"data")
+    assert open_encrypted(backend, tmp_path / "key").get("new") == b"data"
+
+
+def test_write_during_a_mount_is_not_acknowledged(store, backend, mount_repository, monkeypatch):
+    create = backend.create
+    monkeypatch.setattr(backend, "create", lambda *args: mount_repository() or create(*args))
+    with pytest.raises(StoreError, match="master key"):
+        store.create("new", b"data")
+
+
+def test_stale_master_key_is_not_reported_as_corruption(store, mount_repository):
+    mount_repository()
+    with pytest.raises(StoreError, match="master key"):
+        store.get("existing")
+    assert store.get("existing") == b"data"

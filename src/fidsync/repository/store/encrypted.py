@@ -48,10 +48,23 @@ class EncryptedStore(Store):
         self.keyring.initialize()
 
     def put(self, key: str, data: Buffer) -> None:
-        self._store.put(key, self._encrypt_object(key, data))
+        self._write_object(self._store.put, key, data)
 
     def create(self, key: str, data: Buffer) -> bool:
-        return self._store.create(key, self._encrypt_object(key, data))
+        return self._write_object(self._store.create, key, data)
+
+    def _write_object(self, write: Callable[[str, Buffer], T], key: str, data: Buffer) -> T:
+        master_key = self.keyring.get_master_key()
+        stored = self._encrypt_object(master_key, key, data)
+        self._check_master_key(master_key)
+        result = write(key, stored)
+        self._check_master_key(master_key)
+        return result
+
+    def _check_master_key(self, master_key: bytes) -> None:
+        """A mount can put another repository at the path of a directory store at any time."""
+        if not self.url.startswith("s3://"):
+            self.keyring.check_master_key(master_key)
 
     def fsync_object(self, key: str) -> None:
         self._store.fsync_object(key)
@@ -105,14 +118,14 @@ class EncryptedStore(Store):
     def reserve_space(self, stored_bytes: int) -> None:
         self._store.reserve_space(stored_bytes)
 
-    def _create_cipher(self, key: str, salt: bytes) -> AESGCM:
+    def _create_cipher(self, master_key: bytes, key: str, salt: bytes) -> AESGCM:
         # An operator can replace a damaged object with its second copy.
         context = salt + key.removeprefix(COPY_PREFIX).encode()
-        return AESGCM(hmac.digest(self.keyring.get_master_key(), context, "sha256"))
+        return AESGCM(hmac.digest(master_key, context, "sha256"))
 
-    def _encrypt_object(self, key: str, data: Buffer) -> bytearray:
+    def _encrypt_object(self, master_key: bytes, key: str, data: Buffer) -> bytearray:
         salt = secrets.token_bytes(_SALT_BYTES)
-        cipher = self._create_cipher(key, salt)
+        cipher = self._create_cipher(master_key, key, salt)
         plaintext, segment_bytes = memoryview(data).cast("B"), _get_segment_bytes(key)
         offsets = range(0, len(plaintext) + 1, segment_bytes)
         stored = bytearray(len(ENCRYPTION_MAGIC) + len(plaintext) + len(offsets) * _OVERHEAD_BYTES)
@@ -130,7 +143,8 @@ class EncryptedStore(Store):
 
     def _decrypt_segments(self, key: str, offset: int, length: int, segments: memoryview) -> bytes:
         """Return up to `length` bytes at the plaintext `offset`, which is in the first segment."""
-        cipher = self._create_cipher(key, bytes(segments[:_SALT_BYTES]))
+        master_key = self.keyring.get_master_key()
+        cipher = self._create_cipher(master_key, key, bytes(segments[:_SALT_BYTES]))
         stored_bytes = _get_segment_bytes(key) + _OVERHEAD_BYTES
         first_index, skipped_bytes = divmod(offset, _get_segment_bytes(key))
         plaintext = io.BytesIO()  # Copies each segment while it is in the CPU cache, and only once.
@@ -140,6 +154,7 @@ class EncryptedStore(Store):
             try:
                 data = cipher.decrypt(index.to_bytes(_NONCE_BYTES), ciphertext, salt)
             except InvalidTag:
+                self._check_master_key(master_key)
                 raise CorruptDataError(
                     f"object {key} is corrupt: segment {index} fails authentication"
                 ) from None

@@ -47,7 +47,7 @@ class Keyring:
         self._store = store
         self._key_path = key_path
         self._master_key: bytes | None = None
-        KeyFile(key_path)  # Reports an invalid file before the first access.
+        self._key_file = KeyFile(key_path)  # Reports an invalid file before the first access.
 
     def initialize(self) -> None:
         """Create the master key of an empty repository. Any number of processes may do so."""
@@ -64,8 +64,28 @@ class Keyring:
 
     def get_master_key(self) -> bytes:
         if self._master_key is None:
-            self._master_key = self._read_slot(KeyFile(self._key_path))
+            self._key_file = KeyFile(self._key_path)
+            self._master_key = self._read_slot(self._key_file)
         return self._master_key
+
+    def check_master_key(self, master_key: bytes) -> None:
+        """Raise `StoreError` unless the store has `master_key`. A retry uses the stored key."""
+        key_file = self._key_file
+        with contextlib.suppress(StoreError, InvalidUnwrap):
+            if aes_key_unwrap(key_file.secret, self._store.get(key_file.slot_key)) == master_key:
+                return
+        with contextlib.suppress(ObjectMissingError):  # A running process outlives a revocation.
+            self._store.get(key_file.slot_key + _MARKER_SUFFIX)
+            return
+        try:
+            self._master_key = self._read_slot(key_file)
+        except FidsyncError as error:
+            raise StoreError(f"cannot confirm the master key: {error}") from error
+        if self._master_key != master_key:
+            raise StoreError(
+                f"the master key of repository {self._store.url} has changed; "
+                "its file system was mounted or unmounted"
+            )
 
     def add_key_file(self, path: Path) -> None:
         """Let the key file at `path` open the repository too."""
