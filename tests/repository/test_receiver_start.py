@@ -54,3 +54,21 @@ def test_receiver_creates_no_repository_beside_that_of_a_healthy_peer(config, is
     with mock.patch.object(Peers, "call", return_value=status):
         assert Receiver(config, config.receivers[0])._initialize_repository() != is_healthy
     assert Path(config.repository).exists() != is_healthy
+
+
+def test_unused_repository_is_refused_while_that_of_a_peer_has_a_source(config):
+    receiver = Receiver(config, config.receivers[0])
+    assert receiver._initialize_repository()
+    assert not receiver._compare_with_peers()
+    receiver._check_initialization()
+    status = LeaderStatus(1, is_healthy=True, sequence=5, clock_ns=0, has_source=True)
+    with mock.patch.object(Peers, "call", return_value=status):
+        assert not receiver._compare_with_peers()
+        with pytest.raises(StoreError, match="mounted"):
+            receiver._handle_request(HANDLERS[messages.GetManifest], messages.GetManifest())
+        assert not receiver.leadership.handlers[GetLeaderStatus](GetLeaderStatus()).is_healthy
+
+        Window(Repository.open(config.repository)).publish()
+        assert receiver._compare_with_peers()
+    receiver._check_initialization()
+    assert receiver.leadership.handlers[GetLeaderStatus](GetLeaderStatus()).has_source

@@ -52,6 +52,7 @@ class Leadership:
         self, repository: Repository, peers: Peers, probe_storage: Callable[[], None]
     ) -> None:
         self.leader_index = 0
+        self.has_source = False
         self.maintenance_totals: list[telemetry.Total] = []
         self.handlers: Handlers = {
             GetLeaderStatus: self._get_status,
@@ -120,7 +121,7 @@ class Leadership:
             and now - self._maintenance_time < _MAX_MAINTENANCE_SILENCE_SECONDS
         )
         clock = chain.last_read_sequence, chain.read_clock()
-        return LeaderStatus(self.leader_index, is_healthy, *clock)
+        return LeaderStatus(self.leader_index, is_healthy, *clock, self.has_source)
 
     def _claim_merge(self, message: ClaimMerge) -> Claim | None:
         with self.watch_operation():

@@ -11,7 +11,7 @@ from typing import Any
 
 from fidsync import telemetry
 from fidsync.config import Config, NodeConfig
-from fidsync.errors import CorruptDataError
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.memory import retain_freed_buffers
 from fidsync.processes import ErrorReporter
 from fidsync.receiver import messages
@@ -21,6 +21,7 @@ from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
 from fidsync.receiver.peers import Peers
 from fidsync.repository.batching import BatchingChain
+from fidsync.repository.chain import ManifestChain
 from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
@@ -57,6 +58,7 @@ class Receiver:
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
         self._config = config
         self._node = node
+        self._peer_indexes = [index for index, peer in enumerate(config.receivers) if peer != node]
         self._initialization_error: str | None = None
         self._maintenance_error: str | None = None
         self._request_error: str | None = None
@@ -92,6 +94,7 @@ class Receiver:
         while not is_initialized:
             time.sleep(1)
             is_initialized = self._initialize_repository()
+        threading.Thread(target=self._watch_unused_repository, daemon=True).start()
         supervise_maintenance(self._set_maintenance_error)
 
     def _initialize_repository(self) -> bool:
@@ -111,13 +114,45 @@ class Receiver:
         chain, nodes = self.repository.chain, self._config.receivers
         if chain.find_newest_sequence() is not None:
             return
-        indexes = (index for index, node in enumerate(nodes) if node != self._node)
-        peer = self._peers.find_healthy_receiver(indexes)
+        peer = self._peers.find_healthy_receiver(self._peer_indexes)
         if peer and chain.find_newest_sequence() is None:  # The peer may just have created it.
             raise StoreError(
                 f"{self.repository.store.url} is not a repository on this host, but "
                 f"{nodes[peer.leader_index].name} has one; check that its file system is mounted"
             )
+
+    def _watch_unused_repository(self) -> None:
+        while True:
+            with contextlib.suppress(FidsyncError):
+                if self._compare_with_peers():
+                    return
+            time.sleep(1)
+
+    def _compare_with_peers(self) -> bool:
+        """Return whether the repository has a source. Refuse it while only that of a peer has one.
+
+        A receiver that starts before its mount and its peers creates such a repository.
+        """
+
+        def has_source() -> bool:
+            # A read through the receiver's own chain would replace the leader's clock.
+            return ManifestChain(self.repository.store).read_newest().source_identity is not None
+
+        peer = None
+        self.leadership.has_source = has_source()
+        if not self.leadership.has_source:
+            peer = self._peers.find_healthy_receiver(self._peer_indexes, requires_source=True)
+        if peer and not has_source():  # The peer may just have opened the first plan.
+            self._initialization_error = (
+                f"{self.repository.store.url} is an unused repository on this host, but that of "
+                f"{self._config.receivers[peer.leader_index].name} is in use; "
+                "check that its file system is mounted"
+            )
+            with contextlib.suppress(StoreError), self.leadership.watch_operation():
+                self._check_initialization()  # The error makes this receiver unhealthy.
+        else:
+            self._initialization_error = None
+        return self.leadership.has_source
 
     def _check_initialization(self) -> None:
         """A store that failed its start-up tests can still accept writes, but not safely."""

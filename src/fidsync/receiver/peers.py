@@ -34,6 +34,7 @@ class LeaderStatus(msgspec.Struct, frozen=True):
     is_healthy: bool
     sequence: int
     clock_ns: int
+    has_source: bool = False  # Whether a source has opened a plan in this receiver's repository.
 
 
 class GetLeaderStatus(BackupSiteRequest[LeaderStatus]):
@@ -97,12 +98,14 @@ class Peers:
         """Return the status of the first healthy receiver before this one, if there is one."""
         return self.find_healthy_receiver(range(self.own_index))
 
-    def find_healthy_receiver(self, indexes: Iterable[int]) -> LeaderStatus | None:
+    def find_healthy_receiver(
+        self, indexes: Iterable[int], *, requires_source: bool = False
+    ) -> LeaderStatus | None:
         """Return the status of the first healthy one of `indexes`, with its index as the leader."""
         for index in indexes:
             with contextlib.suppress(FidsyncError):
                 status = self.call(index, GetLeaderStatus(), _TIMEOUT_SECONDS)
-                if status.is_healthy:
+                if status.is_healthy and (status.has_source or not requires_source):
                     return msgspec.structs.replace(status, leader_index=index)
         return None
 
