@@ -38,9 +38,14 @@ def hold_before_mass_change(
 ) -> Manifest:
     """Record `change`, or merge it into the one that it continues. Idempotent.
 
-    The point `burst_base_id`, which precedes most of the change, is held too.
+    The point `burst_base_id`, which precedes most of the change, is held too. A merged change
+    gets its holds as well, because the earlier change's point can lack its files.
     """
     changes = list_unacknowledged_changes(manifest)
+    point = catalog.find_point(manifest, change.clean_point_id)
+    manifest, label = add_automatic_hold(manifest, catalog.scan_points(manifest), point.point_id)
+    if burst_base_id > point.point_id and burst_base_id in get_point_ids(manifest):
+        manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), burst_base_id)
     for index, earlier in enumerate(changes):
         is_nested = posixpath.commonpath([earlier.path, change.path]) in (earlier.path, change.path)
         if is_nested and earlier.clean_point_id <= change.clean_point_id <= earlier.point_id:
@@ -51,10 +56,6 @@ def hold_before_mass_change(
                 point_id=max(earlier.point_id, change.point_id),
             )
             return replace(manifest, mass_changes=changes)
-    point = catalog.find_point(manifest, change.clean_point_id)
-    manifest, label = add_automatic_hold(manifest, catalog.scan_points(manifest), point.point_id)
-    if burst_base_id > point.point_id and burst_base_id in get_point_ids(manifest):
-        manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), burst_base_id)
     changes[MAX_MASS_CHANGE_COUNT - 1 :] = [replace(change, hold_label=label)]
     return replace(manifest, mass_changes=changes)
 
