@@ -14,7 +14,7 @@ from fidsync.repository.format.manifest import WindowStats
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.maintenance import runner
 from fidsync.repository.maintenance.retention import prune_points
-from fidsync.repository.mass_changes.counters import COUNTERS_KEY
+from fidsync.repository.mass_changes.counters import COUNTERS_KEY, read_counters, write_state_object
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -317,3 +317,47 @@ def test_failing_detector_neither_stops_pruning_nor_loses_its_base(repository, m
     assert [point.point_id for point in repository.list_points()] == [clean_id, last_id]
     assert len(tree.apply_retention()) == 1
     assert list(repository.read_manifest().holds.values()) == [clean_id]
+
+
+@pytest.mark.parametrize("result_window_count", [1, 3])
+def test_second_mass_change_gets_its_own_hold(repository, result_window_count):
+    tree = Tree(repository, other_entry_count=0)
+    scratch_files = tree.create_files(b"/project/scratch", 400, NOW_NS)
+    files = [
+        file
+        for path in (b"/project/a", b"/project/b")
+        for file in tree.create_files(path, 750, NOW_NS)
+    ]
+    first_id = tree.publish()
+    tree.publish(Tree.delete_file, scratch_files)
+    detect_mass_changes(repository)
+    for _ in range(result_window_count):
+        files += tree.create_files(b"/project/a", 20, NOW_NS)
+        second_id = tree.publish()
+    detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_file, files)
+    tree.apply_retention()
+    assert set(repository.read_manifest().holds.values()) == {first_id, second_id}
+
+
+def test_appends_do_not_hide_a_gradual_overwrite(repository):
+    tree = Tree(repository, other_entry_count=0)
+    files, logs = (tree.create_files(b"/project", count, NOW_NS) for count in (600, 200))
+    clean_id = tree.publish()
+    for index in range(10):
+        for file in logs:
+            tree.append_to_file(file)
+        tree.publish(Tree.overwrite_file, files[index::10])
+        found = tree.apply_retention()
+    assert [item.clean_point_id for item in found] == [clean_id]
+
+
+def test_counters_without_loss_point_id_are_continued(repository):
+    tree, store = Tree(repository), repository.store
+    files = create_project(tree)
+    tree.publish(Tree.delete_file, files[:450])
+    detect_mass_changes(repository)
+    counters = read_counters(store)
+    write_state_object(store, COUNTERS_KEY, counters.point_id, counters.rows.drop("loss_point_id"))
+    tree.publish(Tree.delete_file, files[450:600])
+    assert len(tree.apply_retention()) == 1

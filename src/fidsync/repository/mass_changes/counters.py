@@ -45,10 +45,15 @@ class ChangeCounter(NamedTuple):
     burst_point_id: int  # Precedes the last window that had most of the changes so far.
     change_clock_ns: int
     expiry_clock_ns: int
+    loss_point_id: int  # A former base that recent losses followed, or 0.
 
     @property
     def scope(self) -> Scope:
         return Scope(self.directory_fid, self.includes_recent)
+
+    def list_base_ids(self) -> list[int]:
+        """The files may be newer than the counter, so the start of its last burst is a base too."""
+        return sorted({self.loss_point_id, self.base_point_id, self.burst_point_id} - {0})
 
 
 _SCHEMA = pl.Schema({name: COUNT_SCHEMA.get(name, pl.Int64()) for name in ChangeCounter._fields})
@@ -81,6 +86,7 @@ class ChangeCounters:
             .otherwise("burst_point_id"),
             change_clock_ns=point.clock_ns,
             expiry_clock_ns=lifetime_ns.clip(MAX_PAUSE_NS, _MAX_LIFETIME_NS) + point.clock_ns,
+            loss_point_id=pl.col("loss_point_id").fill_null(0),
         )
         self.rows = rows
         self._replace_rows(changed.cast(_SCHEMA))
@@ -96,13 +102,13 @@ class ChangeCounters:
     def list_protected_ids(self, clock_ns: int) -> set[int]:
         """Return the points that may precede a mass change that is still below its threshold."""
         is_active = (pl.col("change_clock_ns") > clock_ns - _MAX_PROTECTED_IDLE_NS) & (
-            pl.col("change_count") >= _MIN_PROTECTED_CHANGE_COUNT
+            (pl.col("change_count") >= _MIN_PROTECTED_CHANGE_COUNT) | (pl.col("loss_point_id") > 0)
         )
         return {
             point_id
             for has_scope in (pl.col("includes_recent"), ~pl.col("includes_recent"))
             for counter in self._list_counters(is_active & has_scope)[:_PROTECTED_COUNTER_COUNT]
-            for point_id in (counter.base_point_id, counter.burst_point_id)
+            for point_id in counter.list_base_ids()
         }
 
     def _list_counters(self, predicate: pl.Expr) -> list[ChangeCounter]:
@@ -113,9 +119,17 @@ class ChangeCounters:
         self.rows = pl.concat([self.rows.join(rows, on=Scope._fields, how="anti"), rows])
 
 
+def is_loss_in_progress(loss_count: int, elapsed_ns: int) -> bool:
+    """Return whether `loss_count` losses in `elapsed_ns` can be the start of a mass change."""
+    return loss_count > 0 and elapsed_ns <= MAX_PAUSE_NS + loss_count * _LIFETIME_PER_CHANGE_NS
+
+
 def read_counters(store: Store) -> ChangeCounters:
     """Return empty counters if the object is lost. The caller then counts recent windows again."""
-    return ChangeCounters(*read_state_object(store, COUNTERS_KEY, _SCHEMA))
+    point_id, rows = read_state_object(store, COUNTERS_KEY, _SCHEMA)
+    if "loss_point_id" not in rows.columns:  # Earlier releases do not store it.
+        rows = rows.with_columns(loss_point_id=pl.lit(0, pl.Int64))
+    return ChangeCounters(point_id, rows)
 
 
 def write_counters(store: Store, counters: ChangeCounters) -> None:

@@ -33,6 +33,7 @@ from fidsync.repository.mass_changes.counters import (
     COUNT_SCHEMA,
     ChangeCounter,
     ChangeCounters,
+    is_loss_in_progress,
     read_counters,
     write_counters,
 )
@@ -210,24 +211,32 @@ def _examine_subtree(
             )
         return comparison
 
-    # The files may be newer than the counter, so the start of its last burst is a base too.
-    comparisons = []
-    for base_id in sorted({counter.base_point_id, counter.burst_point_id}):
-        base = _find_retained_point(retained, base_id)
-        comparisons.append(_apply_to_views(repository, [base, point], compare_subtree))
-        if is_detected := comparisons[-1].is_mass_change:
-            break
-    if is_detected or max(item.loss_count for item in comparisons) < counter.change_count / 3:
-        # Otherwise most changes were harmless, and the base would become ever older.
+    def reset_counter(due_count: int, loss_point_id: int) -> ChangeCounter:
         return counter._replace(
             change_count=0,
-            due_count=int(comparisons[0].required_count / 2),
+            due_count=due_count,
             base_point_id=point.point_id,
             burst_point_id=point.point_id,
+            loss_point_id=loss_point_id,
         )
+
+    loss_counts, missing_counts, active_ids = {}, [], []
+    for base_id in counter.list_base_ids():
+        base = _find_retained_point(retained, base_id)
+        comparison = _apply_to_views(repository, [base, point], compare_subtree)
+        if comparison.is_mass_change:
+            return reset_counter(int(comparison.required_count / 2), 0)
+        loss_counts[base_id] = comparison.loss_count
+        missing_counts.append(comparison.required_count - comparison.loss_count)
+        if is_loss_in_progress(comparison.loss_count, point.clock_ns - base.clock_ns):
+            active_ids.append(base_id)
     # Each further change can add at most one loss.
-    missing_count = min(item.required_count - item.loss_count for item in comparisons)
-    return counter._replace(due_count=counter.change_count + max(int(missing_count / 2), 1))
+    further_count = max(int(min(missing_counts) / 2), 1)
+    loss_count = max(loss_counts[counter.base_point_id], loss_counts[counter.burst_point_id])
+    if loss_count < counter.change_count / 3:
+        # Most changes were harmless, and the base would become ever older. The losses still count.
+        return reset_counter(further_count, max(active_ids, key=loss_counts.__getitem__, default=0))
+    return counter._replace(due_count=counter.change_count + further_count)
 
 
 def _get_sampling_interval(point: Point) -> int:
