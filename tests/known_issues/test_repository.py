@@ -3,11 +3,17 @@
 import contextlib
 from pathlib import Path
 
+import pytest
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import get_copy_key
 from tests.known_issues.support import check_promise, parametrize_trigger
+from tests.repository.model import list_runs
 from tests.repository.test_format import read_as_documented
 from tests.repository.test_mass_changes import NOW_NS, OLD_NS, Tree
 
@@ -55,3 +61,19 @@ def test_mass_overwrite_holds_the_clean_point(model, keeps_header):
     tree.apply_retention()
     with check_promise():
         assert point_id in model.repository.read_manifest().holds.values()
+
+
+@parametrize_trigger("is_cached", "rows in memory hide the loss of their run from lookups")
+def test_lookup_fails_after_the_loss_of_its_run(model, is_cached):
+    model.publish()
+    repository, store = model.repository, model.repository.store
+
+    def read_root():
+        repository.open_view(repository.read_manifest(), None).read_inodes(BitMap64([ROOT_FID]))
+
+    if is_cached:
+        read_root()
+    for run in list_runs(repository):
+        store.delete_objects([run.object_key, get_copy_key(run.object_key)])
+    with check_promise(pytest.fail.Exception), pytest.raises(ObjectMissingError):
+        read_root()

@@ -178,3 +178,11 @@ def test_stale_master_key_is_not_reported_as_corruption(store, mount_repository)
     with pytest.raises(StoreError, match="master key"):
         store.get("existing")
     assert store.get("existing") == b"data"
+
+
+def test_running_process_writes_after_its_key_file_is_revoked(store, backend, tmp_path):
+    new_store = open_encrypted(backend, tmp_path / "new-key")
+    store.keyring.add_key_file(tmp_path / "new-key")
+    new_store.keyring.remove_other_key_files()
+    store.put("new", b"data")
+    assert new_store.get("new") == b"data"
