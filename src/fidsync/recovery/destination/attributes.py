@@ -222,4 +222,8 @@ def _remove_xattrs(target: int | bytes, kept_names: set[bytes], *, follow_symlin
         if name.startswith(_REMOVABLE_XATTR_PREFIXES) and not name.startswith(
             _LABEL_XATTR_PREFIXES
         ):
-            os.removexattr(target, name, follow_symlinks=follow_symlinks)
+            try:
+                os.removexattr(target, name, follow_symlinks=follow_symlinks)
+            except OSError as error:
+                if error.errno != errno.ENODATA:  # Every host finishes the root directory.
+                    raise

@@ -87,7 +87,8 @@ class Destination:
     def remove_marker(self) -> None:
         if self.read_marker():
             make_writable(self.descriptor)
-            os.removexattr(self.descriptor, self._marker_name)
+            with _suppress_xattr_errors():  # Another host can have removed it.
+                os.removexattr(self.descriptor, self._marker_name)
             os.fsync(self.descriptor)
 
     def has_staging(self) -> bool:
