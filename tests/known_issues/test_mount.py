@@ -2,37 +2,15 @@
 
 import errno
 import os
-from pathlib import Path
 
 import pytest
 
-from fidsync.repository.repository import Repository
 from tests.known_issues.support import check_promise, mark_known_issue
 from tests.recovery.test_mount import mount_point, pytestmark  # noqa: F401
 from tests.support.cli import start_fidsync
 from tests.support.waiting import wait_until
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="an overlay requires root")
-
-
-def read_file(file_system, path):
-    return file_system.read(path, 100, 0, file_system.open(path, os.O_RDONLY))
-
-
-def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
-    from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
-
-    model.add_file("file", b"data")
-    model.publish()
-    root = Path(model.repository.store.url)
-    repository = Repository.open(str(root))
-    with repository.open_point() as view:
-        file_system = PointFileSystem(repository, view, lambda: None)
-        root.rename(tmp_path / "unmounted")
-        with pytest.raises(OSError):
-            read_file(file_system, "/file")
-        (tmp_path / "unmounted").rename(root)
-        assert read_file(file_system, "/file") == b"data"
 
 
 @requires_root

@@ -3,6 +3,7 @@ import itertools
 import os
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import pyarrow.compute  # noqa: F401  # Polars imports it lazily, which fails without privileges.
@@ -98,11 +99,14 @@ def crash_after(monkeypatch):
 
     @contextlib.contextmanager
     def crash_after(call_count):
-        counter = itertools.count()
+        counter, thread_id = itertools.count(), threading.get_ident()
 
         def wrap_call(function):
             def call(*arguments, **options):
-                if next(counter) >= call_count:
+                # A daemon thread, such as lease renewal, propagates no exception to the command.
+                thread = threading.current_thread()
+                is_command = thread.ident == thread_id or not thread.daemon
+                if is_command and next(counter) >= call_count:
                     raise KeyboardInterrupt
                 return function(*arguments, **options)
 

@@ -123,3 +123,15 @@ def test_restore_does_not_resume_with_a_reused_point_id(model, diverged_model, t
         restore_point(model.repository, output, worker_count=1, report_progress=interrupt_restore)
     with pytest.raises(DestinationError, match="rolled back"):
         restore_point(diverged_model.repository, output, worker_count=1)
+
+
+@pytest.mark.parametrize("was_released", [True, False])
+def test_older_image_is_refused_during_an_update_or_after_a_release(model, tmp_path, was_released):
+    model.add_file("file")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    with open_index(get_default_index_path(mirror)) as index:
+        fields = {"was_released": True} if was_released else {"target": index.read_state().base}
+    modify_state(mirror, change_time_ns=mirror.stat().st_ctime_ns + 1, **fields)
+    with pytest.raises(DestinationError, match="another directory"):
+        update_mirror(model, mirror)

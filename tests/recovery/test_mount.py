@@ -3,6 +3,7 @@ import errno
 import os
 import shutil
 import subprocess
+from pathlib import Path
 from subprocess import PIPE
 from unittest.mock import Mock
 
@@ -11,6 +12,7 @@ import pytest
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.times import format_time
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.repository import Repository
 from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import corrupt_packs, delete_run, encode_acl
 from tests.repository.model import create_maintenance
@@ -166,3 +168,23 @@ def test_overlay_keeps_writes_and_its_point(model, repository_arguments, tmp_pat
         assert_trees_equal(mountpoint, expected)
     result = run_fidsync("mount", *arguments, "--point", newer_id, mountpoint, expected_exit_code=2)
     assert f"holds changes to point {point_id}" in result.stderr
+
+
+def read_file(file_system, path):
+    return file_system.read(path, 100, 0, file_system.open(path, os.O_RDONLY))
+
+
+def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
+    from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
+
+    model.add_file("file", b"data")
+    model.publish()
+    root = Path(model.repository.store.url)
+    repository = Repository.open(str(root))
+    with repository.open_point() as view:
+        file_system = PointFileSystem(repository, view, lambda: None)
+        root.rename(tmp_path / "unmounted")
+        with pytest.raises(OSError):
+            read_file(file_system, "/file")
+        (tmp_path / "unmounted").rename(root)
+        assert read_file(file_system, "/file") == b"data"

@@ -14,6 +14,7 @@ from fidsync.recovery.mirror import get_default_index_path
 from fidsync.recovery.shared_mirror import resume_mirror
 from fidsync.recovery.times import format_time
 from fidsync.sim.client import SimulatorClient
+from tests.recovery.model import ROOT_FID
 from tests.recovery.test_failback import isolate_index  # noqa: F401
 from tests.recovery.test_pending import is_exact
 from tests.support.failback import check_failback
@@ -208,3 +209,21 @@ def test_failback_after_a_partial_promotion(create_cluster, tmp_path, is_former_
     cluster.run("verify", "--against-source")
     cluster.run("mirror", "--once", "--workers", 1, mirror)
     assert_trees_equal(mirror, read_source_tree(cluster.config))
+
+
+@pytest.mark.parametrize("root_path", ["/", "/run"])
+def test_promotion_skips_points_whose_root_is_pending(model, run_command, tmp_path, root_path):
+    model.add_directory("run")
+    model.publish()
+    mirror, prefix = tmp_path / "mirror", "run/" if root_path == "/" else ""
+    run_command("mirror", "--once", "--workers=1", "--path", root_path, mirror)
+    model.pending[model.add_file("run/large", b"data")] = 1
+    model.add_file("run/confirmed", b"data")
+    point_id = model.publish()
+    model.pending[ROOT_FID] = 0
+    for _ in range(2):
+        model.publish()
+    expected = {b".": point_id, f"{prefix}large".encode(): None}
+    for options in (["--partial"], ["--partial"], []):
+        assert promote_mirror(run_command, mirror, *options) == expected
+        assert (mirror / f"{prefix}confirmed").read_bytes() == b"data"

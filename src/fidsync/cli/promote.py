@@ -19,7 +19,7 @@ from fidsync.cli.recovery_options import (
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.failback.promotion import promote_backup
-from fidsync.recovery.fallbacks import Fallbacks
+from fidsync.recovery.fallbacks import Fallbacks, find_partial_point_id
 from fidsync.recovery.mirror import (
     get_default_index_path,
 )
@@ -126,7 +126,7 @@ def _release_mirror(
     end_outdated_release(path, index_path, repository.read_manifest())
     state, fallbacks = read_mirror_state(index_path), None
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
-        last = manifest.last_point
+        last, is_partial = manifest.last_point, False
         if not state.is_released and has_unreplicated_output(state, manifest):
             if allows_pending and last and not last.is_complete:
                 raise ConfigurationError(
@@ -138,19 +138,22 @@ def _release_mirror(
                 f"{path} keeps the changes of jobs, because no point after the failback is complete"
             )
         elif last and not last.is_complete:
+            partial_id = find_partial_point_id(repository, manifest, state.path)
             # An interrupted update to the partial point cannot be undone.
-            is_started = any(t and t.point_id == last.point_id for t in (state.base, state.target))
+            is_started = any(t and t.point_id == partial_id for t in (state.base, state.target))
             if allows_pending and state.is_released and not is_started:
                 raise ConfigurationError(
                     f"jobs may have modified {path} since its release, so --partial cannot update "
                     "it; `fidsync restore --partial` copies that point to another directory"
                 )
-            if allows_pending or is_started:
-                fallbacks = Fallbacks(repository, manifest, state.path)
+            is_partial = allows_pending or is_started
+            if is_partial and partial_id:
+                fallbacks = Fallbacks(repository, manifest, state.path, partial_id)
         arguments = repository, path, index_path, worker_count, print_warning, report_progress
-        if not fallbacks:
-            return release_mirror(*arguments), []
-        point_id = release_mirror(*arguments, None if fallbacks.is_root_pending else fallbacks)
-        if point_id != fallbacks.point_id:
-            return point_id, [PendingFile(b".", point_id)]
-        return point_id, fallbacks.list_files(path)
+        point_id = release_mirror(*arguments, fallbacks)
+        pending_files = []
+        if is_partial and point_id != manifest.last_point_id:
+            pending_files.append(PendingFile(b".", point_id))
+        if fallbacks and point_id == fallbacks.point_id:
+            pending_files += fallbacks.list_files(path)
+        return point_id, pending_files

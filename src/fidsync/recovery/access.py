@@ -1,8 +1,10 @@
 """Modes that grant no more access than the source did, where its ACL or group cannot apply."""
 
+import os
 import stat
 import struct
 from collections.abc import Mapping
+from typing import NamedTuple
 
 ACCESS_ACL = b"system.posix_acl_access"
 DEFAULT_ACL = b"system.posix_acl_default"
@@ -12,6 +14,75 @@ NON_OWNER_BITS = stat.S_IRWXG | stat.S_IRWXO
 _ACL_HEADER = struct.pack("<I", 2)
 _ACL_ENTRY = struct.Struct("<HHI")
 _NAMED_USER, _OWNING_GROUP, _NAMED_GROUP, _MASK, _OTHER = 0x02, 0x04, 0x08, 0x10, 0x20
+_SEARCH_BITS = stat.S_IXGRP | stat.S_IXOTH
+
+
+class Permissions(NamedTuple):
+    uid: int
+    gid: int
+    mode: int
+    xattrs: Mapping[bytes, bytes]
+
+
+class _SearchRules(NamedTuple):
+    """Whether each UID, each GID and the other class can search a directory."""
+
+    users: dict[int, bool]
+    groups: dict[int, bool]
+    allows_others: bool
+
+    def can_search(self, uid: int | None, gids: set[int]) -> bool:
+        if uid is not None and uid in self.users:
+            return self.users[uid]
+        return any([self.groups[gid] for gid in gids & self.groups.keys()] or [self.allows_others])
+
+
+def grants_more_access(actual: Permissions, expected: Permissions) -> bool:
+    """Return whether `actual` may let a user search a directory that `expected` does not."""
+    actual_acls, expected_acls = (
+        {name: xattrs[name] for name in (ACL_NAMES - {ACCESS_ACL, DEFAULT_ACL}) & xattrs.keys()}
+        for xattrs in (actual.xattrs, expected.xattrs)
+    )
+    if (actual_acls, actual.gid) != (expected_acls, expected.gid):  # These ACLs are not parsed.
+        if actual_acls and actual.mode & _SEARCH_BITS:
+            actual = actual._replace(mode=_SEARCH_BITS, xattrs={})
+        if expected_acls:
+            expected = expected._replace(mode=0)
+    rules, limits = _parse_search_rules(actual), _parse_search_rules(expected)
+    uids = {None, *rules.users, *limits.users} - {0, os.geteuid()}  # None is any other user.
+    gids = {*rules.groups, *limits.groups}
+    # If any set of groups gains access, one of these does.
+    memberships = [set(), {gid for gid in gids if not limits.groups.get(gid)}]
+    memberships += [{gid} for gid in gids]
+    return any(
+        rules.can_search(uid, membership) and not limits.can_search(uid, membership)
+        for uid in uids
+        for membership in memberships
+    )
+
+
+def _parse_search_rules(permissions: Permissions) -> _SearchRules:
+    uid, gid, mode, xattrs = permissions
+    users, groups = {}, {gid: bool(mode & stat.S_IXGRP)}
+    # The group bits are the ACL's mask. Linux ignores an ACL whose mask is empty.
+    acl = xattrs.get(ACCESS_ACL, b"") if mode & stat.S_IRWXG else b""
+    for tag, bits, entry_id in _parse_acl(acl):
+        can_search = bool(bits & stat.S_IXOTH and mode & stat.S_IXGRP)
+        if tag == _NAMED_USER:
+            users[entry_id] = can_search
+        elif tag == _OWNING_GROUP:
+            groups[gid] = can_search
+        elif tag == _NAMED_GROUP:
+            groups[entry_id] = can_search or groups.get(entry_id, False)
+    users[uid] = True  # The owner can change the mode.
+    return _SearchRules(users, groups, bool(mode & stat.S_IXOTH))
+
+
+def _parse_acl(acl: bytes) -> list[tuple[int, int, int]]:
+    """Return the tag, bits and ID of each entry of a POSIX ACL. An invalid one has none."""
+    if not acl.startswith(_ACL_HEADER) or (len(acl) - len(_ACL_HEADER)) % _ACL_ENTRY.size:
+        return []
+    return list(_ACL_ENTRY.iter_unpack(acl.removeprefix(_ACL_HEADER)))
 
 
 def limit_mode_without_acls(mode: int, xattrs: Mapping[bytes, bytes]) -> int:
@@ -33,9 +104,7 @@ def limit_mode_for_other_group(mode: int) -> int:
 
 def _find_common_bits(acl: bytes) -> int:
     """Return the group and other bits that a POSIX ACL grants to every user of that class."""
-    if not acl.startswith(_ACL_HEADER) or (len(acl) - len(_ACL_HEADER)) % _ACL_ENTRY.size:
-        return 0
-    entries = [entry[:2] for entry in _ACL_ENTRY.iter_unpack(acl.removeprefix(_ACL_HEADER))]
+    entries = [entry[:2] for entry in _parse_acl(acl)]
     bits_by_tag: dict[int, int] = dict(entries)
     mask = bits_by_tag.get(_MASK, 7) & 7
     group_bits, other_bits = (

@@ -68,6 +68,7 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     read_last_root(restore, time_text)
     patterns = restore.selection.list_required_patterns()
     total = Report(point_id=points[-1].point_id, unmatched_patterns=patterns)
+    creating_point_ids: dict[bytes, list[int]] = {}
     for point_id, paths, excluded_paths in _list_deletions(restore, points):
         total.excluded_entry_count += len(excluded_paths)
         if paths:
@@ -77,9 +78,22 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
                 selection=restore.selection._replace(paths=tuple(paths), is_recursive=False),
                 required_paths=(),
                 discards_other_restore=True,
+                creating_point_ids=creating_point_ids,
             )
             total.add_report(part.add_missing_entries(destination_path))
+            for path in _collect_ancestors(paths):
+                creating_point_ids.setdefault(path, []).append(point_id)
     return total
+
+
+def _collect_ancestors(paths: list[bytes]) -> set[bytes]:
+    """Return `paths` and all their ancestors."""
+    ancestors = set()
+    for path in paths:
+        while path not in ancestors:
+            ancestors.add(path)
+            path = posixpath.dirname(path)
+    return ancestors
 
 
 def read_last_root(restore: Restore, time_text: str) -> Inode | None:

@@ -17,7 +17,7 @@ from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.destination.update import open_root, resolve_local_path
 from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_short_path
 from fidsync.recovery.paths import find_paths, is_resolved, resolve_paths
-from fidsync.recovery.point import Omission, PointTree
+from fidsync.recovery.point import PointTree
 from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
@@ -27,6 +27,7 @@ from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import PENDING
 from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
@@ -37,17 +38,33 @@ class _Version(NamedTuple):
     start_point_id: int  # Since this point, the inode and all below it were the same.
 
 
-class Fallbacks:
-    """The pending paths below `root_path` in the last point of the pinned `manifest`."""
+def find_partial_point_id(
+    repository: Repository, manifest: Manifest, root_path: bytes
+) -> int | None:
+    """Return the last epoch's newest point in which `root_path` is not pending, if partial."""
+    for point_id in sorted(get_point_ids(manifest), reverse=True):
+        view = repository.open_view(manifest, point_id)
+        assert manifest.last_point is not None
+        if view.point.is_complete or view.point.epoch != manifest.last_point.epoch:
+            break
+        if not _read_pending_starts(view, BitMap64(lookup_names(view, split_path(root_path)))):
+            return point_id
+    return None
 
-    def __init__(self, repository: Repository, manifest: Manifest, root_path: bytes) -> None:
-        self.point_id = manifest.last_point_id
+
+class Fallbacks:
+    """The pending paths below `root_path` in the point that `find_partial_point_id` returns."""
+
+    def __init__(
+        self, repository: Repository, manifest: Manifest, root_path: bytes, point_id: int
+    ) -> None:
+        """`manifest` must be pinned."""
+        self.point_id = point_id
         self._repository = repository
         self._manifest = manifest
         self._root_path = root_path
-        self._tree = PointTree(repository.open_view(manifest, manifest.last_point_id))
-        self.is_root_pending = self._tree.resolve_path(root_path).omission == Omission.PENDING
-        self._links = {} if self.is_root_pending else self._list_pending_links()
+        self._tree = PointTree(repository.open_view(manifest, point_id))
+        self._links = self._list_pending_links()
         self._versions = self._find_versions()
 
     def select_links(self, base: SubtreeVersion) -> dict[Link, bool]:
@@ -81,6 +98,7 @@ class Fallbacks:
                 selection,
                 discards_other_restore=True,
                 staging_name=staging_name,
+                compares_access=False,
             ).run_despite_losses(lambda restore: restore.add_missing_entries(mirror_path))
             for problem in report.lost_files:
                 warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
@@ -120,7 +138,7 @@ class Fallbacks:
         if manifest.newest_point:
             resolved = resolve_paths(repository.open_view(manifest, None), self._links)
             complete_paths = {path for path, steps in resolved.items() if is_resolved(path, steps)}
-        paths_by_point = defaultdict(list, {manifest.last_point_id: list(self._links)})
+        paths_by_point = defaultdict(list, {self.point_id: list(self._links)})
         while paths_by_point:
             view = repository.open_view(manifest, max(paths_by_point))
             resolved = resolve_paths(view, paths_by_point.pop(view.point_id))

@@ -113,8 +113,9 @@ class Mirror:
         self._warn = warn
         self._retries_lost_files = state.omitted_count + state.rejected_count > 0
         self._retries_rejections = True  # Only in the first update, because they rarely end.
-        # If set, updates go to the last point of any kind. It returns the pending links of that
-        # point, each with whether the file that a base has there stays, outside the index.
+        self.partial_point_id: int | None = None  # If set, updates go to this point.
+        # Returns the pending links of that point, each with whether the file that a base has there
+        # stays, outside the index.
         self.select_pending_links: Callable[[SubtreeVersion], dict[Link, bool]] | None = None
 
     @property
@@ -181,8 +182,8 @@ class Mirror:
 
     def _select_point_id(self, manifest: Manifest) -> int | None:
         """A mirror of a partial point never returns to the complete point before it."""
-        if self.select_pending_links:
-            return manifest.last_point_id
+        if self.partial_point_id:
+            return self.partial_point_id
         trees = self._state.base, self._state.target, manifest.newest_point
         point_ids = BitMap64(tree.point_id for tree in trees if tree) & get_point_ids(manifest)
         return max(point_ids, default=None)

@@ -4,7 +4,8 @@ import dataclasses
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterator
+import stat
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.access import Permissions, grants_more_access
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     Directories,
@@ -29,7 +31,7 @@ from fidsync.recovery.destination.index import (
     open_index,
     read_saved_state,
 )
-from fidsync.recovery.destination.merge import merge_directory
+from fidsync.recovery.destination.merge import merge_directory, read_permissions
 from fidsync.recovery.destination.report import PathProblem, Report, create_report
 from fidsync.recovery.destination.resumption import clear_plan, record_deleted_entries
 from fidsync.recovery.destination.runner import UpdateRunner
@@ -44,11 +46,11 @@ from fidsync.recovery.destination.update import Destination, open_root, resolve_
 from fidsync.recovery.handle import create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.paths import find_paths
-from fidsync.recovery.point import Entry, PointTree, is_rolled_back
+from fidsync.recovery.point import Entry, OmittedError, PointTree, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import T, call_despite_losses
 from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.tree import Inode
+from fidsync.recovery.tree import Inode, Link, PathNotFoundError
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.pending import ExactPointFinder
@@ -108,6 +110,10 @@ class Restore:
     discards_other_restore: bool = False  # Instead of resuming it, in `add_missing_entries`.
     point_range: tuple[int, int] | None = None  # The first and last ID of --deleted-since.
     staging_name: str = ""  # Replaces the default in `add_missing_entries`.
+    compares_access: bool = True  # False if the existing directories are a mirror's.
+    # By source path, the points from which earlier parts of the command can have created it.
+    creating_point_ids: Mapping[bytes, Sequence[int]] = dataclasses.field(default_factory=dict)
+    is_root_exposed: bool = False  # The destination is a mountpoint that grants too much access.
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
         return call_despite_losses(
@@ -152,16 +158,62 @@ class Restore:
             with open_root(staging_path / "tree") as destination:
                 if self.discards_other_restore:
                     _discard_state(destination)
-                written = self._write_tree(destination, tree, existing)
+                has_index = (destination.staging_path / _INDEX_NAME).exists()
+                written = self._merge_tree(destination, tree, existing)
                 report = written.report
-                report.lost_files += merge_directory(destination.descriptor, existing.descriptor)
-                existing.sync_writes()
+                if has_index and not destination.read_marker():
+                    # Names that the interrupted run skipped or merged can have been deleted since.
+                    second = self._merge_tree(destination, tree, existing, restarts=True)
+                    report.add_repetition(second.report)
                 # Until here, the index binds a repeated command to this point.
-                _remove_entries(destination)
                 release_point(self.repository, written.hold_label, self.warn)
                 _discard_state(destination)
             destination.path.rmdir()
         return report
+
+    def _merge_tree(
+        self,
+        destination: Destination,
+        tree: PointTree | None,
+        existing: Destination,
+        *,
+        restarts: bool = False,
+    ) -> WrittenTree:
+        written = self._write_tree(destination, tree, existing, restarts=restarts)
+        written.report.lost_files += merge_directory(
+            destination.descriptor,
+            existing.descriptor,
+            self._is_access_accepted,
+            is_root_exposed=self.is_root_exposed,
+        )
+        existing.sync_writes()
+        _remove_entries(destination)
+        return written
+
+    def _is_access_accepted(self, relative_path: bytes, actual: Permissions) -> bool:
+        """Return whether this command would itself give the directory as much access."""
+        path = posixpath.join(self.selection.root, relative_path)
+        return not self.compares_access or any(
+            _is_access_granted(
+                PointTree(self.repository.open_view(self.manifest, point_id)), path, actual
+            )
+            for point_id in self.creating_point_ids.get(path, ())
+        )
+
+    def _is_mountpoint_exposed(
+        self, directories: Directories, index: DestinationIndex, tree: PointTree, link: Link
+    ) -> bool:
+        """Compare the mountpoint `link`, and its ancestors below the destination, with `tree`."""
+        while True:
+            parent, path = directories.open_directory(link.parent_fid), index.get_path(link)
+            with closing_descriptor(os.open(link.name, DIRECTORY_FLAGS, dir_fd=parent)) as child:
+                actual = read_permissions(child)
+            is_granted = _is_access_granted(tree, posixpath.join(self.selection.root, path), actual)
+            if not is_granted and not self._is_access_accepted(path, actual):
+                return True
+            if path == link.name:
+                return self.is_root_exposed
+            link = index.list_links("pending", link.parent_fid)[0]
 
     def _fill_mountpoints(
         self,
@@ -186,6 +238,7 @@ class Restore:
                         posixpath.join(self.selection.root, path)
                     ),
                     required_paths=(),
+                    is_root_exposed=self._is_mountpoint_exposed(directories, index, tree, link),
                 )
                 with closing_descriptor(
                     os.open(link.name, DIRECTORY_FLAGS, dir_fd=parent)
@@ -221,8 +274,14 @@ class Restore:
         return tree
 
     def _write_tree(
-        self, destination: Destination, tree: PointTree | None, existing: Destination | None
+        self,
+        destination: Destination,
+        tree: PointTree | None,
+        existing: Destination | None,
+        *,
+        restarts: bool = False,
     ) -> WrittenTree:
+        """With `restarts`, keep the point of the saved state, but replace its plan."""
         if not existing and not can_restore_into(destination):
             destination.check_empty(NOT_EMPTY_REMEDY)
         with ExitStack() as stack:
@@ -232,7 +291,7 @@ class Restore:
                 lock = destination.lock_staging(waits=self.pool.is_shared)
                 staging_path, marker = stack.enter_context(lock), _load_marker(destination)
             index_path = staging_path / _INDEX_NAME
-            return self._continue_restore(destination, tree, existing, marker, index_path)
+            return self._continue_restore(destination, tree, existing, marker, index_path, restarts)
 
     def _continue_restore(
         self,
@@ -241,6 +300,7 @@ class Restore:
         existing: Destination | None,
         marker: _Marker | None,
         index_path: Path,
+        restarts: bool,
     ) -> WrittenTree:
         if state := marker.state if marker else read_saved_state(index_path):
             tree = self._open_tree(
@@ -259,8 +319,10 @@ class Restore:
         else:
             with open_index(index_path) as index:
                 is_resumed = state is not None and not existing
-                if not state or (
-                    is_resumed and destination.is_empty(destination.staging_path.name)
+                if (
+                    not state
+                    or restarts
+                    or (is_resumed and destination.is_empty(destination.staging_path.name))
                 ):
                     state = self._plan_restore(destination, existing, index, tree, root, label)
                 # Only now can another host find the label.
@@ -404,6 +466,18 @@ def can_restore_into(destination: Destination) -> bool:
         or (destination.staging_path / _INDEX_NAME).exists()
         or destination.read_marker() is not None
     )
+
+
+def _is_access_granted(tree: PointTree, path: bytes, actual: Permissions) -> bool:
+    """Return whether `path` is a directory in `tree` that grants all that `actual` does."""
+    try:
+        inode = tree.resolve_path(path).inode
+    except (OmittedError, PathNotFoundError):
+        return False
+    if not inode or not stat.S_ISDIR(inode.mode):
+        return False
+    expected = Permissions(inode.uid, inode.gid, inode.mode, inode.decode_xattrs())
+    return not grants_more_access(actual, expected)
 
 
 def _discard_state(destination: Destination) -> None:

@@ -98,6 +98,7 @@ def release_mirror(
         if not mirror.is_current() and not (fallbacks and has_no_complete_point):
             update_mirror(mirror)
         if fallbacks:
+            mirror.partial_point_id = fallbacks.point_id
             mirror.select_pending_links = fallbacks.select_links
             update_mirror(mirror)
         else:

@@ -24,8 +24,7 @@ def is_indexed_tree(
 ) -> bool:
     if state.inode_number != destination.inode_number:
         return False
-    is_idle = not (state.target or state.was_released)
-    if is_idle and os.fstat(destination.descriptor).st_ctime_ns < state.change_time_ns:
+    if os.fstat(destination.descriptor).st_ctime_ns < state.change_time_ns:
         return False  # An older image of the same file system.
     if state.directory_id and state.directory_id == read_directory_id(destination.descriptor):
         return True

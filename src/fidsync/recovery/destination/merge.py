@@ -3,10 +3,10 @@
 import errno
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 
-from fidsync.recovery.access import ACL_NAMES, DEFAULT_ACL, limit_mode_without_acls
+from fidsync.recovery.access import ACL_NAMES, DEFAULT_ACL, Permissions, grants_more_access
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     DirectoryCache,
@@ -18,14 +18,21 @@ from fidsync.recovery.destination.result import NOT_A_DIRECTORY_REASON, describe
 from fidsync.recovery.destination.staging import get_staging_name
 from fidsync.recovery.tree import Link
 
-_SEARCH_BITS = stat.S_IXGRP | stat.S_IXOTH
 _ACCESS_REASON = "in an existing directory that grants more access than the backup's"
 
 
-def merge_directory(source: int, target: int) -> Iterator[PathProblem]:
+def merge_directory(
+    source: int,
+    target: int,
+    is_access_accepted: Callable[[bytes, Permissions], bool] = lambda *_: False,
+    *,
+    is_root_exposed: bool = False,
+) -> Iterator[PathProblem]:
     """Add the entries of directory `source` that `target` lacks. Each appears complete.
 
     Lustre and NFS lack `RENAME_NOREPLACE`, so files are linked. The caller deletes `source`.
+    A subdirectory of `target` that grants more access than that of `source` gets no entries, unless
+    `is_access_accepted` returns True for its relative path and permissions.
     """
     links, stack = [Link(0, b"")], [0]  # The indexes of `links` serve as FIDs.
     staging_link = Link(0, get_staging_name(source).encode())
@@ -34,7 +41,8 @@ def merge_directory(source: int, target: int) -> Iterator[PathProblem]:
         closing(DirectoryCache(links.__getitem__, 0, target)) as targets,
     ):
         while stack:
-            restored, is_exposed = sources.open_writable(key := stack.pop()), None
+            restored = sources.open_writable(key := stack.pop())
+            is_exposed = None if key else is_root_exposed
             for name in map(os.fsencode, os.listdir(restored)):
                 if (link := Link(key, name)) == staging_link:
                     continue
@@ -42,7 +50,11 @@ def merge_directory(source: int, target: int) -> Iterator[PathProblem]:
                 try:
                     existing = targets.open_directory(key)
                     if is_exposed is None:
-                        is_exposed = key != 0 and _grants_more_access(existing, restored)
+                        actual = read_permissions(existing)
+                        is_wider = grants_more_access(actual, read_permissions(restored))
+                        is_exposed = is_wider and not is_access_accepted(
+                            sources.get_last_path(), actual
+                        )
                     if is_exposed:
                         reason = _ACCESS_REASON
                     elif not _add_entry(restored, existing, name):
@@ -74,22 +86,7 @@ def _add_entry(source: int, target: int, name: bytes) -> bool:
     return True
 
 
-def _grants_more_access(existing: int, restored: int) -> bool:
-    """Return whether a user who cannot search `restored` may be able to search `existing`."""
-    status, expected, acls = os.fstat(existing), os.fstat(restored), _read_acls(restored)
-    allowed_bits = limit_mode_without_acls(expected.st_mode, acls) & _SEARCH_BITS
-    if allowed_bits == _SEARCH_BITS:
-        return False
-    existing_acls = _read_acls(existing)
-    if status.st_gid != expected.st_gid or existing_acls not in ({}, acls):
-        allowed_bits = 0
-    elif existing_acls:
-        allowed_bits = expected.st_mode
-    has_other_owner = status.st_uid not in (expected.st_uid, os.geteuid(), 0)
-    return has_other_owner or bool(status.st_mode & _SEARCH_BITS & ~allowed_bits)
-
-
-def _read_acls(descriptor: int) -> dict[bytes, bytes]:
+def read_permissions(descriptor: int) -> Permissions:
     acls = {}
     for name in ACL_NAMES - {DEFAULT_ACL}:
         try:
@@ -97,4 +94,5 @@ def _read_acls(descriptor: int) -> dict[bytes, bytes]:
         except OSError as error:
             if error.errno not in (errno.ENODATA, errno.ENOTSUP):
                 raise
-    return acls
+    status = os.fstat(descriptor)
+    return Permissions(status.st_uid, status.st_gid, status.st_mode, acls)

@@ -72,6 +72,19 @@ class Report(msgspec.Struct, kw_only=True):
             items = getattr(other, name)
             getattr(self, name).extend(replace(item, path=join_path(item.path)) for item in items)
 
+    def add_repetition(self, other: "Report") -> None:
+        """Add a second pass over the same selection, which finds the same omissions again."""
+        self.add_report(replace(other, excluded_entry_count=0))
+        self.pending_files = other.pending_files
+        for name in (
+            "open_files",
+            "unverified_files",
+            "excluded_files",
+            "lost_files",
+            "rejected_attributes",
+        ):
+            setattr(self, name, sorted(set(getattr(self, name))))
+
 
 def is_expected_refusal(reason: str) -> bool:
     """Only root is expected to set owners."""

@@ -1,0 +1,124 @@
+"""Restores that add entries to existing directories."""
+
+import os
+import shutil
+from unittest import mock
+
+import pytest
+
+from fidsync.recovery.access import ACCESS_ACL, Permissions, grants_more_access
+from fidsync.recovery.destination import update
+from tests.recovery.model import encode_acl
+from tests.recovery.test_selection import SINCE_START, mountpoint, read_files  # noqa: F401
+
+
+@pytest.fixture
+def output(tmp_path):
+    return tmp_path / "parent/output"
+
+
+@pytest.fixture(autouse=True)
+def add_private_directory(model):
+    model.add_directory("ocean", 0o700)
+    model.add_file("ocean/a.nc", b"first")
+
+
+@pytest.fixture
+def run_restore(run_command, output):
+    return lambda option, **keywords: run_command(
+        "restore", "--workers=1", option, output, **keywords
+    )
+
+
+@pytest.mark.parametrize("is_emptied", [True, False])
+def test_resumed_merge_omits_nothing_silently(model, run_command, run_restore, output, is_emptied):
+    def crash_after_merge(_descriptor):
+        if (output / "ocean").exists():
+            raise KeyboardInterrupt
+
+    model.publish()
+    with mock.patch.object(update, "sync_file_system", crash_after_merge):
+        run_command("restore", "--skip-existing", output, expected_exit_code=130)
+    if is_emptied:
+        shutil.rmtree(output / "ocean")
+    run_restore("--skip-existing")
+    assert read_files(output) == {"ocean/a.nc": "first"}
+
+
+@pytest.mark.parametrize("has_chmod", [True, False])
+def test_partial_promotion_keeps_a_confirmed_file(model, run_command, output, has_chmod):
+    model.publish()
+    output.mkdir(parents=True)
+    run_command("mirror", "--once", "--workers=1", output)
+    model.pending = {model.add_file("burst"): 1}
+    model["ocean/a.nc"].write_chunk(0, b"confirmed")
+    model.publish()
+    if has_chmod:
+        model["ocean"].mode |= 0o050
+    model.pending[model.resolve_path("ocean/a.nc")] = 1
+    model.publish()
+    options = "--yes", "--partial", "--workers=1", "--mirror", output
+    run_command("promote", *options, expected_exit_code=3)
+    assert read_files(output) == {"ocean/a.nc": "confirmed"}
+
+
+@pytest.mark.parametrize("has_chmod", [True, False])
+def test_deleted_since_spans_a_change_of_mode(model, run_restore, output, has_chmod):
+    model.add_file("ocean/b.nc", b"second")
+    model.publish()
+    if has_chmod:
+        model["ocean"].mode |= 0o050
+    for path in ("ocean/a.nc", "ocean/b.nc"):
+        model.unlink(path)
+        model.publish()
+    run_restore(SINCE_START)
+    assert read_files(output) == {"ocean/a.nc": "first", "ocean/b.nc": "second"}
+
+
+@pytest.mark.parametrize("is_stricter", [True, False])
+def test_entries_are_added_to_a_directory_with_an_acl(model, run_restore, output, is_stricter):
+    acl, stricter_acl = (encode_acl(f"u::7 {u} g::0 m::7 o::0") for u in ("u:1:7 u:2:7", "u:1:7"))
+    model["ocean"].mode |= 0o070
+    model["ocean"].xattrs = {ACCESS_ACL: acl}
+    model.publish()
+    (output / "ocean").mkdir(parents=True)
+    os.setxattr(output / "ocean", ACCESS_ACL, stricter_acl if is_stricter else acl)
+    run_restore("--skip-existing")
+    assert read_files(output) == {"ocean/a.nc": "first"}
+
+
+def test_private_file_is_not_added_to_a_public_mountpoint(model, run_restore, mountpoint):  # noqa: F811
+    model.publish()
+    mountpoint.chmod(0o755)
+    run_restore("--skip-existing", expected_exit_code=3)
+    assert read_files(mountpoint) == {}
+
+
+def test_ancestors_of_a_mountpoint_are_compared(model, run_command, output, mountpoint):  # noqa: F811
+    model.add_directory("output", 0o700)
+    model.add_directory("output/ocean", 0o755)
+    model.add_file("output/ocean/private", b"data")
+    model.publish()
+    for mode, exit_code, expected in [(0o755, 3, {}), (0o700, 0, {"private": "data"})]:
+        output.chmod(mode)
+        arguments = "restore", "--workers=1", "--skip-existing", output.parent
+        run_command(*arguments, expected_exit_code=exit_code)
+        assert read_files(mountpoint) == expected
+
+
+@pytest.mark.parametrize(
+    ("actual", "expected", "is_wider"),
+    [
+        ("u:1:7 u:2:7 g::0", "u:1:7 g::0", True),
+        ("g::7", "u:1:0 g::7", True),
+        ("g::0 g:5:7", "g::7", True),
+        ("g::7", "g::7 g:5:7", False),
+        ("u:1:0 g::7", "g::7", False),
+    ],
+)
+def test_acls_are_compared_by_entry(actual, expected, is_wider):
+    permissions = [
+        Permissions(0, 0, 0o770, {ACCESS_ACL: encode_acl(f"u::7 {entries} m::7 o::0")})
+        for entries in (actual, expected)
+    ]
+    assert grants_more_access(*permissions) == is_wider
