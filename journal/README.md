@@ -94,12 +94,14 @@ those of the time; [`docs/`](../docs) describes the present.
 
 - [An absent path below a listed directory was not named](absent-nested-path.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
+- [Appends hid a gradual overwrite](appends-during-mass-change.md)
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
+- [Two hosts finished a restore at once](concurrent-root-attributes.md)
 - [A copy discarded commits of its destination](copy-and-concurrent-commits.md)
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
@@ -107,11 +109,13 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
 - [`--deleted-since` restored an empty file although a point had its data](deleted-since-excluded-data.md)
+- [`--deleted-since` refused its own directory](deleted-since-own-directory.md)
 - [`--deleted-since` restored its own staging files](deleted-since-staging-files.md)
 - [Any reader of a destination could block its recovery](destination-lock.md)
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
+- [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
@@ -119,27 +123,37 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
+- [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
 - [One unreadable file stopped a failback](failback-unreadable-files.md)
 - [`failback --no-copy` needed a complete point](failback-without-a-complete-point.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
+- [A later error hid a shard's rollback](hidden-cut-errors.md)
 - [A lock omitted the partial hold](lock-of-partial-hold.md)
 - [A lost manifest undid a promotion or a hold](lost-manifest-undid-commands.md)
 - [A lost rebuilt run looked like an empty directory](lost-rebuilt-entries.md)
+- [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
+- [A merge refused a stricter ACL](merge-with-stricter-acl.md)
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A mirror equalled a point whose ACL it lacked](mirror-rejected-attributes.md)
 - [Included files without data on an inconsistent source](mislinked-inodes.md)
+- [A sender that missed `resume` stopped replication](missed-resume.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
+- [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
 - [`--skip-existing` silently omitted what is below a symlink](path-below-symlink.md)
 - [A paused host repeated a finished `--skip-existing`](paused-host-repeats-merge.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
+- [An old point looked new after a rollback](point-age-after-a-rollback.md)
 - [Root's restore followed a user's symlink](private-staging.md)
+- [A partial promotion during an audit omitted confirmed files](promotion-with-pending-root.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [One host without its repository made a restore omit intact files](restore-with-unmounted-repository.md)
 - [A resumed `--deleted-since` restored nothing](resumed-deleted-since.md)
+- [A resumed merge silently omitted deleted directories](resumed-merge-deleted-entries.md)
 - [A resumed `--skip-existing` mixed two points](resumed-merge-point.md)
 - [A resumed `--skip-existing` left a new destination private](resumed-merge-root.md)
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
@@ -151,20 +165,25 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
+- [A second mass change got no hold](second-mass-change.md)
 - [A second partial promotion deleted the output of jobs](second-promotion-keeps-job-output.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
+- [A receiver encrypted uploads with the master key of another repository](stale-master-key.md)
 - [A second failover mounted the overlay of the first](stale-overlay.md)
 - [A second promotion released the tree of the first](stale-released-mirror.md)
 - [A tail hash that outlived its data](stale-tail-hash.md)
 - [A paused restore lost its path list](standard-input-after-restart.md)
+- [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
 - [A rename out of an excluded path, beside a shard restart during initial sync](unrecorded-rename-during-walk.md)
+- [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [`verify` resumed the checkpoint of another copy](verify-checkpoint-of-other-copy.md)
 - [`verify` saved no progress while it read metadata](verify-metadata-progress.md)
 - [`verify` reported a read error as a loss](verify-read-errors.md)
 - [`verify --repair` did not record a damaged pack](verify-records-damaged-packs.md)
+- [One unreadable copy aborted `verify`](verify-unreadable-copy.md)
 - [One unreadable source file stopped the comparison](verify-unreadable-source-file.md)
 - [A write-back just before a storage server stopped](write-back-before-outage.md)

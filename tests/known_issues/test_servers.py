@@ -13,6 +13,7 @@ from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
 from tests.known_issues.test_senders import has_name
+from tests.regressions.test_inconsistent_source import lose_unpublished_changes
 from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
 from tests.support.waiting import wait_until
 
@@ -117,3 +118,24 @@ def test_deregister_destroys_or_names_each_snapshot(cluster, is_down):
     snapshot_count = read_stats(cluster.config).snapshot_count
     with check_promise():
         assert snapshot_count == 0 or "oss0" in result.stdout + result.stderr
+
+
+@mark_known_issue("links are compared with entries only while `paths.exclude` has patterns")
+def test_first_pattern_excludes_nothing_by_an_outdated_link(create_cluster, tmp_path):
+    cluster = create_cluster({"replication": MANUAL_CUTS})
+    with SimulatorClient(cluster.config) as client:
+        for path, shard_index in [("/scratch", 1), ("/results", 1), ("/scratch/run", 0)]:
+            client.mkdir(path, shard_index=shard_index)
+    with lose_unpublished_changes(cluster) as client:
+        client.rename("/scratch/run", "/results/run")
+    sync_cluster(cluster)
+    cluster.kill_node("sender0")
+    cluster.update_settings({"paths": {"exclude": ["/scratch"]}})
+    cluster.start_nodes()
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/results/run/new", b"new")
+    point_id = sync_cluster(cluster)
+    cluster.run("restore", "--point", point_id, tmp_path / "tree", expected_exit_code=None)
+    names = [path.name for path in (tmp_path / "tree/results/run").iterdir()]
+    with check_promise():
+        assert names == ["new"]
