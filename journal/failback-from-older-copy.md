@@ -7,6 +7,7 @@ not be copied back.
 
 **Cause.** The counts of failbacks cannot distinguish that promotion from an old one, and were compared before the acceptance.
 
-**Fix.** The acceptance comes first. The source's marker of a completed failback still refuses the same failover again.
+**Fix.** The acceptance comes first. A first version still refused if the copy had the same last cut as the earlier failover,
+because of the source's marker of that failback. An acceptance of a publication that follows the failback now overrides it.
 
 **Test.** `test_repository_that_lacks_published_points_is_refused_until_that_is_accepted` in `tests/recovery/test_failback.py`.

@@ -284,7 +284,14 @@ def test_repository_that_was_rolled_back_into_the_failover_is_refused(
 def test_repository_that_lacks_published_points_is_refused_until_that_is_accepted(
     empty_cluster, model, failback_count, message
 ):
-    state = summarize_manifest(model.repository.read_manifest())
+    state, url = summarize_manifest(model.repository.read_manifest()), model.repository.store.url
+    if failback_count:
+        shutil.copytree(url, f"{url}-older")
+        run_failback(empty_cluster)
+        with SimulatorClient(empty_cluster.config) as client:
+            client.rmdir("/run")
+        shutil.rmtree(url)
+        shutil.move(f"{url}-older", url)
     later_state = msgspec.structs.replace(
         state, last_point_id=state.last_point_id + 1, failback_count=failback_count
     )

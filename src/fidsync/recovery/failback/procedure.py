@@ -186,14 +186,21 @@ class Failback:
         return manifest
 
     def _describe_repository_rollback(self) -> str | None:
-        if self._state_store.get(MARKER_PREFIX + self._completion_key) is not None:
-            return UNDONE_FAILBACK_MESSAGE
         state = sender_state.SourceState(self._source, self._consumer)
         progress = get_progress(summarize_manifest(self._manifest))
         publication = state.read_publication()
         if not publication or publication.repository_id != progress.repository_id:
             publication = state.read_archived_publication(progress.repository_id)
-        return describe_rollback(progress, publication, state.read_controls())
+        controls = state.read_controls()
+        # An acceptance from before the completed failback must not permit its repetition.
+        is_accepted = publication and (
+            publication.point_id == controls.abandoned_point_id
+            and publication.failback_count > progress.failback_count
+        )
+        is_completed = self._state_store.get(MARKER_PREFIX + self._completion_key) is not None
+        if is_completed and not is_accepted:
+            return UNDONE_FAILBACK_MESSAGE
+        return describe_rollback(progress, publication, controls)
 
     @contextmanager
     def _create_snapshot(self) -> Iterator[str]:
