@@ -74,6 +74,10 @@ def test_window_needs_few_calls_and_no_lookup_in_the_store(cluster, client):
     for path in paths[::3]:
         client.write_file(path, os.urandom(100))
     cluster.run("sync")
+    # A rewritten small file needs no lookup, and earlier rows can already be in memory.
+    for path in paths[::3]:
+        client.chmod(path, 0o600)
+    cluster.run("sync")
     hit_count, miss_count = (count_events(config.receivers, prefix) for prefix in prefixes)
     assert hit_count > start_counts[0]
     assert miss_count == start_counts[1]

@@ -317,6 +317,7 @@ def mountpoint(request, output, tmp_path):
     options = {"tmpfs": ["-t", "tmpfs", "tmpfs"], "bind": ["--bind", tmp_path / "bound"]}
     if subprocess.run(["mount", *options[request.param], path]).returncode:
         pytest.skip("mounting requires root")
+    path.chmod(0o750)  # As in the backup. A less private directory receives no entries.
     yield path
     subprocess.run(["umount", "--lazy", path], check=True)
 
