@@ -14,9 +14,6 @@ from tests.recovery.test_properties import destination  # noqa: F401
 from tests.recovery.test_selection import mountpoint, output  # noqa: F401
 from tests.rpc.conftest import tls  # noqa: F401
 from tests.sim.file_system import FileSystem
-from tests.source.test_lustre_agent import captured_node, start_agents  # noqa: F401
-from tests.source.test_lustre_change_tracking import lustre  # noqa: F401
-from tests.source.test_lustre_reader import reader  # noqa: F401
 
 
 @pytest.fixture

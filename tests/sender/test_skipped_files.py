@@ -189,3 +189,17 @@ def test_resync_keeps_the_data_of_a_released_file(monkeypatch):
         SourceState(simulation.source, "fidsync").request_resync(file.fid)
         simulation.run_cycle()
         assert file.read_backup() == expected
+
+
+@pytest.mark.parametrize("is_touched", [False, True])
+def test_released_file_keeps_its_unverified_copy(monkeypatch, is_touched):
+    with create_simulation(1, **OPTIONS) as simulation:
+        file = ArchivedFile(simulation, monkeypatch)
+        file.change_state(is_released=False)
+        file.change_state(is_released=True)
+        hashes, counts = file.read_backup()
+        assert hashes and counts == {SkipReason.UNVERIFIED: 1}
+        operation = "utime" if is_touched else "chmod"
+        simulation.client.execute_operation(operation, get_path("archived"), value=2)
+        new_hashes, _ = file.read_backup()
+        assert new_hashes == hashes

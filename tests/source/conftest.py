@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import re
 import secrets
 import shlex
 import subprocess
@@ -111,6 +112,12 @@ class Site:
             has_held = self.source.thaw(barrier)
         assert has_held
         return name
+
+    def list_storage_servers(self):
+        if isinstance(self.client, LustreClient):
+            text = self.client.run_command("lfs", "osts", self.client.get_path("/"))
+            return re.findall(r"(OST[0-9a-f]{4})_UUID", text)
+        return [server.name for server in self.config.source.storage_servers]
 
     def find_target(self, target):
         """Return the mount of `target`, such as "OST0001" or "MGS"."""

@@ -172,6 +172,8 @@ def test_paths_and_fids_resolve(site, tree):
     }
     assert site.get_fid("/") == site.get_fid("/..") == ROOT_FID
     assert site.get_fid(f"{tree.root}/unlinked") is site.get_fid(f"{tree.root}/file/child") is None
+    assert site.get_fid(f"{tree.root}/remote/.") == tree.fids["remote"]
+    assert site.get_fid(f"{tree.root}/file/.") is None
     assert site.source.count_inodes() >= len(tree.fids)
 
 
@@ -202,6 +204,17 @@ def test_snapshot_lists_entries_and_parents(site, tree):
     )
     assert parents == BitMap64([root_fid, fids["remote"]])
     assert tree.before.resolve_migrations(parents | BitMap64([ROOT_FID])) == {}
+
+
+def test_entries_and_links_need_no_storage_server(site, tree):
+    name = site.create_snapshot()
+    snapshot = site.source.open_snapshot(name, site.list_storage_servers())
+    fids = BitMap64([tree.fids["file"], tree.fids["remote"]])
+    assert list(snapshot.select_unavailable(fids)) == [tree.fids["file"]]
+    entry = (tree.fids["remote"], UNUSUAL_NAME, tree.fids["file"])
+    assert pl.concat(snapshot.list_directories(fids)).rows() == [entry]
+    assert entry in snapshot.list_links(fids).rows()
+    site.source.destroy_snapshot(name)
 
 
 def test_data_version_follows_only_the_data(tree):

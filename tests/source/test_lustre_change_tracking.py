@@ -230,3 +230,46 @@ def test_file_on_a_lost_ost_is_compared_without_it(lustre, retired_targets):
         assert offset == 0 and length >= 65536
         expected = [(0, 32768), (32768, 32768)] if retired_targets else whole_file
         assert list_changed_ranges(source, lustre, name, mirrored) == expected
+
+
+def test_ost_that_missed_the_first_cuts_is_not_streamed_in_full(lustre, captured_node):  # noqa: F811
+    mounts = list(captured_node.mounts)
+    captured_node.mounts[:] = [m for m in mounts if m.options.get("svname") != "lab-OST0001"]
+    cut = publish_cut(lustre, publish_cut(lustre, None).cut).cut
+    assert cut.unavailable_servers == ["OST0001"]
+    captured_node.mounts[:] = mounts
+    cut = publish_cut(lustre, cut).cut
+    assert cut.unavailable_servers == []
+    take_cut(lustre, cut)
+    [command] = lustre.pools["OST0001"].with_suffix(".sends").read_text().splitlines()
+    assert f"-i ost1/ost1#fidsync.{CONSUMER}.{cut.snapshot_name} " in command
+
+
+def test_ranges_are_unknown_in_a_stream_with_too_many_objects(lustre, monkeypatch):
+    monkeypatch.setattr("fidsync.source.lustre.agent.send_stream._MAX_OBJECTS_PER_STREAM", 1)
+    name = take_cut(lustre, publish_cut(lustre, None).cut).cut.snapshot_name
+    [(offset, length)] = list_changed_ranges(
+        lustre.source, lustre, name, encode_plain_layout((0, 0x27))
+    )
+    assert offset == 0 and length >= 65536
+
+
+def test_tails_are_hashed_in_bounded_requests(start_agents, captured_node):  # noqa: F811
+    def hash_tails(request):
+        assert sum(length for _, _, length, _ in request.tails) <= 128 << 20
+        return b"".join(b"%d," % fid for fid, *_ in request.tails)
+
+    fids = range(1, 2500)
+    tails = pl.DataFrame({"fid": fids, "offset": 0, "length": 128 << 10, "prefix_length": 0})
+    config = start_agents(captured_node.handlers | {messages.HashTails: hash_tails})
+    with open_source(config) as source:
+        digests = source.open_snapshot("name").hash_tails(tails)
+    assert digests == b"".join(b"%d," % fid for fid in fids)
+
+
+def test_unmounted_ost_is_listed_as_down(lustre, captured_node, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("fidsync.source.lustre.adapter._PING_INTERVAL_SECONDS", 0)
+    assert lustre.source.list_down_servers() == []
+    mounts = captured_node.mounts
+    mounts[:] = [mount for mount in mounts if mount.options.get("svname") != "lab-OST0001"]
+    assert lustre.source.list_down_servers() == ["OST0001"]

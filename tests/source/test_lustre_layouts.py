@@ -6,6 +6,7 @@ import random
 import struct
 from collections import defaultdict
 
+from fidsync.source.lustre import properties
 from fidsync.source.lustre.agent.send_stream import read_storage_changes
 from fidsync.source.lustre.layouts import MAX_OFFSET, Layout
 from fidsync.source.lustre.ranges import TrackedFile, map_object_changes
@@ -102,3 +103,20 @@ def test_layout_continues_only_with_the_same_valid_objects():
     assert second.find_continued_mirror(both.compute_id())[0].mirror_id == 2
     assert both.find_continued_mirror(second.compute_id())[0].mirror_id == 2
     assert not first.find_continued_mirror(second.compute_id())
+
+
+def test_erasure_coding_is_encoded_as_an_unbound_pair():
+    parity_flag, link_id_flag = 0x80, 1 << 30
+    header_bytes, entry = 32, struct.Struct("<4xI34xHBB2x")
+    mirrors = (3, INITIALIZED, 0, END_OF_FILE, 8, [0, 1]), (5, parity_flag, 0, END_OF_FILE, 8, [2])
+    value = bytearray(encode_layout_value(*mirrors))
+    for index, coding in enumerate([(5, 2, 0x01), (3, 2, 0x11)]):  # The other mirror, k and p.
+        struct.pack_into("<HBB", value, header_bytes + index * entry.size + 42, *coding)
+    encoded = properties.encode_layout(components := properties.decode_layout(bytes(value)))
+    assert list(entry.iter_unpack(encoded[header_bytes:][: 2 * entry.size])) == [
+        (link_id_flag, 3, 2, 1),
+        (link_id_flag | parity_flag, 3, 2, 1),
+    ]
+    assert (
+        properties.decode_layout(encoded) == components
+    )  # As for the default layout of a directory.

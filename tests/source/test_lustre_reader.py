@@ -18,7 +18,12 @@ from fidsync.source.lustre.agent.files import MountedFiles, merge_nearest_extent
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.properties import Properties
 from tests.changelog.capture import CAPTURE_DIRECTORY
-from tests.source.test_lustre_layouts import END_OF_FILE, INITIALIZED, encode_layout_value
+from tests.source.test_lustre_layouts import (
+    END_OF_FILE,
+    INITIALIZED,
+    encode_layout_value,
+    read_capture,
+)
 
 FIDS = BitMap64(parse_fid(f"0x200000404:{object_id}:0") for object_id in (1, 2))
 
@@ -33,6 +38,7 @@ def reader(tmp_path, monkeypatch):
     fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
     reader.status = SimpleNamespace(**fields)
     monkeypatch.setattr(reader._files, "_stat_inode", lambda _fid: reader.status)
+    monkeypatch.setattr(reader._files, "_stat_metadata", lambda _fid: reader.status)
     monkeypatch.setattr(
         "fidsync.source.lustre.agent.files.read_properties", lambda *_: Properties()
     )
@@ -141,9 +147,24 @@ def test_attributes_are_read_again_without_cached_locks(stored_link_count, cache
         assert stat_descriptor(0, cancel_locks) is stored
 
 
-def test_attributes_that_stay_absent_are_an_error():
-    with (
-        mock.patch("os.fstat", return_value=create_status(1, 0)),
-        pytest.raises(OSError, match="no attributes"),
-    ):
-        stat_descriptor(0, mock.Mock())
+@pytest.mark.parametrize("is_unlisted", [False, True])
+def test_selinux_label_is_read(reader, monkeypatch, is_unlisted):
+    def get_xattr(_path, name, **_options):
+        if os.fsdecode(name) != "security.selinux":
+            raise OSError(errno.ENODATA, name)
+        return b"label"
+
+    names = [] if is_unlisted else ["security.selinux"]
+    monkeypatch.setattr(os, "listxattr", mock.Mock(return_value=names))
+    monkeypatch.setattr(os, "getxattr", get_xattr)
+    [inode] = reader.read_inodes(messages.ReadInodes("name", FIDS[:1]))
+    assert b"label" in (inode.xattrs or b"")
+
+
+def test_version_of_an_empty_data_on_mdt_file_is_not_requested(reader, tmp_path, monkeypatch):
+    request = create_file(reader, tmp_path, monkeypatch, read_capture("lov-data-on-mdt.bin"))
+    reader.status.st_size = 0
+    monkeypatch.setattr(llapi, "get_data_version", get_version := mock.Mock(return_value=1))
+    [inode] = reader.read_inodes(request)
+    assert inode.data_version is not None
+    assert not get_version.called

@@ -123,14 +123,22 @@ class Snapshot(Protocol):
         A source may add all columns of `OPTIONAL_INODE_SCHEMA`. A regular file that cannot be
         opened can have a null `data_version` and lack xattrs; it is unreadable unless excluded.
         Raises `BatchTooLargeError` if the xattrs and symlink targets of more than one FID exceed
-        about `MAX_VARIABLE_FIELD_BYTES`.
+        about `MAX_VARIABLE_FIELD_BYTES`, and `UnreadableFileError` if one inode cannot be read or
+        exceeds the frame limit.
         """
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
-        """Yield pages of `ENTRY_SCHEMA` rows in any order. An absent directory has no rows."""
+        """Yield pages of `ENTRY_SCHEMA` rows in any order. Any other FID has no rows.
+
+        No storage server is called.
+        """
 
     def list_links(self, fids: BitMap64) -> pl.DataFrame:
-        """Return `ENTRY_SCHEMA` rows for all links to `fids`, in any order. The root has none."""
+        """Return `ENTRY_SCHEMA` rows for all links to `fids`, in any order. The root has none.
+
+        No storage server is called. Raises `UnreadableFileError` if the links of an inode are
+        damaged.
+        """
 
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
         """Return those of `fids` that exist and may have objects on an unavailable server.
@@ -196,6 +204,12 @@ class Source(Protocol):
     def check_servers(self) -> None:
         """Raise `UnknownServerError` unless the configuration has the file system's servers."""
 
+    def list_down_servers(self) -> list[str]:
+        """Return the storage servers that this process cannot reach, as `Barrier` names them.
+
+        The result depends on no snapshot, and can be some seconds old.
+        """
+
     def list_retired_servers(self) -> list[str]:
         """Return their names as `Shard.name` and `UnloggedChanges` had them."""
 
@@ -255,7 +269,8 @@ class Source(Protocol):
 
         The interval starts at the snapshot that returned `cursor` (None at the first cut) and
         ends at `snapshot_name`. A cursor is passed again if its successor is never published.
-        The changes on a server that the snapshot omits are listed with the next one that has it.
+        The changes on a server that the snapshot omits are listed with the next one that has it,
+        but need not be if no snapshot has had it: none of its files has been read then.
         """
 
     def release_unlogged_changes(self, cursor: bytes) -> None:

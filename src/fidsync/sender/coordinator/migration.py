@@ -18,11 +18,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import has_file_type, to_bitmap
+from fidsync.changelog.columns import has_file_type, select_fids, to_bitmap
 from fidsync.changelog.dirty import DirtySet
 from fidsync.changelog.fid import format_fid
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.repository.format.position import ResumePosition
+from fidsync.sender.tasks.context import read_readable_files
+from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import Snapshot
 
 
@@ -49,10 +51,11 @@ def find_migration_effects(
     if base is None:
         return MigrationEffects(BitMap64(), {}, {}, {})
     aliases, directories, file_fids = base.directory_aliases, BitMap64(), BitMap64()
+    unreadable_fids = BitMap64()
     if new_fids := BitMap64(dirty.migrations.values()):
-        directories |= to_bitmap(snapshot.list_links(new_fids)["parent_fid"])
-        files = snapshot.read_inodes(new_fids).filter(~has_file_type(stat.S_IFDIR))
-        file_fids = to_bitmap(files["fid"])
+        links, unreadable_fids = read_readable_files(new_fids, snapshot.list_links)
+        directories |= to_bitmap(links["parent_fid"])
+        file_fids = _select_files(snapshot, new_fids - snapshot.select_unavailable(new_fids))
         aliases = aliases | {
             old: new for old, new in dirty.migrations.items() if new not in file_fids
         }
@@ -66,10 +69,13 @@ def find_migration_effects(
     owners -= BitMap64(snapshot.resolve_migrations(owners) if owners else ())
     stripes = {old: new for old, new in unlogged.items() if new in owners}
     aliases = aliases | {old: new for old, new in unlogged.items() if new and new not in owners}
-    if absent_fids := [old for old, new in unlogged.items() if not new]:
+    absent_fids = [old for old, new in unlogged.items() if not new]
+    if absent_fids or unreadable_fids:
         if (changed_fids := snapshot.list_changed_inodes(base.cut.unlogged_cursor)) is None:
             raise MissingRecordsError(
                 f"records are missing: none removes the absent inode {format_fid(min(absent_fids))}"
+                if absent_fids
+                else f"the links of migrated inode {format_fid(unreadable_fids.min())} are unknown"
             )
         # A deleted directory appears only in the records, and can have unmatched weights too.
         directories |= changed_fids | (dirty.fids - dirty.written)
@@ -83,6 +89,16 @@ def find_migration_effects(
         _find_original_fids(dirty.migrations),
         stripes,
     )
+
+
+def _select_files(snapshot: Snapshot, fids: BitMap64) -> BitMap64:
+    """Return those known not to be directories. Taking a file for a directory costs a listing."""
+    try:
+        inodes, _ = read_readable_files(fids, snapshot.read_inodes)
+    except BatchTooLargeError:
+        first_half = fids[: len(fids) // 2]
+        return _select_files(snapshot, first_half) | _select_files(snapshot, fids - first_half)
+    return select_fids(inodes, ~has_file_type(stat.S_IFDIR))
 
 
 def _find_original_fids(migrations: dict[int, int]) -> dict[int, int]:

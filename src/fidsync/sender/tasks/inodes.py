@@ -50,6 +50,7 @@ from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 
 # A busy sender would otherwise defer files to chunk tasks, which cost several times more per file.
 _MIN_PACK_COUNT = 3
+_MAX_XATTR_BYTES = 224 << 20  # Of one inode. Its run must fit into an RPC frame.
 
 _Paths = Future[LinkedPaths] | None  # None without path rules.
 
@@ -80,6 +81,9 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
         first_half = task.fids[: len(task.fids) // 2]
         halves = (restrict_task(task, fids) for fids in (first_half, task.fids - first_half))
         return InodeResult().merge_results([_copy_batch(context, half) for half in halves])
+    if oversized_fids := select_fids(inodes, pl.col("xattrs").bin.size() > _MAX_XATTR_BYTES):
+        inodes = inodes.remove(is_in_bitmap(oversized_fids))
+        unreadable_fids |= oversized_fids
     if inodes["data_version"].null_count():
         unreadable_fids |= _select_included(
             task, paths, inodes.filter(pl.col("data_version").is_null())
@@ -87,7 +91,7 @@ def _copy_batch(context: TaskContext, task: InodeTask) -> InodeResult:
         inodes = inodes.remove(is_in_bitmap(unreadable_fids))
     if abandoned_fids := unreadable_fids & task.excluded_fids:
         placeholders = _create_placeholders(context, abandoned_fids)
-        inodes = pl.concat([inodes, placeholders]).sort("fid")
+        inodes = pl.concat([inodes, placeholders], how="diagonal").sort("fid")
         unreadable_fids -= to_bitmap(placeholders["fid"])
     unread_fids |= unreadable_fids
     result = _store_inodes(context, restrict_task(task, task.fids - unread_fids), paths, inodes)

@@ -18,8 +18,8 @@ def mark_skipped_files(
     """Give a released file its `data_version` in `base`, if the backup has a copy of its data.
 
     A restore by HSM changes the archived version but not the data, so a copy with another version
-    is kept as unverified if nothing indicates a write. Any other file with a `skip_reason` loses
-    its `data_version`, like an excluded one.
+    is kept as unverified unless a record or its size shows a write. Any other file with a
+    `skip_reason` loses its `data_version`, like an excluded one.
     """
     if not inodes["archive_version"].count() and not inodes["skip_reason"].count():
         return inodes
@@ -34,13 +34,15 @@ def mark_skipped_files(
     )
     is_stored = ~is_in_bitmap(pending_fids)
     seems_unwritten = is_unchanged("mtime_ns") & ~is_in_bitmap(task.written_fids)
-    is_whole = is_stored | (pl.col("archive_version_base") >= _EARLIER_COPY_FLAG)
-    is_whole |= pl.col("skip_reason_base") == SkipReason.UNVERIFIED.value
-    has_earlier_copy = has_base_data & seems_unwritten & is_whole
-    flag = pl.lit(_EARLIER_COPY_FLAG, pl.UInt64)
-    is_same_version = pl.col("archive_version") == pl.col("archive_version_base") % flag
     reason = pl.when(pl.col("data_version").is_not_null()).then("skip_reason")
     is_released = reason == SkipReason.RELEASED.value
+    # A new mtime does not prove a write, so it must not drop a copy that cannot be replaced.
+    is_whole = is_stored & (is_released | is_unchanged("mtime_ns"))
+    is_whole |= pl.col("archive_version_base") >= _EARLIER_COPY_FLAG
+    is_whole |= pl.col("skip_reason_base") == SkipReason.UNVERIFIED.value
+    has_earlier_copy = has_base_data & is_whole & ~is_in_bitmap(task.written_fids)
+    flag = pl.lit(_EARLIER_COPY_FLAG, pl.UInt64)
+    is_same_version = pl.col("archive_version") == pl.col("archive_version_base") % flag
     # A row of format 1 has no archive version. Nor has an unverified copy, so that none matches.
     is_verified = (
         is_released

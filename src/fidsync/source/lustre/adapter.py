@@ -1,6 +1,8 @@
 """The source interface on Lustre, implemented by calls to agents."""
 
 import logging
+import math
+import time
 from collections.abc import Sequence
 
 from pyroaring import BitMap64
@@ -25,6 +27,7 @@ logger = logging.getLogger(__name__)
 # never decrease, so each registration has its own range.
 _INDEXES_PER_REGISTRATION = 10**14
 _READ_ATTEMPT_COUNT = 2  # Lustre's reader takes some I/O errors for the end of a log file.
+_PING_INTERVAL_SECONDS = 10.0  # Each sender pings hundreds of OSTs.
 
 
 def _get_origin_index(state: ChangelogState) -> int:
@@ -124,6 +127,8 @@ class LustreSource:
         self._changes = ChangeTracker(
             self._router, consumer, LustreStateStore(self._router, ROOT_TARGET)
         )
+        self._down_targets: list[str] = []
+        self._ping_time = -math.inf
         self._mounter = SnapshotMounter(self._router)
         self._barriers = BarrierController(
             self._router, self._mounter, self._read_indexes, config.failover_timeout_seconds
@@ -134,6 +139,13 @@ class LustreSource:
 
     def check_servers(self) -> None:
         self._router.list_targets()
+
+    def list_down_servers(self) -> list[str]:
+        if time.monotonic() > self._ping_time + _PING_INTERVAL_SECONDS:
+            targets = [name for name in self._router.list_targets() if name.startswith("OST")]
+            self._down_targets = self._router.list_unreachable_targets(targets)
+            self._ping_time = time.monotonic()
+        return self._down_targets
 
     def list_retired_servers(self) -> list[str]:
         return self._router.retired_targets

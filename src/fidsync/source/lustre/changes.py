@@ -29,6 +29,8 @@ class _Cursor(msgspec.Struct, frozen=True):
     omitted_targets: dict[str, str] = {}  # The last snapshot of each OST that was down.
     metadata_targets: list[str] = []  # Empty in a cursor of release 0.1.
     generation: int = 0  # Exceeds that of every cursor that was published before.
+    # The OSTs that have been down since the first cut. No snapshot has provided their files.
+    unread_targets: list[str] = []
 
     def get_base_name(self, target: str) -> str | None:
         """Return the snapshot up to which the changes of an OST are listed, if there is any."""
@@ -52,11 +54,13 @@ class ChangeTracker:
     ) -> UnloggedChanges:
         """`targets` have the snapshot, and the `omitted` OSTs were down."""
         if not cursor:
-            next_cursor = self._create_cursor(snapshot_name, _Cursor("", []), targets, omitted)
+            start = _Cursor("", [], unread_targets=omitted)
+            next_cursor = self._create_cursor(snapshot_name, start, targets, omitted)
             return UnloggedChanges(BitMap64(), next_cursor)
         start = _decode_cursor(cursor)
         rolled_back = self._list_rolled_back_targets(start, targets)
-        storage_targets = (t for t in targets if t.startswith("OST") and t not in rolled_back)
+        unlisted_targets = {*rolled_back, *start.unread_targets}
+        storage_targets = (t for t in targets if t.startswith("OST") and t not in unlisted_targets)
         base_names = {target: start.get_base_name(target) for target in storage_targets}
         base_names |= self._get_metadata_bases(start, rolled_back)  # For Data-on-MDT.
         fids, failed = self._list_changes(messages.ListWrittenFiles, base_names, snapshot_name)
@@ -82,9 +86,11 @@ class ChangeTracker:
         }
         generation = self._select_newest(previous).generation + 1
         metadata_targets = self._router.metadata_targets
-        return encode_msgpack(
-            _Cursor(snapshot_name, storage_targets, base_names, metadata_targets, generation)
+        unread_targets = [target for target in previous.unread_targets if target not in targets]
+        cursor = _Cursor(
+            snapshot_name, storage_targets, base_names, metadata_targets, generation, unread_targets
         )
+        return encode_msgpack(cursor)
 
     def release_cursors(self, retained_cursor: bytes) -> None:
         """Release the cursors that precede `retained_cursor`."""

@@ -12,6 +12,7 @@ import struct
 import msgspec
 
 from fidsync.encoding import decode_json
+from fidsync.source.lustre.agent.llapi import is_foreign
 
 PROPERTIES_XATTR = b"trusted.fidsync.properties"
 LAYOUT_XATTR = "lustre.lov"
@@ -34,12 +35,15 @@ _COMPOSITE_MAGIC = 0x0BD60BD0
 _PLAIN = struct.Struct("=II16xIHH")  # `lov_user_md_v1`. A pool name can follow.
 _POOL = struct.Struct("=15sx")
 _COMPOSITE = struct.Struct("=II6xHH14x")  # `lov_comp_md_v1`
-_ENTRY = struct.Struct("=4xIqqII16x")  # `lov_comp_md_entry_v1`
+_ENTRY = struct.Struct("=IIqqII4xQBB2x")  # `lov_comp_md_entry_v1`
 _STRIPING = struct.Struct("=IiiI4xBB26x")  # `lmv_user_md_v1`, which begins as `lmv_mds_md_v1` does.
 _STRIPING_MAGIC = 0x0CD30CD0
 _ANY_TARGET = 0xFFFF
 _TYPE_MASK = 0xFFFF  # Of a pattern or a hash type. The other bits are states.
-_COMPONENT_FLAGS = 0x46  # Preferred and extension. The others are states.
+_COMPONENT_FLAGS = 0xC6  # Preferred, extension and parity. The others are states.
+_PARITY_FLAG, _LINK_ID_FLAG = 0x80, 0x40000000
+_LINK_ID_SHIFT = 48  # In `lcme_time_and_id`.
+_PARITY_COUNT_MASK = 0xF  # The other bits are a version, which the server chooses.
 
 
 class Component(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -50,6 +54,10 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     start: int = 0  # Each mirror starts at 0.
     end: int = -1
     flags: int = 0
+    # For erasure coding. A data component and its parity component have the same `link_id`.
+    data_stripe_count: int = 0
+    parity_stripe_count: int = 0
+    link_id: int = 0
 
 
 class Striping(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -118,21 +126,33 @@ def write_project_id(descriptor: int, project_id: int) -> None:
 
 def decode_layout(value: bytes) -> tuple[Component, ...]:
     """Return no components for a foreign layout."""
-    entries = [(0, 0, -1, 0, 0)]
+    entries = [(0, 0, 0, -1, 0, 0, 0, 0, 0)]
     if struct.unpack_from("=I", value)[0] == _COMPOSITE_MAGIC:
         *_, entry_count, _ = _COMPOSITE.unpack_from(value)
         entries = list(_ENTRY.iter_unpack(value[_COMPOSITE.size :][: entry_count * _ENTRY.size]))
     components = []
-    for flags, start, end, offset, _ in entries:
+    for component_id, flags, start, end, offset, _, link, data_count, parity_count in entries:
         [magic] = struct.unpack_from("=I", value, offset)
         if magic not in (_PLAIN_MAGIC, _POOL_MAGIC, _SPECIFIC_MAGIC):
             continue
         _, pattern, stripe_size, stripe_count, _ = _PLAIN.unpack_from(value, offset)
         [pool] = [b""] if magic == _PLAIN_MAGIC else _POOL.unpack_from(value, offset + _PLAIN.size)
-        pool_name, flags = pool.partition(b"\0")[0].decode("latin-1"), flags & _COMPONENT_FLAGS
-        components.append(
-            Component(stripe_count, stripe_size, pattern & _TYPE_MASK, pool_name, start, end, flags)
+        link_id = link >> _LINK_ID_SHIFT
+        if link_id and not flags & (_PARITY_FLAG | _LINK_ID_FLAG):
+            link_id = component_id >> 16  # In a file, each of the two names the other's mirror.
+        component = Component(
+            stripe_count,
+            stripe_size,
+            pattern & _TYPE_MASK,
+            pool.partition(b"\0")[0].decode("latin-1"),
+            start,
+            end,
+            flags & _COMPONENT_FLAGS,
+            data_count,
+            parity_count & _PARITY_COUNT_MASK,
+            link_id,
         )
+        components.append(component)
     return tuple(components)
 
 
@@ -147,7 +167,9 @@ def encode_layout(components: list[Component]) -> bytes:
         return parts[0]
     offset, entries = _COMPOSITE.size + len(components) * _ENTRY.size, []
     for item, part in zip(components, parts, strict=True):
-        entries.append(_ENTRY.pack(item.flags, item.start, item.end, offset, len(part)))
+        flags = item.flags | (_LINK_ID_FLAG if item.link_id else 0)
+        coding = item.link_id << _LINK_ID_SHIFT, item.data_stripe_count, item.parity_stripe_count
+        entries.append(_ENTRY.pack(0, flags, item.start, item.end, offset, len(part), *coding))
         offset += len(part)
     ends = [item.end for item in components]
     # A self-extending mirror can begin with an empty component.
@@ -158,7 +180,9 @@ def encode_layout(components: list[Component]) -> bytes:
     return b"".join([header, *entries, *parts])
 
 
-def decode_striping(value: bytes) -> Striping:
+def decode_striping(value: bytes) -> Striping | None:
+    if is_foreign(value):
+        return None
     magic, stripe_count, _, hash_type, *depths = _STRIPING.unpack_from(value.ljust(_STRIPING.size))
     return Striping(
         stripe_count, hash_type & _TYPE_MASK, *depths if magic == _STRIPING_MAGIC else ()

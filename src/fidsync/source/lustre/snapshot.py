@@ -23,7 +23,7 @@ from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
 from fidsync.shards import format_shard_name
-from fidsync.source.errors import UnreadableFileError
+from fidsync.source.errors import UnreadableFileError, create_oversize_error
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.layouts import Layout
@@ -34,6 +34,7 @@ from fidsync.source.lustre.routing import Router
 
 _REMOUNT_INTERVAL_SECONDS = 30.0
 _MAX_REQUEST_FID_COUNT = 25_000  # The coordinator passes the FIDs of a whole window.
+_MAX_REQUEST_TAIL_COUNT = 1024  # The agent reads up to 128 MiB for them.
 
 
 class LustreSnapshot:
@@ -131,8 +132,9 @@ class LustreSnapshot:
         return self._call_client(messages.ReadData(self._name, rows))[1] if rows else b""
 
     def hash_tails(self, tails: pl.DataFrame) -> Buffer:
-        rows = tails[TAIL_COLUMNS].rows()
-        return self._call_client(messages.HashTails(self._name, rows))[1] if rows else b""
+        batches = tails[TAIL_COLUMNS].iter_slices(_MAX_REQUEST_TAIL_COUNT)
+        requests = (messages.HashTails(self._name, batch.rows()) for batch in batches)
+        return b"".join(self._call_client(request)[1] for request in requests)
 
     def _read_layouts(self, fids: BitMap64) -> dict[int, Layout]:
         replies = self._read_batches(messages.ReadLayouts, fids)
@@ -148,9 +150,9 @@ class LustreSnapshot:
         while batch := BitMap64(list(islice(remaining_fids, batch_size))):
             try:
                 yield self._call_client(create_request(self._name, batch))[1]
-            except MessageTooLargeError:
+            except MessageTooLargeError as error:
                 if len(batch) == 1:
-                    raise
+                    raise create_oversize_error(batch, error) from error
                 yield from self._read_batches(create_request, batch, len(batch) // 2)
 
     def _call_client(self, request: Request[ReplyT]) -> tuple[Client, ReplyT]:

@@ -21,11 +21,12 @@ from fidsync.changelog.tails import DIGEST_BYTES, TAIL_COLUMNS
 from fidsync.encoding import Buffer
 from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import MessageTooLargeError
 from fidsync.shards import format_shard_name
 from fidsync.sim import layout, messages
 from fidsync.sim.connections import FIDS_PER_REQUEST
 from fidsync.sim.layout import STRIPE_BYTES
-from fidsync.source.errors import BatchTooLargeError
+from fidsync.source.errors import BatchTooLargeError, create_oversize_error
 from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 from fidsync.source.simulator.placement import Integers, SnapshotPlacement
 from fidsync.source.simulator.servers import Servers
@@ -53,10 +54,13 @@ class SimulatorSnapshot:
         return SnapshotPlacement(self._servers, self._name)
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        replies = self._servers.execute_calls(
-            (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
-            for server, part in self._placement.split_by_shard(fids)
-        )
+        try:
+            replies = self._servers.execute_calls(
+                (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
+                for server, part in self._placement.split_by_shard(fids)
+            )
+        except MessageTooLargeError as error:
+            raise create_oversize_error(fids, error) from error
         columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
         columns |= self._read_object_attributes(columns["fid"])
         variable_fields = pl.DataFrame(

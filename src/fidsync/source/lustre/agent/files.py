@@ -35,6 +35,8 @@ _STAT_ATTEMPT_COUNT = 5  # Another thread can use or take a lock while it should
 _MIN_SPARSE_BYTES = 1 << 20  # Reading a smaller file is cheaper than asking the OST for its holes.
 _MIN_TRACKED_BYTES = 128 << 10  # A smaller file has one ZFS record.
 _MAX_FILE_EXTENT_COUNT = 1_000_000  # At most 28 MB in a reply.
+# `listxattr` omits them. Lustre returns only the one of the client's own security module.
+_LABEL_XATTRS = ("security.selinux", "security.SMACK64")
 
 
 class _Buffers(threading.local):
@@ -97,19 +99,24 @@ class MountedFiles:
             if descriptor is None:
                 return None
             status = stat_descriptor(descriptor, self._cancel_locks)
-        if llapi.convert_inode_number(status.st_ino) != fid:
-            raise InvalidFidError(f"inode number {status.st_ino:#x} is not FID {format_fid(fid)}")
-        return status if status.st_nlink else None
+        has_unfetched_count = stat.S_ISDIR(status.st_mode) and status.st_nlink == 1
+        if has_unfetched_count and self._read_xattr(fid, "trusted.lmv"):
+            raise OSError(errno.ESTALE, "a stripe of the directory reports no attributes")
+        return status if _is_linked(fid, status) else None
+
+    def _stat_metadata(self, fid: int) -> llapi.MetadataStatus | None:
+        """Like `_stat_inode`, but it depends on no OST."""
+        with self._open_inode(fid) as (_, descriptor):
+            if descriptor is None:
+                return None
+            status = llapi.stat_metadata(descriptor)
+        return status if _is_linked(fid, status) else None
 
     def read_inode(self, fid: int) -> Inode | None:
         with _report_unreadable(fid):
             if (status := self._stat_inode(fid)) is None:
                 return None
-            path = os.fsencode(self._get_path(fid))
-            xattrs = {
-                os.fsencode(name): os.getxattr(path, name, follow_symlinks=False)
-                for name in filter(is_portable_xattr, os.listxattr(path, follow_symlinks=False))
-            }
+            xattrs = _read_portable_xattrs(path := os.fsencode(self._get_path(fid)))
             inode = Inode(
                 fid,
                 status.st_mode,
@@ -142,7 +149,11 @@ class MountedFiles:
             with self._open_file(inode.fid) as descriptor:  # It restores no released file.
                 _add_properties(xattrs, descriptor, inode)
                 has_properties = True
-                version = 0 if layout.is_released else self._read_version(descriptor, layout)
+                # An MDT that has no version yet tries to store one. On a snapshot that fails,
+                # and dumps a kernel stack.
+                is_unwritten = not inode.size and None in layout.list_targets()
+                has_version = not (layout.is_released or is_unwritten)
+                version = self._read_version(descriptor, layout) if has_version else 0
         except OSError as error:
             if error.errno != errno.ENOKEY:
                 # A random version forces a read of the data, unless the file is excluded.
@@ -172,14 +183,20 @@ class MountedFiles:
 
     def iterate_entries(self, fid: int) -> Generator[Entry]:
         with _report_unreadable(fid):
-            status = self._stat_inode(fid)
-            if status and stat.S_ISDIR(status.st_mode):
+            status = self._stat_metadata(fid)
+            if not status or not stat.S_ISDIR(status.st_mode):
+                return
+            try:
                 for name, inode_number in llapi.read_directory(self._get_path(fid)):
                     yield fid, name, llapi.convert_inode_number(inode_number)
+            except OSError:
+                # Lustre refuses to list a foreign directory, and to create an entry in it.
+                if not llapi.is_foreign(self._read_xattr(fid, "trusted.lmv")):
+                    raise
 
     def read_links(self, fid: int) -> list[Entry]:
         with _report_unreadable(fid):
-            has_links = fid != ROOT_FID and self._stat_inode(fid)
+            has_links = fid != ROOT_FID and self._stat_metadata(fid)
             value = self._read_xattr(fid, "trusted.link") if has_links else b""
             return [(*link, fid) for link in llapi.parse_links(value)] if value else []
 
@@ -242,6 +259,24 @@ class MountedFiles:
             os.close(descriptor)
 
 
+def _is_linked(fid: int, status: os.stat_result | llapi.MetadataStatus) -> bool:
+    if llapi.convert_inode_number(status.st_ino) != fid:
+        raise InvalidFidError(f"inode number {status.st_ino:#x} is not FID {format_fid(fid)}")
+    return status.st_nlink > 0
+
+
+def _read_portable_xattrs(path: bytes) -> dict[bytes, bytes]:
+    names = set(filter(is_portable_xattr, os.listxattr(path, follow_symlinks=False)))
+    xattrs = {}
+    for name in names.union(_LABEL_XATTRS):
+        try:
+            xattrs[os.fsencode(name)] = os.getxattr(path, name, follow_symlinks=False)
+        except OSError as error:
+            if name in names or error.errno not in (errno.ENODATA, errno.EOPNOTSUPP):
+                raise
+    return xattrs
+
+
 def _add_properties(xattrs: dict[bytes, bytes], descriptor: int, inode: Inode) -> None:
     properties = read_properties(descriptor, stat.S_ISDIR(inode.mode))
     xattrs[PROPERTIES_XATTR] = encode_properties(properties)
@@ -262,7 +297,7 @@ def merge_nearest_extents(extents: list[ByteRange]) -> list[ByteRange]:
 
 
 def stat_descriptor(descriptor: int, cancel_locks: Callable[[], None]) -> os.stat_result:
-    """Like `os.fstat`, but with the attributes of every stripe of a directory.
+    """Like `os.fstat`, but tries to get the attributes of every stripe of a directory.
 
     A client does not fetch those of a stripe whose lock it has cached, as after a refused lookup
     or the eviction of the inode. The stripe's times then count as 0, and the link count is 1.
@@ -270,11 +305,9 @@ def stat_descriptor(descriptor: int, cancel_locks: Callable[[], None]) -> os.sta
     for _ in range(_STAT_ATTEMPT_COUNT):
         status = os.fstat(descriptor)
         if not stat.S_ISDIR(status.st_mode) or status.st_nlink != 1:
-            return status
+            break
         cancel_locks()
-    if not status.st_ctime_ns:
-        raise OSError(errno.ESTALE, "the directory's stripes report no attributes")
-    return status  # The stored link count is wrong.
+    return status
 
 
 @contextmanager

@@ -8,7 +8,7 @@ import os
 import struct
 from collections.abc import Generator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from fidsync.changelog.fid import ROOT_FID, pack_fid, unpack_fid
 
@@ -20,16 +20,35 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 _DIRECTORY_ENTRY = struct.Struct("=Q8xHx")  # Inode number, entry length. The name follows.
 _DIRECTORY_BUFFER_BYTES = 64 << 10
 
+_AT_EMPTY_PATH = 0x1000
+_STATX_TYPE_NLINK_INO = 0x105
+_STATX = struct.Struct("=16xI8xH2xQ216x")  # `stx_nlink`, `stx_mode` and `stx_ino`.
+
 _LINK_HEADER = struct.Struct("<4xI16x")  # Entry count.
 _LINK_ENTRY = struct.Struct(">HQI4x")  # Entry length, parent FID. The name follows.
 
 _IOCTL_SET_MIRROR = 0x400866B1
 _HASH_FLAG_MIGRATION = 0x80000000
 _STRIPE_LAYOUT_MAGIC = 0x0CD40CD0
+_FOREIGN_LAYOUT_MAGIC = 0x0CD50CD0
 
 # Up to this sequence, an inode number is `sequence << 24 | object_id`. Above, it is a hash.
 MAX_INVERTIBLE_SEQUENCE = (1 << 40) - 1
 FIRST_NORMAL_SEQUENCE = 0x200000400
+
+
+class MetadataStatus(NamedTuple):
+    st_nlink: int
+    st_mode: int
+    st_ino: int
+
+
+def stat_metadata(descriptor: int) -> MetadataStatus:
+    """Unlike `os.fstat`, this calls no OST, so it succeeds for a file with an unreadable object."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    if _LIBC.statx(descriptor, b"", _AT_EMPTY_PATH, _STATX_TYPE_NLINK_INO, buffer):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return MetadataStatus(*_STATX.unpack(buffer.raw))
 
 
 def is_reserved_fid(fid: int) -> bool:
@@ -55,7 +74,13 @@ def parse_links(value: bytes) -> list[tuple[int, bytes]]:
 
 def is_migrating(directory_layout: bytes) -> bool:
     """Return whether the attribute `trusted.lmv` is that of a partly migrated directory."""
-    return bool(int.from_bytes(directory_layout[12:16], "little") & _HASH_FLAG_MIGRATION)
+    flags = int.from_bytes(directory_layout[12:16], "little")
+    return bool(flags & _HASH_FLAG_MIGRATION) and not is_foreign(directory_layout)
+
+
+def is_foreign(directory_layout: bytes) -> bool:
+    """Return whether `trusted.lmv` is that of a directory whose entries are outside Lustre."""
+    return int.from_bytes(directory_layout[:4], "little") == _FOREIGN_LAYOUT_MAGIC
 
 
 def is_stripe(directory_layout: bytes) -> bool:
@@ -122,13 +147,16 @@ def resolve_fid(mount_path: Path, fid: int) -> bytes | None:
 
 def resolve_path(mount_path: Path, path: bytes) -> int:
     """Look up one name at a time, so that neither a symlink nor ".." leaves the file system."""
+    names = os.path.normpath(b"/" + path).split(b"/")
+    if path.endswith(b"/."):  # Only a directory has this entry.
+        names.append(b".")
     descriptor = os.open(mount_path, os.O_PATH)
     try:
-        for name in filter(None, os.path.normpath(b"/" + path).split(b"/")):
+        for name in filter(None, names):
             child_descriptor = os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=descriptor)
             os.close(descriptor)
             descriptor = child_descriptor
-        return convert_inode_number(os.fstat(descriptor).st_ino)
+        return convert_inode_number(stat_metadata(descriptor).st_ino)
     finally:
         os.close(descriptor)
 

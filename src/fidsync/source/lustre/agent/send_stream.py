@@ -50,6 +50,7 @@ _XATTR_HEADER = struct.Struct(">I4xI")  # Length of the pair, length of the name
 
 _MAX_INTERVALS_PER_OBJECT = 100_000
 _MAX_INTERVALS_PER_STREAM = 2_000_000  # About 500 MB.
+_MAX_OBJECTS_PER_STREAM = 2_000_000
 
 _IDIF_SEQUENCES = range(0x100000000, 0x200000000)
 
@@ -113,7 +114,8 @@ class DataChanges:
         self.fids.add(fid)
 
     def add_parent(self, sequence: int, object_id: int, fid: int) -> None:
-        self._parent_fids[_get_object_key(sequence, object_id)] = fid
+        if len(self._parent_fids) <= _MAX_OBJECTS_PER_STREAM:
+            self._parent_fids[_get_object_key(sequence, object_id)] = fid
 
     def select_files(
         self, fids: BitMap64, objects: Iterable[tuple[int, int, int]] = ()
@@ -122,6 +124,8 @@ class DataChanges:
 
         A barrier can refuse the update of an object's parent FID after a layout swap.
         """
+        if len(self._parent_fids) > _MAX_OBJECTS_PER_STREAM:
+            return dict.fromkeys(fids)
         changes = {fid: self._objects.get(fid) for fid in fids & self.fids}
         for fid, sequence, object_id in objects:
             parent_fid = self._parent_fids.get(_get_object_key(sequence, object_id), fid)
