@@ -12,6 +12,7 @@ import struct
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 
 def run_command(*arguments):
@@ -95,6 +96,12 @@ def encrypt_directory(path):
         os.close(descriptor)
 
 
+def create_files_with_xattr(directory, file_count, value_bytes):
+    for index in range(file_count):
+        os.mknod(path := f"{directory}/{index}")
+        os.setxattr(path, "user.large", bytes(value_bytes))
+
+
 def create_deep_symlink(path):
     """Return the inode number of a new symlink in a striped directory beyond PATH_MAX."""
     with contextlib.chdir(path):
@@ -104,6 +111,18 @@ def create_deep_symlink(path):
         run_command("lfs", "mkdir", "-c", 2, "./striped")
         os.symlink("target", "striped/symlink")
         return os.lstat("striped/symlink").st_ino
+
+
+def execute_without_paths(mount_path, operation):
+    """Execute an operation of a failback whose FIDs have no path, and return its FID."""
+    from fidsync.recovery.failback.posix import MountExecutor
+
+    root = os.open(mount_path, os.O_DIRECTORY)
+    try:
+        executor = MountExecutor(SimpleNamespace(resolve_fids=lambda _fids: {}), root)
+        return executor.execute_operations([operation]).fids[0]
+    finally:
+        os.close(root)
 
 
 def serve_calls():

@@ -2,6 +2,7 @@
 
 import os
 import re
+import stat
 from contextlib import closing
 
 import polars as pl
@@ -11,9 +12,11 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, parse_fid
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.failback.unreplicated import create_private_attributes
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.agent.llapi import convert_inode_number
+from fidsync.source.operations import Create, Link, Remove, Rename, SetAttributes, Write
 from tests.source import client_node, workload
 
 OBD_FAIL_MDS_READPAGE_PACK = 0x105
@@ -45,6 +48,18 @@ def test_write_and_hole_punch_inside_a_barrier_are_found(lustre_site):
     site.source.release_unlogged_changes(changes.cursor)
     assert list_unlogged_changes(site, changes.cursor).fids is not None
     assert list_unlogged_changes(site, cursor).fids is None
+
+
+def test_ost_that_missed_the_first_cut_lists_only_later_changes(lustre_site):
+    site, client, path = lustre_site, lustre_site.client, f"{lustre_site.create_directory()}/file"
+    client.run_command("lfs", "setstripe", "-i", 1, client.get_path(path))
+    client.write_file(path, b"old")
+    with site.stop_target("OST0001"):
+        cursor = list_unlogged_changes(site, None).cursor
+    changes = list_unlogged_changes(site, cursor)
+    assert site.get_fid(path) not in changes.fids
+    client.write_file(path, b"new", offset=0)
+    assert site.get_fid(path) in list_unlogged_changes(site, changes.cursor).fids
 
 
 def test_partly_migrated_directory_has_one_fid(lustre_site):
@@ -116,6 +131,31 @@ def test_path_beyond_path_max_is_no_error(lustre_site):
         site.client.run_command("rm", "-r", path)
     [stripe_fid] = snapshot.list_links(BitMap64([fid]))["parent_fid"]
     assert snapshot.resolve_migrations(BitMap64([fid, stripe_fid])) == {stripe_fid: 0}
+
+
+def test_failback_writer_modifies_a_directory_beyond_path_max(lustre_site):
+    site, path = lustre_site, lustre_site.client.get_path(lustre_site.create_directory())
+    fid = convert_inode_number(site.client.call(client_node.create_deep_symlink, path))
+    parent_number = site.client.run_command("find", path, "-name", "striped", "-printf", "%i")
+    parent_fid = convert_inode_number(int(parent_number))
+    attributes = create_private_attributes(stat.S_IFREG)
+
+    def execute_operation(operation):
+        arguments = site.client.get_path("/"), operation
+        return site.client.call(client_node.execute_without_paths, *arguments)
+
+    try:
+        assert site.source.resolve_fids(BitMap64([parent_fid])) == {}
+        file_fid = execute_operation(Create(parent_fid, b"file", attributes, []))
+        execute_operation(Write(file_fid, [(0, b"data")]))
+        execute_operation(SetAttributes(file_fid, attributes))
+        execute_operation(Link(parent_fid, b"link", file_fid))
+        execute_operation(Rename(parent_fid, b"symlink", fid, parent_fid, b"renamed"))
+        execute_operation(Remove(parent_fid, b"renamed", fid, None))
+        names = site.client.run_command("find", path, "-mindepth", 19, "-printf", "%f ").split()
+        assert sorted(names) == ["file", "link"]
+    finally:
+        site.client.run_command("rm", "-r", path)
 
 
 def test_backup_site_can_mount_a_snapshot_but_not_freeze(lustre_site):

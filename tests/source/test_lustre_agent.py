@@ -78,6 +78,8 @@ def captured_node(tmp_path, monkeypatch):
         parameters |= {
             f"osd-zfs/{device_name}": "",
             f"mdd/{device_name}/changelog_users": read_capture("changelog-users.txt"),
+            f"mdd/{device_name}/lfsck_namespace": "status: init\nlatest_start_time: N/A",
+            f"mdd/{device_name}/lfsck_layout": "status: init\nlatest_start_time: N/A",
             f"mdt/{device_name}/instance": "7",
             f"mdd/{device_name}/changelog_gc": "0",
             f"mdt/{device_name}/enable_dir_auto_split": "0",

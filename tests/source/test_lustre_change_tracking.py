@@ -273,3 +273,26 @@ def test_unmounted_ost_is_listed_as_down(lustre, captured_node, monkeypatch):  #
     mounts = captured_node.mounts
     mounts[:] = [mount for mount in mounts if mount.options.get("svname") != "lab-OST0001"]
     assert lustre.source.list_down_servers() == ["OST0001"]
+
+
+def test_each_window_in_which_lfsck_may_have_run_lacks_records(lustre, tmp_path):
+    cursor = publish_cut(lustre, None).cut.unlogged_cursor
+
+    def set_state(status, start_time):
+        text = f"status: {status}\nlatest_start_time: {start_time}\ntime_since_latest_start: 1"
+        (tmp_path / "mdd/lab-MDT0002/lfsck_namespace").write_text(text)
+
+    def lacks_records(change_after_barrier=lambda: None):
+        nonlocal cursor
+        lustre.controller.create_snapshot(name := lustre.controller.generate_snapshot_name())
+        change_after_barrier()
+        cursor = (result := lustre.source.list_unlogged_changes(cursor, name)).cursor
+        return result.lacks_records
+
+    assert not lacks_records()
+    set_state("scanning-phase1", 5)
+    assert lacks_records() and lacks_records()
+    assert lacks_records(lambda: set_state("completed", 5))
+    assert lacks_records() and not lacks_records()
+    set_state("completed", 9)
+    assert lacks_records() and not lacks_records()

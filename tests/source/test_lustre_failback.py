@@ -34,6 +34,9 @@ def test_failback_to_the_former_primary(lustre_site, deployment, writer_address,
     client.write_file(f"{root}/large", os.urandom(4 << 20))
     for name in ("first/file", "first/directory/file", "removed", "modified"):
         client.write_file(f"{root}/{name}", b"content")
+    client.mkdir(f"{root}/remote", shard_index=1)
+    for name in ("removed", "renamed"):
+        client.symlink("target", f"{root}/remote/{name}")
     deployment.run("sync", "--timeout", TIMEOUT_SECONDS)
     deployment.run("promote", "--yes")
     for name in ("created", "modified"):
@@ -44,6 +47,8 @@ def test_failback_to_the_former_primary(lustre_site, deployment, writer_address,
     for name in ("file", "directory"):
         (directory / "first" / name).rename(directory / "second" / name)
     (directory / "removed").unlink()
+    (directory / "remote/removed").unlink()
+    (directory / "remote/renamed").rename(directory / "symlink")
     (directory / "link").hardlink_to(directory / "large")
     arguments = "--from", live, "--writer", writer_address, "--index-directory", tmp_path / "index"
     for options in (["--pre-copy"], []):

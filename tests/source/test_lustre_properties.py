@@ -10,6 +10,7 @@ CREATION = """
 lfs setstripe -c 2 -S 256K plain
 lfs setstripe -E 1M -c 1 -E -1 -c 2 -S 2M composite
 lfs mirror create -N2 mirrored
+lfs setstripe -E -1 -c 1 --ec-expert 1+1 coded
 lfs mkdir -c 2 striped
 mkdir defaults first second
 lfs setstripe -c 2 -S 512K defaults
@@ -41,7 +42,7 @@ for name in $(find . -mindepth 1 | sort); do
     if [ -d $name ]; then
         lfs getdirstripe -c $name
     else
-        lfs getstripe $name | grep -E 'lmm_stripe_(count|size)|lmm_pattern|e_end|mirror_count'
+        lfs getstripe $name | grep -E 'stripe_(count|size)|lmm_pattern|e_end|mirror_count|link_id'
     fi
 done
 lfs getstripe -d -c -S defaults

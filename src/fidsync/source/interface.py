@@ -62,6 +62,8 @@ class UnloggedChanges(msgspec.Struct, frozen=True):
     # A cut that counts them as unavailable can use `partial_fids`, the changes on the others.
     failed_servers: list[str] = []
     partial_fids: BitMap64 | None = None
+    # Entries or attributes may have changed without a record. `list_changed_inodes` has them.
+    lacks_records: bool = False
 
 
 class StateStore(Protocol):

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import format_fid
 from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.directories import closing_descriptor
@@ -23,6 +24,7 @@ from fidsync.recovery.destination.properties import (
     create_file,
     open_inode,
 )
+from fidsync.recovery.durability import commit_targets
 from fidsync.recovery.failback.local import open_short_path
 from fidsync.recovery.syscalls import sync_file_system
 from fidsync.recovery.tree import Inode
@@ -51,6 +53,8 @@ class MountExecutor:
         futures = [self._executor.submit(calls.execute_operation, item) for item in batch]
         wait(futures)  # No operation may outlast a failed request.
         sync_file_system(self._root)
+        with _flags_lock:
+            commit_targets(self._root)
         return operations.OperationResults([future.result() for future in futures], calls.warnings)
 
 
@@ -92,10 +96,14 @@ class _SystemCalls:
                     self._open_entry(parent_fid, name) as path,
                     self._open_entry(new_parent_fid, new_name) as new_path,
                 ):
-                    _check_inode(path, fid)
+                    status = _check_inode(path, fid)
                     if os.path.lexists(new_path):
                         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), new_name)
-                    _call_despite_flags(os.rename, path, new_path)
+                    if stat.S_ISLNK(status.st_mode):  # A rename to another MDT changes its FID.
+                        _call_despite_flags(partial(os.link, follow_symlinks=False), path, new_path)
+                        _call_despite_flags(os.unlink, path)
+                    else:
+                        _call_despite_flags(os.rename, path, new_path)
             case operations.Remove(parent_fid, name, fid, expected_state):
                 with self._open_entry(parent_fid, name) as path:
                     status = _check_inode(path, fid, expected_state)
@@ -112,7 +120,7 @@ class _SystemCalls:
             case operations.SetAttributes(fid, attributes):
                 with (
                     self._open_inode(fid) as path,
-                    self._report_refusals(self._paths[fid]) as writer,
+                    self._report_refusals(b"/" + self._get_path(fid)) as writer,
                 ):
                     _set_attributes(path, _convert_attributes(attributes), writer)
 
@@ -150,8 +158,11 @@ class _SystemCalls:
             yield path
 
     def _get_path(self, fid: int) -> bytes:
-        check_unmodified(fid in self._paths, True)
-        return self._paths[fid].lstrip(b"/")
+        if fid in self._paths:
+            return self._paths[fid].lstrip(b"/")
+        path = f".lustre/fid/[{format_fid(fid)}]".encode()  # Its path may exceed PATH_MAX.
+        check_unmodified(os.access(path, os.F_OK, dir_fd=self._root, follow_symlinks=False), True)
+        return path
 
 
 def _create_entry(inode: Inode, writer: AttributeWriter, path: bytes) -> None:
@@ -205,7 +216,7 @@ def _write_blocks(descriptor: int, blocks: Blocks) -> None:
             file.seek(offset)
             file.write(data)
     if blocks:
-        os.fsync(descriptor)  # On Lustre, `syncfs` does not wait for the servers to commit.
+        os.fsync(descriptor)  # On Lustre, `syncfs` reports no failed write-back.
 
 
 def _convert_attributes(attributes: Attributes) -> Inode:

@@ -216,9 +216,7 @@ class LustreSource:
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         barrier = self._barriers.snapshot_barriers[snapshot_name]
-        return self._changes.list_data_changes(
-            cursor, snapshot_name, barrier.targets, barrier.unavailable_servers
-        )
+        return self._changes.list_data_changes(cursor, snapshot_name, barrier)
 
     def release_unlogged_changes(self, cursor: bytes) -> None:
         self._changes.release_cursors(cursor)

@@ -1,5 +1,6 @@
 """The write barrier, and the snapshots that are taken while it holds."""
 
+import hashlib
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,12 +17,20 @@ from fidsync.source.lustre.routing import Router
 class LustreBarrier(Barrier, frozen=True):
     start_time: float  # On the monotonic clock.
     targets: list[str]  # Without the unavailable servers.
+    repair_state: str  # From before the barrier.
 
 
 class _Scope(NamedTuple):
     targets: list[str]
     omitted_targets: list[str]
     failed_targets: list[str]  # Omitted for longer than a failover takes.
+    repair_state: str
+
+
+def read_repair_state(router: Router) -> str:
+    """Two results are equal only if LFSCK, which logs no repair, has not run between them."""
+    states = router.call_targets(router.metadata_targets, messages.GetRepairState)
+    return hashlib.sha256("\n".join(states).encode()).hexdigest()
 
 
 class BarrierController:
@@ -48,7 +57,7 @@ class BarrierController:
     def freeze(self, timeout_seconds: float) -> LustreBarrier:
         router = self._router
         scope, self._prepared_scope = self._prepared_scope, None
-        targets, omitted_targets, failed_targets = scope or self._prepare_targets()
+        targets, omitted_targets, failed_targets, repair_state = scope or self._prepare_targets()
         generation = None
         try:
             router.call_targets(
@@ -65,7 +74,12 @@ class BarrierController:
                 self._stop_flushing()
             raise
         return LustreBarrier(
-            generation, indexes, start_time, targets, unavailable_servers=omitted_targets
+            generation,
+            indexes,
+            start_time,
+            targets,
+            repair_state,
+            unavailable_servers=omitted_targets,
         )
 
     def create_snapshot(self, name: str, barrier: LustreBarrier) -> None:
@@ -109,9 +123,8 @@ class BarrierController:
         router.call_targets(
             router.metadata_targets, lambda target: messages.DrainQueues(target, failed_targets)
         )
-        return _Scope(
-            sorted(set(targets).difference(omitted_targets)), omitted_targets, failed_targets
-        )
+        targets = sorted(set(targets).difference(omitted_targets))
+        return _Scope(targets, omitted_targets, failed_targets, read_repair_state(router))
 
     def _stop_flushing(self) -> None:
         """An agent that misses this stops at the barrier's timeout."""

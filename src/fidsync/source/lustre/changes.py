@@ -1,5 +1,6 @@
 """Finds the inodes that changed on the targets since an earlier snapshot, without any record."""
 
+import functools
 import logging
 import math
 import time
@@ -12,6 +13,7 @@ from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.source.interface import StateStore, UnloggedChanges
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.barriers import LustreBarrier, read_repair_state
 from fidsync.source.lustre.messages import StreamError
 from fidsync.source.lustre.routing import Router
 from fidsync.source.register import CasRegister
@@ -31,6 +33,7 @@ class _Cursor(msgspec.Struct, frozen=True):
     generation: int = 0  # Exceeds that of every cursor that was published before.
     # The OSTs that have been down since the first cut. No snapshot has provided their files.
     unread_targets: list[str] = []
+    repair_state: str = ""  # From before the snapshot. Empty in a cursor of an older release.
 
     def get_base_name(self, target: str) -> str | None:
         """Return the snapshot up to which the changes of an OST are listed, if there is any."""
@@ -50,13 +53,13 @@ class ChangeTracker:
         self._retry_times: dict[str, float] = {}  # By OST, on the monotonic clock.
 
     def list_data_changes(
-        self, cursor: bytes | None, snapshot_name: str, targets: list[str], omitted: list[str]
+        self, cursor: bytes | None, snapshot_name: str, barrier: LustreBarrier
     ) -> UnloggedChanges:
-        """`targets` have the snapshot, and the `omitted` OSTs were down."""
+        targets, omitted = barrier.targets, barrier.unavailable_servers
+        create_cursor = functools.partial(self._create_cursor, snapshot_name, barrier.repair_state)
         if not cursor:
             start = _Cursor("", [], unread_targets=omitted)
-            next_cursor = self._create_cursor(snapshot_name, start, targets, omitted)
-            return UnloggedChanges(BitMap64(), next_cursor)
+            return UnloggedChanges(BitMap64(), create_cursor(start, targets, omitted))
         start = _decode_cursor(cursor)
         rolled_back = self._list_rolled_back_targets(start, targets)
         unlisted_targets = {*rolled_back, *start.unread_targets}
@@ -65,14 +68,19 @@ class ChangeTracker:
         base_names |= self._get_metadata_bases(start, rolled_back)  # For Data-on-MDT.
         fids, failed = self._list_changes(messages.ListWrittenFiles, base_names, snapshot_name)
         targets = [target for target in targets if target not in failed]
-        next_cursor = self._create_cursor(snapshot_name, start, targets, omitted + failed)
-        if failed:
-            return UnloggedChanges(None, next_cursor, rolled_back, failed, fids)
-        return UnloggedChanges(fids, next_cursor, rolled_back)
+        return UnloggedChanges(
+            fids=None if failed else fids,
+            cursor=create_cursor(start, targets, omitted + failed),
+            rolled_back_servers=rolled_back,
+            failed_servers=failed,
+            partial_fids=fids if failed else None,
+            lacks_records=start.repair_state not in ("", read_repair_state(self._router)),
+        )
 
     def _create_cursor(
         self,
         snapshot_name: str,
+        repair_state: str,
         previous: _Cursor,
         targets: Collection[str],
         omitted_targets: Collection[str],
@@ -88,7 +96,13 @@ class ChangeTracker:
         metadata_targets = self._router.metadata_targets
         unread_targets = [target for target in previous.unread_targets if target not in targets]
         cursor = _Cursor(
-            snapshot_name, storage_targets, base_names, metadata_targets, generation, unread_targets
+            snapshot_name,
+            storage_targets,
+            base_names,
+            metadata_targets,
+            generation,
+            unread_targets,
+            repair_state,
         )
         return encode_msgpack(cursor)
 

@@ -152,6 +152,12 @@ class PeekChangelogState(CrossSiteRequest[ChangelogState]):
     consumer: ConsumerName
 
 
+class GetRepairState(Request[str]):
+    """Two replies are equal only if LFSCK has not run on the MDT between them."""
+
+    target: Target
+
+
 class ListOpenFiles(Request[BitMap64]):
     target: Target
 

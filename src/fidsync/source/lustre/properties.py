@@ -180,6 +180,11 @@ def encode_layout(components: list[Component]) -> bytes:
     return b"".join([header, *entries, *parts])
 
 
+def encode_target_layout(index: int) -> bytes:
+    """Return a layout with one stripe, on the OST `index` if that accepts new objects."""
+    return _PLAIN.pack(_PLAIN_MAGIC, 1, 1 << 20, 1, index)
+
+
 def decode_striping(value: bytes) -> Striping | None:
     if is_foreign(value):
         return None

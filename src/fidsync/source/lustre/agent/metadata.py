@@ -1,6 +1,7 @@
 """Operations on a metadata server: change log users and open files."""
 
 import re
+import secrets
 import threading
 from collections import defaultdict
 from contextlib import suppress
@@ -31,6 +32,7 @@ REQUIRED_MASK = frozenset(
 )
 
 _INDEX_PATTERN = re.compile(r"current.index: (\d+)")
+_REPAIR_PATTERN = re.compile(r"^(?:status|latest_start_time|success_count): (.*)", re.MULTILINE)
 _USER_PATTERN = re.compile(r"cl(\d+)(?:-(\S+))?\s+(\d+) \(\d+\)(?: mask=(\S*))?\s*")
 
 
@@ -109,6 +111,12 @@ class MetadataService:
 
     def peek_changelog_state(self, request: messages.PeekChangelogState) -> ChangelogState:
         return self._read_state(request.target, request.consumer)
+
+    def get_repair_state(self, request: messages.GetRepairState) -> str:
+        prefix = f"mdd/{self._node.get_device_name(request.target)}/lfsck_"
+        text = "\n".join(read_parameter(prefix + name) for name in ("namespace", "layout"))
+        values = " ".join(_REPAIR_PATTERN.findall(text))
+        return secrets.token_hex() if "scanning" in values else values
 
     def list_open_files(self, request: messages.ListOpenFiles) -> BitMap64:
         exports = f"mdt/{self._node.get_device_name(request.target)}/exports"

@@ -60,6 +60,7 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.DeregisterConsumer: metadata.deregister_consumer,
         messages.GetChangelogState: metadata.get_changelog_state,
         messages.PeekChangelogState: metadata.peek_changelog_state,
+        messages.GetRepairState: metadata.get_repair_state,
         messages.ListOpenFiles: metadata.list_open_files,
         messages.DrainQueues: queues.drain_queues,
         messages.StartFlushing: queues.start_flushing,

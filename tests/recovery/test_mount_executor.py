@@ -1,0 +1,82 @@
+"""The failback writer and the commit of a destination, on a local directory that mocks Lustre."""
+
+import errno
+import os
+import struct
+from unittest import mock
+
+import pytest
+
+from fidsync.changelog.fid import format_fid
+from fidsync.errors import FidsyncError
+from fidsync.recovery import durability
+from fidsync.recovery.destination.directories import closing_descriptor
+from fidsync.recovery.destination.properties import TargetCounts
+from fidsync.recovery.failback import posix
+from fidsync.source.operations import Remove, Rename
+
+FIRST_FID = 1 << 40
+
+
+@pytest.fixture
+def root(tmp_path, monkeypatch):
+    monkeypatch.setattr(posix, "convert_inode_number", lambda number: FIRST_FID + number)
+    monkeypatch.setattr(posix, "sync_file_system", lambda _descriptor: None)
+    with closing_descriptor(os.open(tmp_path, os.O_DIRECTORY)) as descriptor:
+        yield descriptor
+
+
+def get_fid(path):
+    return FIRST_FID + path.lstat().st_ino
+
+
+def execute_operation(root, paths, operation):
+    posix.MountExecutor(mock.Mock(resolve_fids=lambda _: paths), root).execute_operations(
+        [operation]
+    )
+
+
+def test_moved_symlink_keeps_its_fid(tmp_path, root, monkeypatch):
+    def rename_to_other_mdt(path, new_path):
+        os.symlink(os.readlink(path), new_path)
+        os.unlink(path)
+
+    monkeypatch.setattr(os, "rename", rename_to_other_mdt)
+    (tmp_path / "old").symlink_to("target")
+    fid, root_fid = get_fid(tmp_path / "old"), get_fid(tmp_path)
+    execute_operation(root, {root_fid: b"/"}, Rename(root_fid, b"old", fid, root_fid, b"new"))
+    assert (os.listdir(tmp_path), get_fid(tmp_path / "new")) == (["new"], fid)
+
+
+def test_directory_without_a_path_is_opened_by_its_fid(tmp_path, root):
+    (directory := tmp_path / ".lustre/fid/directory").mkdir(parents=True)
+    (directory / "file").touch()
+    operation = Remove(get_fid(directory), b"file", get_fid(directory / "file"), None)
+    with pytest.raises(FidsyncError, match="another client"):
+        execute_operation(root, {}, operation)
+    directory = directory.rename(directory.with_name(f"[{format_fid(operation.parent_fid)}]"))
+    execute_operation(root, {}, operation)
+    assert not os.listdir(directory)
+
+
+def test_every_target_of_lustre_is_committed(root, monkeypatch):
+    storage_indexes, committed_targets = {}, []
+
+    def set_layout(descriptor, _request, layout):
+        if (index := struct.unpack_from("=H", layout, 30)[0]) == 1:
+            raise OSError(errno.EINVAL, "the index is unused")
+        storage_indexes[descriptor] = index
+
+    def commit_storage_target(descriptor):
+        assert os.fstat(descriptor).st_size
+        committed_targets.append(f"OST{storage_indexes[descriptor]:04x}")
+
+    def commit_metadata_target(descriptor):
+        committed_targets.append("MDT" + os.readlink(f"/proc/self/fd/{descriptor}").split(":")[-2])
+
+    monkeypatch.setattr(durability, "count_targets", lambda _: TargetCounts(storage=3, metadata=2))
+    monkeypatch.setattr(durability, "fcntl", mock.Mock(ioctl=set_layout))
+    monkeypatch.setattr(os, "fdatasync", commit_storage_target)
+    monkeypatch.setattr(os, "fsync", commit_metadata_target)
+    durability.commit_targets(root)
+    assert sorted(committed_targets) == ["MDT0000", "MDT0001", "OST0000", "OST0002"]
