@@ -34,8 +34,10 @@ guess, a race between its threads, was wrong.
 | Read again if a time is 0 | Not built. With several stripes, the maximum hides one that is missing. |
 | Cancel the mount's locks and read again if the link count is 1 | Chosen. One unfetched stripe makes the count 1, and cancelling corrected both cases above. |
 
-A count that stays 1 is accepted if the directory has a ctime, because a damaged count must not stop
-replication. If other threads kept one of several stripes unfetched through all five attempts, that
-directory's mtime could still be too old; I have not seen that.
+A count that stayed 1 was at first accepted if the directory had a ctime, so that a damaged count would not stop
+replication. A model reviewer noted that other threads could keep one of several stripes unfetched through all five
+attempts, and that the mtime would then be too old. Nobody has seen that. Such a striped directory is now unreadable, so
+it is pending and the next window reads it again. The cost is that a damaged count keeps points partial until LFSCK
+repairs it. The test is `test_striped_directory_with_an_unfetched_stripe_is_unreadable`.
 
 The load test now cancels the locks before it reads a snapshot.

@@ -1,6 +1,6 @@
 """Makes changes to a Lustre file system durable.
 
-On Lustre, `syncfs` only sends cached data, and `fsync` commits only the targets of its file. A target
+`syncfs` only sends cached data, and `fsync` commits only the targets of its file. A target
 commits in order, so the `fsync` of a new file commits all earlier changes on its target.
 """
 
