@@ -1,6 +1,6 @@
 """Errors of the source interface, importable without the columnar libraries."""
 
-from collections.abc import Collection
+from pyroaring import BitMap64
 
 from fidsync.changelog.fid import format_fid
 from fidsync.errors import FidsyncError, UnreachableError
@@ -30,11 +30,11 @@ class UnreadableFileError(FidsyncError):
     """A file exists but cannot be read. The message contains its FID."""
 
 
-def create_oversize_error(fids: Collection[int], error: FidsyncError) -> FidsyncError:
+def create_oversize_error(fids: BitMap64, error: FidsyncError) -> FidsyncError:
     """Describe a reply for `fids` that exceeded the frame limit."""
     if len(fids) > 1:
         return BatchTooLargeError(f"cannot read {len(fids)} inodes: {error}")
-    return UnreadableFileError(f"cannot read {format_fid(min(fids))}: {error}")
+    return UnreadableFileError(f"cannot read {format_fid(fids.min())}: {error}")
 
 
 def create_rollback_error(server: str) -> FidsyncError:
