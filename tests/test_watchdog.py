@@ -26,6 +26,25 @@ def test_stopped_command_is_killed_at_its_deadline_and_restarted():
     assert process.returncode == 7
 
 
+def test_interrupt_during_a_restart_is_forwarded():
+    interrupting_fork = """
+import os, signal
+fork, pids = os.fork, []
+def fork_and_interrupt():
+    pids.append(fork())
+    if len(pids) == 2 and pids[-1]:
+        input()
+        signal.raise_signal(signal.SIGINT)
+    return pids[-1]
+os.fork = fork_and_interrupt
+"""
+    command = [sys.executable, "-c", interrupting_fork + PROGRAM]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"1\n"
+        process.communicate(b"\n")
+    assert process.returncode == 7
+
+
 def test_restarted_restore_reads_the_same_path_list():
     program = """
 import pathlib

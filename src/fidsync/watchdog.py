@@ -20,6 +20,7 @@ _COPY_INTERVAL_SECONDS = 0.25
 _MAX_REQUESTED_RESTART_COUNT = 5
 _LIBC = ctypes.CDLL("librt.so.1", use_errno=True)
 _PR_SET_PDEATHSIG = 1
+_SUPERVISOR_SIGNALS = {signal.SIGINT, signal.SIGCHLD}
 
 
 class _SignalEvent(ctypes.Structure):
@@ -100,9 +101,10 @@ def start_supervisor() -> None:
     _watchdog, supervisor_pid = Watchdog(time.time_ns(), 0), os.getpid()
     # A terminal interrupts both processes, and `kill` only this one. Either must count once.
     signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    # A handler could run before `child_pid` is assigned, or only after a blocking wait has ended.
+    old_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SUPERVISOR_SIGNALS)
     while child_pid := os.fork():
-        signal.signal(signal.SIGINT, lambda *_: os.kill(child_pid, signal.SIGUSR1))
-        exit_code = os.waitstatus_to_exitcode(os.waitpid(child_pid, 0)[1])
+        exit_code = _wait_for_child(child_pid)
         if exit_code == -signal.SIGKILL and _watchdog.has_expired():
             # The workers of the last child must keep its deadline.
             _watchdog = Watchdog(_watchdog.start_time_ns, _watchdog.restart_count + 1)
@@ -111,9 +113,18 @@ def start_supervisor() -> None:
             signal.raise_signal(signal.SIGKILL)
         os._exit(exit_code if exit_code >= 0 else 128 - exit_code)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_SETMASK, old_mask)
     _check_result(_LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL))
     if os.getppid() != supervisor_pid:
         os._exit(1)
+
+
+def _wait_for_child(child_pid: int) -> int:
+    """Forward each interrupt to the child, and return its exit code."""
+    while not (result := os.waitpid(child_pid, os.WNOHANG))[0]:
+        if signal.sigwait(_SUPERVISOR_SIGNALS) == signal.SIGINT:
+            os.kill(child_pid, signal.SIGUSR1)
+    return os.waitstatus_to_exitcode(result[1])
 
 
 def _set_timer(deadline: float) -> None:

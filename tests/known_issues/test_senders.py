@@ -1,9 +1,5 @@
 """Open bugs that need sender processes."""
 
-import os
-import socket
-import time
-
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
@@ -12,7 +8,7 @@ from fidsync.config import read_settings
 from fidsync.repository.repository import Repository
 from fidsync.rpc import protocol
 from tests.known_issues.support import check_promise, mark_known_issue
-from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
+from tests.support.backup import MANUAL_CUTS, sync_cluster
 from tests.support.waiting import wait_until
 
 NODE_NAMES = ["link", "receiver0", "sender0"]
@@ -50,26 +46,6 @@ def start_senders(cluster, source):
         cluster.write_settings(settings)
 
     return start_senders
-
-
-@mark_known_issue("a sender that cannot reach a storage server returns its files as unread")
-def test_points_are_complete_while_one_sender_lacks_a_server(cluster, source, start_senders):
-    def publishes_complete_point():
-        sync_cluster(cluster, b"/idle")
-        return read_manifest(cluster).last_point.is_complete
-
-    [server] = read_settings(cluster.config_path)["source"]["storage_servers"]
-    with socket.socket() as closed_port:
-        closed_port.bind(("127.0.0.1", 0))
-        server["address"] = f"127.0.0.1:{closed_port.getsockname()[1]}"
-        start_senders({"source": {"storage_servers": [server]}})
-        # The coordinator first has to readmit the peer, and avoids it while the host is overloaded.
-        deadline = time.monotonic() + 120
-        while time.monotonic() < deadline:
-            source.client.write_file("/file", os.urandom(10))
-            has_complete_point = any(publishes_complete_point() for _ in range(3))
-            with check_promise():
-                assert has_complete_point
 
 
 @mark_known_issue("nothing compares the settings of the senders")

@@ -7,13 +7,10 @@ import pytest
 
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.errors import FidsyncError
-from fidsync.sender.client import hold_snapshot
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
-from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
+from tests.known_issues.support import check_promise, mark_known_issue
 from tests.known_issues.test_senders import has_name
-from tests.regressions.test_inconsistent_source import lose_unpublished_changes
 from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
 from tests.support.waiting import wait_until
 
@@ -93,49 +90,3 @@ def test_files_created_after_a_shard_restore_have_distinct_fids(create_cluster):
             fids = [client.write_file(path, b"new") for path in ("/a", "/b")]
         with check_promise(), contextlib.suppress(OSError):  # The old client may be refused.
             assert old_client.write_file("/c", b"old") not in fids
-
-
-def test_exclusion_survives_an_added_shard(cluster, client):
-    sync_cluster(cluster)
-    cluster.kill_node("sender0")
-    client.write_file("/file", b"data")
-    assert "/file" in cluster.run("exclude", "/file").stdout
-    cluster.configure(ClusterOptions(shards=2))
-    cluster.start()
-    sync_cluster(cluster)
-    listing = cluster.run("exclude").stdout
-    assert "/file" in listing
-
-
-@parametrize_trigger("is_down", "`deregister` silently leaves the snapshot of a stopped server")
-def test_deregister_destroys_or_names_each_snapshot(cluster, is_down):
-    with hold_snapshot(cluster.config, 120):
-        cluster.kill_node("sender0")
-    if is_down:
-        cluster.kill_node("oss0")
-    result = cluster.run("deregister", "--yes", expected_exit_code=None)
-    cluster.start_nodes("oss0")
-    snapshot_count = read_stats(cluster.config).snapshot_count
-    with check_promise():
-        assert snapshot_count == 0 or "oss0" in result.stdout + result.stderr
-
-
-@mark_known_issue("links are compared with entries only while `paths.exclude` has patterns")
-def test_first_pattern_excludes_nothing_by_an_outdated_link(create_cluster, tmp_path):
-    cluster = create_cluster({"replication": MANUAL_CUTS})
-    with SimulatorClient(cluster.config) as client:
-        for path, shard_index in [("/scratch", 1), ("/results", 1), ("/scratch/run", 0)]:
-            client.mkdir(path, shard_index=shard_index)
-    with lose_unpublished_changes(cluster) as client:
-        client.rename("/scratch/run", "/results/run")
-    sync_cluster(cluster)
-    cluster.kill_node("sender0")
-    cluster.update_settings({"paths": {"exclude": ["/scratch"]}})
-    cluster.start_nodes()
-    with SimulatorClient(cluster.config) as client:
-        client.write_file("/results/run/new", b"new")
-    point_id = sync_cluster(cluster)
-    cluster.run("restore", "--point", point_id, tmp_path / "tree", expected_exit_code=None)
-    names = [path.name for path in (tmp_path / "tree/results/run").iterdir()]
-    with check_promise():
-        assert names == ["new"]

@@ -90,3 +90,22 @@ def test_entry_includes_a_file_whose_link_is_still_excluded(create_cluster, tmp_
         client.write_file("/results/run/new", b"new")
     cluster.run("restore", "--point", sync_cluster(cluster), tmp_path / "second")
     assert (tmp_path / "second/results/run/new").read_bytes() == b"new"
+
+
+def test_first_pattern_excludes_nothing_by_an_outdated_link(create_cluster, tmp_path):
+    cluster = create_cluster({"replication": MANUAL_CUTS})
+    with SimulatorClient(cluster.config) as client:
+        for path, shard_index in [("/scratch", 1), ("/results", 1), ("/scratch/run", 0)]:
+            client.mkdir(path, shard_index=shard_index)
+    with lose_unpublished_changes(cluster) as client:
+        client.rename("/scratch/run", "/results/run")
+    sync_cluster(cluster)
+    cluster.kill_node("sender0")
+    cluster.update_settings({"paths": {"exclude": ["/scratch"]}})
+    cluster.start_nodes()
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/results/run/new", b"new")
+    point_id = sync_cluster(cluster)
+    cluster.run("restore", "--point", point_id, tmp_path / "tree", expected_exit_code=None)
+    names = [path.name for path in (tmp_path / "tree/results/run").iterdir()]
+    assert names == ["new"]

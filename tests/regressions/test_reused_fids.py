@@ -7,8 +7,9 @@ from msgspec.structs import asdict
 
 from fidsync.changelog.fid import format_fid
 from fidsync.cli.source_access import open_source_state
+from fidsync.cluster.topology import ClusterOptions
 from fidsync.sim.client import SimulatorClient
-from tests.regressions.test_source_rollback import accept_rollback
+from tests.regressions.test_source_rollback import accept_rollback, lose_changes
 from tests.support.backup import (
     MANUAL_CUTS,
     assert_backup_equals_source,
@@ -58,6 +59,36 @@ def test_exclusion_ends_if_its_shard_is_restored(create_cluster, tmp_path, is_pu
     assert "Excluded files: 1" in cluster.run("exclude").stdout
     cluster.run("restore", tmp_path / "restored", expected_exit_code=None)
     assert (tmp_path / "restored/run/new").read_bytes() == b"data"
+
+
+def test_exclusions_end_if_shard_0_is_restored(create_cluster, tmp_path):
+    """Its state store then has an exclusion that had ended."""
+    cluster = create_cluster({"replication": MANUAL_CUTS}, storage_nodes=1)
+    create_file(cluster, "/file")
+    cluster.run("exclude", "/file")
+    sync_cluster(cluster)
+    with lose_changes(cluster, ["mds0"]):
+        cluster.start_nodes()
+        cluster.run("exclude", "--remove", "/file")
+        sync_cluster(cluster)
+    accept_rollback(cluster)
+    cluster.start_nodes()
+    sync_cluster(cluster)
+    assert not read_manifest(cluster).last_point.excluded_fids
+    cluster.run("restore", tmp_path / "restored")
+    assert (tmp_path / "restored/file").read_bytes() == b"data"
+
+
+def test_exclusion_survives_an_added_shard(create_cluster):
+    cluster = create_cluster({"replication": MANUAL_CUTS}, shards=1, storage_nodes=1)
+    sync_cluster(cluster)
+    cluster.kill_node("sender0")
+    create_file(cluster, "/file")
+    assert "/file" in cluster.run("exclude", "/file").stdout
+    cluster.configure(ClusterOptions(shards=2))
+    cluster.start()
+    sync_cluster(cluster)
+    assert "/file" in cluster.run("exclude").stdout
 
 
 def test_exclusion_ends_if_a_new_source_inherits_the_state_store(create_cluster):

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from fidsync.sender.client import request_sync
+from fidsync.sender.client import hold_snapshot, request_sync
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.support.waiting import wait_until
@@ -96,3 +96,14 @@ def test_deregister_releases_source_and_resume_sends_only_differences(cluster, c
     request_sync(cluster.config, timeout_seconds=60)
     assert read_stats(cluster.config).bytes_read - bytes_read == len(b"data")
     cluster.run("verify", "--against-source")
+
+
+def test_deregister_names_a_stopped_server_that_keeps_its_snapshots(create_cluster):
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    with hold_snapshot(cluster.config, 120):
+        cluster.kill_node("sender0")
+    cluster.kill_node("oss0")
+    assert "remain on oss0" in cluster.run("deregister", "--yes", expected_exit_code=1).stderr
+    cluster.start_nodes("oss0")
+    cluster.run("deregister", "--yes")
+    assert read_stats(cluster.config).snapshot_count == 0

@@ -23,14 +23,14 @@ class CountTask(Request[TaskResult]):
 TASKS = [CountTask(count) for count in range(3)]
 
 
-def run_tasks(objects, execute_task):
+def run_tasks(objects, execute_task, put_object=None):
     def call_sender(task):
         execute_task(task.count)
         return TaskResult([], WindowStats(record_count=task.count))
 
     uplink = SimpleNamespace(
         call=lambda r: sorted(objects) if isinstance(r, ListKeys) else objects[r.key],
-        put_object=objects.__setitem__,
+        put_object=put_object or objects.__setitem__,
         queue=AdmissionQueue(),
     )
     senders = SimpleNamespace(
@@ -50,6 +50,19 @@ def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
     objects[corrupt_key] = objects[corrupt_key][:-1] + b"\x07"
     assert run_tasks(objects, executed.append) == [0, 1, 2]
     assert len(executed) == 2
+
+
+def test_one_thread_saves_the_results_while_the_link_stalls(monkeypatch):
+    def put_object(*_arguments):
+        link_is_up.wait()
+        threads.append(threading.current_thread())
+
+    monkeypatch.setattr(dispatcher, "_MIN_SAVED_WINDOW_SECONDS", 0)
+    link_is_up, threads = threading.Event(), []
+    run_tasks({}, lambda _: None, put_object)
+    link_is_up.set()
+    wait_until(lambda: len(threads) == len(TASKS))
+    assert len(set(threads)) == 1
 
 
 def test_slow_task_is_duplicated_and_then_cancelled(monkeypatch):

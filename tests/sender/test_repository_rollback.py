@@ -4,8 +4,10 @@ import contextlib
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from fidsync.cli import deregister, resync
+from fidsync.repository.publication import PromotedError
 from fidsync.repository.repository import Repository
 from fidsync.sender.coordinator.planning import RepositoryMismatchError
 from fidsync.sender.state import SourceState
@@ -97,3 +99,30 @@ def test_deregister_allows_another_repository_but_no_rollback(simulation):
         publish_point()
     accept_rollback(simulation)
     assert publish_point() == lost_point_id + 1
+
+
+def test_copy_from_before_a_promotion_is_refused_until_that_is_accepted(simulation):
+    roll_back = save_repository(simulation)
+    simulation.open_repository().chain.commit(lambda manifest: replace(manifest, promoted=True))
+    with pytest.raises(PromotedError):
+        simulation._coordinator.run_cycle()
+    roll_back()
+    with pytest.raises(RepositoryMismatchError, match="it lacks the last promotion"):
+        simulation._coordinator.run_cycle()
+    accept_rollback(simulation)
+    for _ in range(2):
+        simulation._coordinator.run_cycle()
+    assert not SourceState(simulation.source, "fidsync").read_publication().is_promoted
+
+
+def test_acceptance_on_an_idle_source_covers_no_later_rollback(simulation):
+    roll_back_far = save_repository(simulation)
+    open_job(simulation, "large")
+    simulation.finish_jobs()
+    for _ in range(4):
+        simulation.finish_replication()
+    accept_rollback(simulation)
+    simulation.finish_replication()
+    roll_back_far()
+    with pytest.raises(RepositoryMismatchError, match="rolled back"):
+        simulation._coordinator.run_cycle()

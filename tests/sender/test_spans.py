@@ -1,6 +1,7 @@
 from types import SimpleNamespace
 
 import polars as pl
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyroaring import BitMap, BitMap64
@@ -105,3 +106,12 @@ def test_large_hole_is_divided_into_bounded_number_of_tasks():
 
     assert [count_tasks(length) for length in (1 << 30, 1 << 44, 1 << 62)] == [1, 8, 64]
     assert count_tasks(MAX_FILE_BYTES) == 1  # The tail of a file whose old size is unknown.
+
+
+@pytest.mark.parametrize("task_bytes", [1 << 20, 128 << 20])
+def test_truncated_sparse_file_needs_few_tasks_of_any_size(task_bytes):
+    queue, task_count = SpanQueue(), 0
+    queue.add_spans(compute_spans([(100_000, 100 << 40, [], [])]))
+    while queue.cost_bytes:
+        queue.take_spans(task_bytes)
+        assert (task_count := task_count + 1) < 100

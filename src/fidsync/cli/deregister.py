@@ -9,6 +9,7 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
+from fidsync.errors import UnreachableError
 from fidsync.sender.backlog.summaries import SummaryStore
 from fidsync.sender.client import apply_controls
 from fidsync.sender.coordinator.cut import SourceController
@@ -36,4 +37,10 @@ def run_command(
             SummaryStore(shard, consumer).delete_summaries(sys.maxsize)
         SourceController(source, config.replication).destroy_snapshots()
         state.archive_publication()
+        down_names = source.list_down_servers()
     print_line(f"Consumer {consumer} is deregistered, and replication is paused.")
+    if down_names:
+        raise UnreachableError(
+            f"snapshots can remain on {', '.join(down_names)}; repeat this command once every "
+            "storage server is up"
+        )

@@ -105,9 +105,12 @@ def _select_recent(repository: Repository, view: View, seconds: float) -> BitMap
         return BitMap64()
     start_clock_ns = last_point.clock_ns - seconds * 1e9
     start_id = next((point.point_id for point in points if point.clock_ns < start_clock_ns), 0)
+    # A walk also writes the rows of old files. Clients' clocks can differ from the coordinator's,
+    # and either can be far ahead, so the earlier of the two counts as the present.
     pages = view.scan_changes(INODES, start_id)
-    # A walk also writes the rows of old files. Clients' clocks can differ from the coordinator's.
-    min_time_ns = last_point.cut_time_ns - int(3 * seconds * 1e9)
+    times = (page["ctime_ns"].fill_null(0).to_numpy().max(initial=0) for page in pages)
+    min_time_ns = min(last_point.cut_time_ns, int(max(times, default=0))) - int(3 * seconds * 1e9)
+    pages = view.scan_changes(INODES, start_id)
     return union_bitmaps(select_fids(page, pl.col("ctime_ns") > min_time_ns) for page in pages)
 
 

@@ -217,6 +217,7 @@ def _add_point(
         excluded_fids=plan.excluded_fids,
         exclude_patterns=position.exclude_patterns,
         unavailable_servers=plan.cut.unavailable_servers,
+        unchecked_servers=position.unchecked_servers,
         entry_count=manifest.entry_count,
         stats=stats,
         pending_file_count=len(pending.files.fids | unread_fids) + damage_count,

@@ -21,6 +21,11 @@ _LATENCY_SAMPLE_COUNT = 8
 _MIN_RATE_SAMPLE_BYTES = BLOCK_BYTES // 4  # A smaller upload can only raise the limit.
 _MAX_URGENT_PACK_BYTES = 64 << 10  # The smallest changes are sent like metadata.
 _BURST_SECONDS = 0.2  # Of the operator's bandwidth limit.
+# A pack is given up this long after its deadline. One of the minimum size may have been admitted
+# to a slow link. A larger one was sized for `_TARGET_UPLOAD_SECONDS`, so the link has slowed down.
+_SMALL_PACK_OVERRUN_SECONDS = 20.0
+_LARGE_PACK_OVERRUN_SECONDS = 4.0
+_MAX_SMALL_PACK_BYTES = 2 * BLOCK_BYTES
 
 
 class UploadClass(enum.IntEnum):
@@ -39,6 +44,11 @@ class Upload:
     byte_count: int
     start_time: float | None = None  # None until it is admitted.
     preceding_bytes: int = 0  # The queue's `stored_bytes` at `start_time`.
+
+    @property
+    def max_overrun_seconds(self) -> float:
+        is_small = self.byte_count <= _MAX_SMALL_PACK_BYTES
+        return _SMALL_PACK_OVERRUN_SECONDS if is_small else _LARGE_PACK_OVERRUN_SECONDS
 
 
 class AdmissionQueue:
@@ -112,6 +122,10 @@ class AdmissionQueue:
         if seconds <= target_seconds or upload.byte_count < _MIN_RATE_SAMPLE_BYTES:
             limit = max(limit, self._measured_limit)
         self._measured_limit = limit
+
+    def reset_limit(self) -> None:
+        """Call after an upload has overrun its deadline, which yields no rate."""
+        self._measured_limit = 0.0
 
     def _get_limit(self, now: float) -> float:
         """Return the bytes that may be in flight. An idle link may have slowed down unnoticed."""

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from fidsync.config import PathsConfig, ReplicationConfig
 from fidsync.errors import FidsyncError
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 from fidsync.telemetry import Load
@@ -21,6 +22,8 @@ class SenderStatus(msgspec.Struct, frozen=True):
     sent_bytes: int  # Since the sender started.
     activity: str | None  # The coordinator's current step.
     load: Load
+    paths: PathsConfig
+    replication: ReplicationConfig
 
 
 class GetSenderStatus(CrossSiteRequest[SenderStatus]):
@@ -28,7 +31,11 @@ class GetSenderStatus(CrossSiteRequest[SenderStatus]):
 
 
 class ProbeSites(Request[None]):
-    """Fail unless this sender reaches a receiver and every server of the source."""
+    """Fail unless this sender reaches a receiver and every source server that is not down."""
+
+
+class ListDownServers(Request[list[str]]):
+    """Like `ProbeSites`, but return the storage servers that this sender cannot reach."""
 
 
 class SuspectReceiver(Request[None]):

@@ -27,6 +27,7 @@ from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
 from fidsync.sender.errors import log_error
+from fidsync.sender.isolation import IsolationDetector
 from fidsync.sender.state import LeaseClaim, SourceState
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
@@ -59,6 +60,8 @@ class Sender:
             self._should_yield_lease,
         )
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
+        peers = {name: client for name, client in self._clients.items() if name != node.name}
+        self._isolation = IsolationDetector(source, node.name, peers)
         self._senders = ServerPool(
             list(self._clients.values()),
             messages.ProbeSites(),
@@ -97,6 +100,7 @@ class Sender:
             **dict.fromkeys(TASK_HANDLERS, self._execute_task),
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.ProbeSites: lambda _: self._probe_sites(),
+            messages.ListDownServers: lambda _: self._list_down_servers(),
             messages.SuspectReceiver: self._suspect_receiver,
             messages.ApplyControls: lambda _: self._apply_controls(),
             messages.HoldPoint: self._hold_point,
@@ -111,6 +115,9 @@ class Sender:
         self._start_loop("watchdog", self._watch_coordinator, _POLL_INTERVAL_SECONDS / 2)
         if len(config.senders) > 1:
             self._start_loop("probe", self._probe_if_stalled, _POLL_INTERVAL_SECONDS / 2)
+            self._start_loop(
+                "isolation", self._isolation.compare_with_peers, _POLL_INTERVAL_SECONDS
+            )
         self._start_loop("server check", self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
@@ -132,6 +139,8 @@ class Sender:
             errors.update(filter(None, [self._cycle_error, self._cut_error]))
         if self._coordinator.jobs.error and self._lease.is_held:
             errors.add(self._coordinator.jobs.error)
+        if isolation_error := self._isolation.error:
+            errors.add(isolation_error)
         if link_error := self._uplink.receivers.get_outage_error():
             errors.add(f"no receiver is available: {link_error}")
         return messages.SenderStatus(
@@ -140,6 +149,8 @@ class Sender:
             sent_bytes=self._uplink.queue.stored_bytes,
             activity=progress.activity or self._job_progress.activity,
             load=telemetry.summarize_load(),
+            paths=self._config.paths,
+            replication=self._config.replication,
         )
 
     def _coordinate_once(self) -> None:
@@ -223,6 +234,7 @@ class Sender:
     def _is_connected(self) -> bool:
         return (
             not (self._cycle_error and self._has_network_error)
+            and not self._isolation.error
             and self._uplink.receivers.count_available_servers() > 0
         )
 
@@ -240,9 +252,14 @@ class Sender:
         return None
 
     def _probe_sites(self) -> None:
+        self._isolation.require_connection()
         self._uplink.probe_backup()
         self._source.check_servers()
         self._source.list_snapshots()
+
+    def _list_down_servers(self) -> list[str]:
+        self._probe_sites()
+        return self._source.list_down_servers()
 
     def _load_controls(self) -> None:
         with self._controls_lock:  # Otherwise an older read could overwrite a newer one.
@@ -306,6 +323,7 @@ class Sender:
         return Dispatcher(self._senders, self._uplink, progress, plan_id, is_resumed)
 
     def _execute_task(self, task: Any) -> object:
+        self._isolation.require_connection()  # The task would report files as unavailable.
         consumer = self._config.replication.consumer
         context = TaskContext(task.window, self._source, consumer, self._uplink)
         return TASK_HANDLERS[type(task)](context, task)

@@ -40,7 +40,7 @@ def get_recorded_progress(publication: Publication) -> RepositoryProgress:
         complete_point_id=publication.recovery_point_id or 0,
         pending_file_count=publication.pending_file_count,
         failback_count=publication.failback_count,
-        is_promoted=False,
+        is_promoted=publication.is_promoted,
     )
 
 

@@ -51,6 +51,7 @@ class Publication(ShardVector, frozen=True, kw_only=True):
     recovery_point_id: int | None
     pending_file_count: int | None = None  # None if unknown.
     failback_count: int = 0
+    is_promoted: bool = False  # A sender has seen a promotion since.
     # For status while the backup is unreachable.
     cut_time_ns: int
     recovery_point_time_ns: int | None

@@ -22,8 +22,6 @@ from fidsync.sender.tasks.context import T
 
 _OUTAGE_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.05
-# Only if the link suddenly loses over 95% of its rate. A window could otherwise take hours.
-_MAX_OVERRUN_SECONDS = 20.0
 _ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
 _MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for others.
 
@@ -95,10 +93,13 @@ class Uplink:
             upload = self.queue.add_upload(upload_class, len(data))
         try:
             if self._wait_for_admission(upload, deadline):
-                seconds = max(deadline - time.monotonic(), 0) + _MAX_OVERRUN_SECONDS
+                seconds = max(deadline - time.monotonic(), 0) + upload.max_overrun_seconds
                 with telemetry.measure("upload"), cancel_after(seconds):
                     self.call(request)
                     is_stored = True
+                if not is_stored:
+                    with self._queue_changed:
+                        self.queue.reset_limit()
         finally:
             with self._queue_changed:
                 self.queue.remove_upload(upload, time.monotonic(), is_stored)

@@ -149,6 +149,12 @@ class MemorySource:
         self.model.apply_operation(operation, created_fid)
         return created_fid
 
+    def list_down_servers(self):
+        return self.unavailable_servers
+
+    def list_retired_servers(self):
+        return []
+
     def prepare_barrier(self):
         pass
 
@@ -268,6 +274,10 @@ class MemorySnapshot:
         if self._unavailable_servers or self._source.unavailable_servers:
             return self._select_on_failing_server(fids)
         return BitMap64()
+
+    def select_stored_fids(self, fids, server_names):
+        assert set(server_names) == {FAILING_SERVER}
+        return self._select_on_failing_server(fids)
 
     def list_changed_inodes(self, cursor):
         state, version = self._state, msgspec.json.decode(cursor)[0]

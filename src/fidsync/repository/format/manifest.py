@@ -57,6 +57,7 @@ class Point(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     outage_ns: int = 0  # The part of `clock_ns` that passed without publication.
     exclude_patterns: list[str] = []
     unavailable_servers: list[str] = []
+    unchecked_servers: list[str] = []  # See `ResumePosition`. With any, no path is exact.
     # Upper bounds while a backfill job is open, except in the last point.
     pending_file_count: int = 0
     pending_bytes: int = 0

@@ -75,6 +75,7 @@ class UnseenWrites(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     start_clock_ns: int = 0  # Of the period of `fids`, on the repository clock.
     fids: BitMap64 = default_to_empty()
     previous_fids: BitMap64 = default_to_empty()  # Of the period before it.
+    loss_clock_ns: int | None = None  # Of the last window that lacked records of such writes.
 
 
 class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -91,6 +92,11 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     unwalked_fids: BitMap64 = default_to_empty()  # Unreadable when a walk could have found them.
     unverified_fids: BitMap64 = default_to_empty()  # Unread, and affected by damage.
     requested_fids: BitMap64 = default_to_empty()  # Unread, and named by `fidsync resync`.
+    # Unread, but without a known change. Their storage server names those that it has changed when
+    # it returns, so the others are not compared.
+    unchecked_fids: BitMap64 = default_to_empty()
+    # Omitted servers on which any file can have changed, although not all of those are pending.
+    unchecked_servers: list[str] = []
     # Records that were never cleared name these, so a change of their times is not logged.
     uncleared_fids: BitMap64 = default_to_empty()
     exclude_patterns: list[str] = []  # Those of the point. Only files that they match lack data.

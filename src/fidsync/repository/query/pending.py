@@ -47,7 +47,7 @@ class PendingTree:
         The root is exact only in a complete point. In a partial one, damage counts as pending.
         """
         names = split_path(path)
-        if self._point.is_complete or not names:
+        if self._point.is_complete or self._point.unchecked_servers or not names:
             return self._point.is_complete
         fids = lookup_names(self._view, names)
         if any(fid in self.unread_fids for fid in fids) or self._is_damaged(fids, len(names)):
@@ -58,7 +58,7 @@ class PendingTree:
         """Return a point ID from which the inexact `path` is inexact in all points up to this."""
         names = split_path(path)
         path_fids = lookup_names(self._view, names)
-        if self._is_damaged(path_fids, len(names)):
+        if self._point.unchecked_servers or self._is_damaged(path_fids, len(names)):
             return self._view.point_id
         start_ids, children = self._start_point_ids, self._children
         # A pending file affects `path` only since the last rename on the way from the root to it.
@@ -148,7 +148,7 @@ class ExactPointFinder:
             if point.is_complete:
                 return point
             max_point_id = point.point_id - 1
-            if not has_root:
+            if not (has_root or point.unchecked_servers):
                 tree = self._read_tree(point.point_id)
                 path = next((path for path in paths if not tree.is_exact(path)), None)
                 if path is None:

@@ -2,26 +2,23 @@
 
 from typing import NamedTuple
 
-from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.dirty import DirtySet, union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import MissingRecordsError
-from fidsync.receiver.messages import FidPage, PendingInodes, RecentInodes, ReplicationState
+from fidsync.receiver.messages import FidPage, PendingInodes, ReplicationState
 from fidsync.repository.format.position import ResumePosition, UnseenWrites, Walk
 from fidsync.sender.coordinator.audit import advance_audit, has_outdated_paths
 from fidsync.sender.coordinator.budget import Budget
 from fidsync.sender.coordinator.inclusion import IncludedFiles, find_included_files
 from fidsync.sender.coordinator.migration import MigrationEffects, find_migration_effects
+from fidsync.sender.coordinator.outages import Outage, update_unseen_writes
 from fidsync.sender.coordinator.rebuild import Rebuild, select_rebuild
 from fidsync.sender.coordinator.steps import InodeHints, WindowSteps
 from fidsync.sender.coordinator.walk import add_subtrees, get_walk
 from fidsync.sender.tasks.messages import InodeTask, ScanResult
 from fidsync.source.interface import Snapshot
-
-# Clients can write back cached data this long after the change that a record or a cut has shown.
-_WRITE_BACK_SECONDS = 600.0
 
 
 class UnknownChangesError(MissingRecordsError):
@@ -38,7 +35,7 @@ class Changes(NamedTuple):
     audit: FidPage
     hints: InodeHints
     listed_directories: BitMap64  # Compared by listing. It can include other inodes.
-    unread_fids: BitMap64  # Earlier windows could not read these inodes.
+    outage: Outage
     recheck_fids: BitMap64  # For the next window,
     uncleared_fids: BitMap64  # as are these.
     unseen_writes: UnseenWrites
@@ -46,7 +43,7 @@ class Changes(NamedTuple):
 
 
 def find_changes(
-    steps: WindowSteps, state: ReplicationState, snapshot: Snapshot, budget: Budget
+    steps: WindowSteps, state: ReplicationState, snapshot: Snapshot, budget: Budget, outage: Outage
 ) -> Changes:
     plan, base = steps.plan, state.position
     scan = steps.scan_logs()
@@ -85,11 +82,10 @@ def find_changes(
 
     compared_fids = unrecorded_fids | rebuild.fids | plan.unlogged_fids
     compared_fids |= plan.excluded_fids | rebuild.requested_fids
-    unread_fids, uncleared_fids = BitMap64(), BitMap64()
+    uncleared_fids = BitMap64()
     if base:
         compared_fids |= base.cut.open_fids - plan.cut.open_fids  # A CLOSE record can be lost.
-        unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
-        compared_fids |= base.recheck_fids | _select_retried(steps, base, snapshot, unread_fids)
+        compared_fids |= base.recheck_fids | outage.retried_fids
         base_indexes = base.cut.align_indexes(plan.cut.shard_names)
         if any(map(int.__lt__, plan.cut.recheck_indexes, base_indexes)):
             # Pending data has prevented a log's first clear, so its older records still count.
@@ -141,40 +137,15 @@ def find_changes(
             scan.flagged_directories | unrecorded_fids
         )
         | rebuild.directories,
-        unread_fids=unread_fids,
+        outage=outage,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,
-        unseen_writes=_update_unseen_writes(state, unseen_fids, removed_fids),
+        unseen_writes=update_unseen_writes(plan, state, unseen_fids, removed_fids),
         miscounted_fids=miscounted_fids | dirty.fids if may_have_restarted else miscounted_fids,
     )
-
-
-def _update_unseen_writes(
-    state: ReplicationState, added_fids: BitMap64, removed_fids: BitMap64
-) -> UnseenWrites:
-    """These files got no new row, so `RecentInodes` omits them."""
-    old = state.position.unseen_writes if state.position else UnseenWrites()
-    if state.clock_ns - old.start_clock_ns > _WRITE_BACK_SECONDS * 1e9:
-        old = UnseenWrites(start_clock_ns=state.clock_ns, previous_fids=old.fids)
-    return replace(old, fids=(old.fids | added_fids) - removed_fids)
 
 
 def _select_changed(snapshot: Snapshot, base: ResumePosition, fids: BitMap64) -> BitMap64:
     """Return at least those of `fids` whose attributes differ from those at the base's cut."""
     changed_fids = snapshot.list_changed_inodes(base.cut.unlogged_cursor) if fids else None
     return fids if changed_fids is None else fids & changed_fids
-
-
-def _select_retried(
-    steps: WindowSteps, base: ResumePosition, snapshot: Snapshot, unread_fids: BitMap64
-) -> BitMap64:
-    """Return the FIDs whose state depends on which storage servers are available."""
-    servers, old_servers = steps.plan.cut.unavailable_servers, base.cut.unavailable_servers
-    if servers and servers == old_servers:
-        return (unread_fids - snapshot.select_unavailable(unread_fids)) | base.unreadable_fids
-    if set(servers) <= set(old_servers):
-        return unread_fids
-    # A server may have received writes after its last cut, which only it could report.
-    recent_fids = steps.select_inodes(RecentInodes(_WRITE_BACK_SECONDS))
-    recent_fids |= base.unseen_writes.fids | base.unseen_writes.previous_fids
-    return unread_fids | snapshot.select_unavailable(recent_fids)

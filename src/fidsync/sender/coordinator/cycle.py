@@ -18,7 +18,7 @@ from fidsync.errors import CorruptDataError, UnreachableError
 from fidsync.receiver.messages import GetManifest, OpenPlan, Publish, ReplicationState
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.position import Plan
-from fidsync.repository.publication import StalePlanError
+from fidsync.repository.publication import PromotedError, StalePlanError
 from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
 from fidsync.rpc.cancellation import CancelledError
 from fidsync.sender.coordinator.budget import Budget
@@ -26,7 +26,12 @@ from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.exclusions import expire_exclusions
 from fidsync.sender.coordinator.executor import Executor
 from fidsync.sender.coordinator.jobs import JobSupervisor
-from fidsync.sender.coordinator.planning import advance_publication, check_repository, create_plan
+from fidsync.sender.coordinator.planning import (
+    advance_publication,
+    check_repository,
+    create_plan,
+    mark_promotion,
+)
 from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.coordinator.sync_requests import SyncRequests
 from fidsync.sender.coordinator.window import replicate_window
@@ -158,13 +163,21 @@ class Coordinator:
     def _request_state(self, request: GetManifest | OpenPlan) -> ReplicationState:
         publication = self._state.read_publication()
         state = self._uplink.call(request)
-        check_repository(
-            state,
-            publication or self._state.restore_publication(state.repository_id),
-            self._state.read_controls(),
-            self._source.get_identity(),
-            self._config.replication.consumer,
-        )
+        publication = publication or self._state.restore_publication(state.repository_id)
+        try:
+            check_repository(
+                state,
+                publication,
+                self._state.read_controls(),
+                self._source.get_identity(),
+                self._config.replication.consumer,
+            )
+        except PromotedError:
+            if publication and (marked := mark_promotion(publication, state)) != publication:
+                self._state.publication.update_value(
+                    lambda old: mark_promotion(old or marked, state)
+                )
+            raise
         return state
 
     def _record_publication(self, state: ReplicationState, plan: Plan | None = None) -> None:

@@ -63,6 +63,7 @@ class Dispatcher:
         saved_keys = uplink.call(ListKeys(self._prefix)) if is_resumed else []
         self._saved_keys = {key.split(".")[-2]: key for key in saved_keys}
         self._unsaved_results: dict[str, TaskResult] = {}
+        self._is_saving = False
         self._lock = threading.Lock()
 
     @property
@@ -143,14 +144,22 @@ class Dispatcher:
         with self._lock:
             # The first attempt to finish is the one that later tasks refer to.
             self._unsaved_results.setdefault(task_hash, result)
-            if time.monotonic() - self._start_time < _MIN_SAVED_WINDOW_SECONDS:
+            if self._is_saving or time.monotonic() - self._start_time < _MIN_SAVED_WINDOW_SECONDS:
                 return
-            results, self._unsaved_results = self._unsaved_results, {}
+            self._is_saving = True
         # The window does not wait: without a result, a successor merely repeats the task.
-        threading.Thread(target=self._store_results, args=[results], daemon=True).start()
+        # `submit` would inherit the task's cancellation, which follows its result.
+        threading.Thread(target=self._store_results, daemon=True).start()
 
-    def _store_results(self, results: dict[str, TaskResult]) -> None:
-        with contextlib.suppress(FidsyncError):
-            for task_hash, result in results.items():
-                data = encode_msgpack(result)
-                self.put_object(f"{self._prefix}{task_hash}.{compute_checksum(data)}", data)
+    def _store_results(self) -> None:
+        while results := self._take_unsaved_results():
+            with contextlib.suppress(FidsyncError):
+                for task_hash, result in results.items():
+                    data = encode_msgpack(result)
+                    self.put_object(f"{self._prefix}{task_hash}.{compute_checksum(data)}", data)
+
+    def _take_unsaved_results(self) -> dict[str, TaskResult]:
+        with self._lock:
+            results, self._unsaved_results = self._unsaved_results, {}
+            self._is_saving = bool(results)
+            return results

@@ -144,12 +144,15 @@ class SpanQueue:
         self._spans = SPAN_SCHEMA.to_frame()
         self._unsorted: list[pl.DataFrame] = []
         self._hole_divisor = _HOLE_BYTES_PER_COST_BYTE
+        self._min_hole_bytes = 0  # Per task, however small the link makes the tasks.
 
     def add_spans(self, spans: pl.DataFrame, priority_fids: BitMap64 | None = None) -> None:
         self.priority_fids |= priority_fids or BitMap64()
         if len(spans):
             # Few of the blocks in a very large hole can have had data.
-            divisor = int(self._measure_holes(spans).max()) // (_MAX_TASKS_PER_HOLE * (128 << 20))
+            hole_bytes = int(self._measure_holes(spans).max()) // _MAX_TASKS_PER_HOLE
+            self._min_hole_bytes = max(self._min_hole_bytes, hole_bytes)
+            divisor = hole_bytes // (128 << 20)
             self._unsorted.append(spans)
             if divisor > self._hole_divisor:
                 self._hole_divisor, self.cost_bytes, spans = divisor, 0, self.list_spans()
@@ -174,7 +177,8 @@ class SpanQueue:
         free_bytes = max(task_bytes - int(costs[:index].sum()), 1)
         end = offset + length
         if has_data or end < MAX_FILE_BYTES:
-            end = min(end, offset + free_bytes * (1 if has_data else self._hole_divisor))
+            hole_bytes = max(free_bytes * self._hole_divisor, self._min_hole_bytes)
+            end = min(end, offset + (free_bytes if has_data else hole_bytes))
         end += -end % BLOCK_BYTES
         while index + 1 < len(self._spans):
             next_fid, next_offset, next_length = self._spans.row(index + 1)[:3]

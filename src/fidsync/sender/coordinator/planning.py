@@ -148,6 +148,14 @@ def advance_publication(
     )
 
 
+def mark_promotion(publication: Publication, state: ReplicationState) -> Publication:
+    """Record that `state` is promoted, so that a copy from before the promotion is refused."""
+    is_newer = publication.failback_count > state.failback_count
+    if is_newer or publication.repository_id != state.repository_id:
+        return publication
+    return replace(publication, is_promoted=True, failback_count=state.failback_count)
+
+
 def _check_repository_id(state: ReplicationState, publication: Publication) -> None:
     if publication.repository_id != state.repository_id:
         raise RepositoryMismatchError(

@@ -34,6 +34,7 @@ from fidsync.sender.coordinator.comparison import (
 )
 from fidsync.sender.coordinator.data import copy_data
 from fidsync.sender.coordinator.moves import find_excluded_pending, find_moved_subtrees
+from fidsync.sender.coordinator.outages import Outage, assess_outage
 from fidsync.sender.coordinator.pending import create_inode_rows
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
 from fidsync.sender.coordinator.stream import SpanStream
@@ -57,7 +58,8 @@ def replicate_window(
     """
     plan, base = steps.plan, state.position
     snapshot = source.open_snapshot(plan.cut.snapshot_name, plan.cut.unavailable_servers)
-    changes = find_changes(steps, state, snapshot, budget)
+    outage = assess_outage(steps, state, snapshot, source.list_retired_servers())
+    changes = find_changes(steps, state, snapshot, budget, outage)
     changes, rollback = add_comparison(steps, state, snapshot, budget, changes)
     stream = SpanStream(steps, budget)
     walk, metadata = _copy_metadata(steps, stream, state, snapshot, changes, budget)
@@ -93,7 +95,7 @@ def replicate_window(
     results = (inodes, metadata.entries, data.chunks)
     total = TaskResult(output.runs).merge_results(TaskResult(r.runs, r.stats) for r in results)
 
-    is_idle = not total.runs and _may_refresh_point(plan, state)
+    is_idle = not total.runs and _may_refresh_point(plan, state, outage)
     unwalked_fids = inodes.unreadable_fids
     if base and not (is_active(changes.walk) or metadata.listed_directories or state.damage):
         unwalked_fids = unwalked_fids & (base.unwalked_fids | changes.dirty.renamed)
@@ -102,6 +104,7 @@ def replicate_window(
         skipped_counts[reason] += change
     dangling_fids = base.dangling_fids - metadata.reused_fids if base else BitMap64()
     parent_fids = base.dangling_parent_fids - metadata.listed_directories if base else BitMap64()
+    unchecked_fids = outage.unchecked_fids - inodes.fids
     unread_start_indexes = plan.cut.key_by_shard(plan.start_indexes)
     if base and base.unread_start_indexes and not plan.rollback:  # A rollback reuses indexes.
         unread_start_indexes = base.unread_start_indexes
@@ -116,6 +119,8 @@ def replicate_window(
         unwalked_fids=unwalked_fids,
         unverified_fids=inodes.unread_fids & changes.rebuild.fids,
         requested_fids=inodes.unread_fids & changes.rebuild.requested_fids,
+        unchecked_fids=unchecked_fids,
+        unchecked_servers=list(outage.unchecked_servers),
         uncleared_fids=changes.uncleared_fids - inodes.absent_fids,
         exclude_patterns=changes.included.point_patterns,
         inclusion=changes.included.inclusion,
@@ -131,7 +136,7 @@ def replicate_window(
         next_audited_fid=next_audited_fid,
         mislinked_fids=mislinked_fids,
         unseen_writes=changes.unseen_writes,
-        unread_start_indexes=unread_start_indexes if inodes.unread_fids else None,
+        unread_start_indexes=unread_start_indexes if inodes.unread_fids - unchecked_fids else None,
     )
     return WindowResult(
         Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
@@ -186,7 +191,7 @@ def _copy_metadata(
         ignored_directories |= metadata.inodes.unknown_fids & dirty.directories
     if ignored_directories != expected_directories:
         _, recorded = steps.copy_inodes(hints, BitMap64(), apply_records(ignored_directories))
-    unread = InodeResult(unread_fids=changes.unread_fids - metadata.inodes.fids)
+    unread = InodeResult(unread_fids=changes.outage.unread_fids - metadata.inodes.fids)
     entries = metadata.entries.merge_results([recorded])
     return walk, metadata.add_inodes(unread)._replace(entries=entries)
 
@@ -286,8 +291,9 @@ def _find_mislinked(
 ) -> BitMap64:
     """Windows match `paths.exclude` against an inode's links, but a restore against its entries."""
     fids = base.mislinked_fids if base else BitMap64()
+    fids = fids | suspect_fids  # Also without patterns, because the first may be added later.
     if steps.plan.exclude_patterns:
-        fids = fids | suspect_fids | to_bitmap(steps.lookup_ancestors(changes.audit.fids)["fid"])
+        fids |= to_bitmap(steps.lookup_ancestors(changes.audit.fids)["fid"])
     read_links = functools.partial(read_trusted_links, snapshot, BitMap64())
     return steps.select_mislinked(
         fids - metadata.inodes.absent_fids,
@@ -304,15 +310,17 @@ def _list_dangling_entries(base: ResumePosition | None, metadata: Metadata) -> l
     return [*entries, *metadata.dangling_entries][:MAX_DANGLING_ENTRY_COUNT]
 
 
-def _may_refresh_point(plan: Plan, state: ReplicationState) -> bool:
+def _may_refresh_point(plan: Plan, state: ReplicationState, outage: Outage) -> bool:
     # A partial point keeps its counts after its job was abandoned, so only a new one can complete.
     can_complete = state.complete_point_id == state.last_point_id or state.backfill is not None
     return (
         (base := state.position) is not None
         and can_complete
         and not state.damage
+        and not plan.resync_requests  # Only a new point ends an `--accept-rollback`.
         and plan.cut.indexes == base.cut.indexes
         and plan.cut.unavailable_servers == base.cut.unavailable_servers
+        and outage.unchecked_servers == tuple(base.unchecked_servers)
         and plan.exclude_patterns == base.exclude_patterns
         and plan.point_id == base.point_id + 1
     )

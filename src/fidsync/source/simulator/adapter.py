@@ -95,6 +95,9 @@ class SimulatorSource:
             if server_id not in self._servers.clients
         ]
 
+    def list_down_servers(self) -> list[str]:
+        return self._servers.list_down_names()
+
     def get_identity(self) -> str:
         return self._source_config.identity  # Each server checks it against its disk.
 
