@@ -2,6 +2,7 @@
 
 import random
 import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -72,6 +73,18 @@ def test_a_closed_receiver_resets_the_sender():
     with pytest.raises(ConnectionError):
         for _ in range(10_000):
             primary.sendall(bytes(1 << 20))
+
+
+def test_unsent_data_of_a_reset_connection_does_not_use_the_link():
+    emulator = LinkEmulator(LinkSettings(bytes_per_second=2000))
+    primary, backup = connect_sites(emulator)
+    primary.sendall(bytes(60_000))
+    assert backup.recv(1)
+    primary.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    primary.close()
+    backup.sendall(b"heartbeat")
+    backup.makefile("rb").read()
+    assert emulator.get_counters().bytes_to_backup < 60_000
 
 
 def test_a_stalled_receiver_blocks_only_its_own_sender():

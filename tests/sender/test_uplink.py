@@ -17,8 +17,9 @@ def test_large_pack_is_given_up_soon_after_the_link_slows_down(monkeypatch):
 
     monkeypatch.setattr(admission, "_LARGE_PACK_OVERRUN_SECONDS", 0.01)
     monkeypatch.setattr(admission, "_HISTORY_SECONDS", 3600)
+    receivers, is_link_slow = SimpleNamespace(call=send_request), threading.Event()
+    monkeypatch.setattr("fidsync.sender.uplink.ServerPool", lambda *_, **__: receivers)
     uplink = Uplink(SimpleNamespace(receivers=[]), lambda: None, lambda: None)
-    uplink.receivers, is_link_slow = SimpleNamespace(call=send_request), threading.Event()
 
     def put_pack():
         return uplink.put_pack("key", bytes(MAX_PACK_BYTES), UploadClass.WINDOW, time.monotonic())

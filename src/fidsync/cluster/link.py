@@ -79,6 +79,8 @@ class _Stream:
     sent_length: int = 0  # Of the first segment.
     last_read_time: float = 0.0
     is_blocked: bool = False  # The destination's buffer is full.
+    reverse: "_Stream | None" = None
+    is_reset: bool = False  # A write to the source has failed.
 
 
 class LinkEmulator:
@@ -142,10 +144,9 @@ class LinkEmulator:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         backup.connect_ex(parse_address(backup_address))  # The first read reports a failure.
-        for stream in (
-            _Stream(primary, backup, self._to_backup),
-            _Stream(backup, primary, self._to_primary),
-        ):
+        request_stream = _Stream(primary, backup, self._to_backup)
+        request_stream.reverse = _Stream(backup, primary, self._to_primary, reverse=request_stream)
+        for stream in (request_stream, request_stream.reverse):
             self._selector.register(stream.source, selectors.EVENT_READ, stream)
 
     def _read_segment(self, stream: _Stream, now: float) -> None:
@@ -155,7 +156,8 @@ class LinkEmulator:
         buffer = self._free_buffers.pop()
         max_length = max(int(settings.bytes_per_second * _SEGMENT_SECONDS), _MIN_SEGMENT_BYTES)
         try:
-            length = stream.source.recv_into(buffer[:max_length])
+            # The socket's buffer stands for the source's unsent data, which a reset discards.
+            length = 0 if stream.is_reset else stream.source.recv_into(buffer[:max_length])
         except OSError:
             length = 0
         if not length:
@@ -178,7 +180,8 @@ class LinkEmulator:
                 stream.is_blocked = True
                 return
             except OSError:
-                length = 0
+                assert stream.reverse is not None
+                length, stream.reverse.is_reset = 0, True
             stream.sent_length = 0
             self._free_buffers.append(stream.segments.popleft().buffer)
             if not length:
