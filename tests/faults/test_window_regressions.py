@@ -5,10 +5,13 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import RecordType
+from fidsync.sender.coordinator.steps import WindowSteps
+from fidsync.source.errors import SnapshotMissingError
 from tests.faults.model import STRIPE_BYTES, Operation
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks
 from tests.faults.simulation.steps import SHARED_DIRECTORIES
+from tests.faults.wrapping import patch_function
 
 
 @pytest.fixture
@@ -238,3 +241,22 @@ def test_write_of_an_evicted_client_that_precedes_an_outage(simulation):
     simulation.source.list_open_files = BitMap64
     simulation.toggle_storage_server()
     assert get_fid(simulation, name) in simulation.run_cycle().position.unread_fids
+
+
+def test_plan_is_abandoned_if_a_shard_restarts_before_its_log_is_read(simulation):
+    """The shard may run on a copy that lacks the records of the cut."""
+
+    def restart_shards(original, steps):
+        for shard in simulation.source.shards:
+            shard.boot_id += "0"
+        return original(steps)
+
+    simulation.finish_replication()
+    simulation.client.create_directory(get_path("directory"))
+    with (
+        patch_function(WindowSteps, "scan_logs", restart_shards),
+        pytest.raises(SnapshotMissingError, match="has restarted since the cut"),
+    ):
+        simulation._coordinator.run_cycle()
+    simulation.finish_replication()
+    assert not simulation.find_violations()

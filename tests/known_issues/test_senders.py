@@ -6,10 +6,8 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
 from fidsync.repository.repository import Repository
-from fidsync.rpc import protocol
 from tests.known_issues.support import check_promise, mark_known_issue
 from tests.support.backup import MANUAL_CUTS, sync_cluster
-from tests.support.waiting import wait_until
 
 NODE_NAMES = ["link", "receiver0", "sender0"]
 
@@ -23,11 +21,6 @@ def has_name(cluster, name):
         )
     )
     return bool(fid)
-
-
-def count_oversized_windows(cluster):
-    lines = cluster.read_log("sender0").splitlines()
-    return sum("cycle" in line and "exceeds the limit" in line for line in lines)
 
 
 @pytest.fixture
@@ -55,19 +48,3 @@ def test_status_names_senders_with_different_path_rules(cluster, start_senders):
     alerts = cluster.get_status()["alerts"]
     with check_promise():
         assert any("paths" in alert["message"] for alert in alerts), alerts
-
-
-@mark_known_issue("one inode that exceeds the frame limit fails every window")
-def test_points_continue_beside_oversized_xattrs(cluster, source, monkeypatch):
-    """The source servers get a frame limit of 1 MiB, so that the test needs no 256 MiB."""
-
-    monkeypatch.setattr(protocol, "MAX_FRAME_BYTES", 1 << 20)
-    cluster.start_nodes(*NODE_NAMES)
-    sync_cluster(cluster)
-    source.client.write_file("/large", b"data")
-    for index in range(17):
-        source.client.setxattr("/large", f"user.{index}", bytes(64 << 10))
-    source.client.write_file("/other", b"data")
-    wait_until(lambda: has_name(cluster, b"other") or count_oversized_windows(cluster) >= 3, 180)
-    with check_promise():
-        assert has_name(cluster, b"other")

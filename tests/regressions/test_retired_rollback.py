@@ -1,11 +1,12 @@
-"""A server that has lost published data is retired before an operator accepts that."""
+"""A storage server that has lost published data is then retired or stopped."""
 
 import shutil
 
 import pytest
 
-from tests.regressions.test_source_rollback import write_files
-from tests.support.backup import assert_backup_equals_source, sync_cluster
+from fidsync.cluster.topology import ClusterOptions
+from tests.regressions.test_source_rollback import accept_rollback, write_files
+from tests.support.backup import assert_backup_equals_source, read_manifest, sync_cluster
 from tests.support.cli import run_fidsync
 from tests.support.waiting import wait_until
 
@@ -47,4 +48,57 @@ def test_newer_disk_ends_a_rollback_but_retirement_does_not(
     result = cluster.run("failback", "--index-directory", tmp_path, expected_exit_code=None)
     assert result.returncode and "oss1 was rolled back" in result.stderr
     cluster.run("failback", "--no-copy")
+    assert_backup_equals_source(cluster)
+
+
+@pytest.fixture
+def cluster(create_cluster, tmp_path):
+    """oss1 has lost its stripes, which a cut has detected. The sender is down."""
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    cluster.configure(ClusterOptions(storage_nodes=2))
+    cluster.start()
+    data_directory = cluster.get_node("oss1").data_directory
+    cluster.kill_node("oss1")
+    shutil.copytree(data_directory, tmp_path / "empty")
+    cluster.start_nodes()
+    write_files(cluster, [f"/{index}" for index in range(6)], length=5 << 19)
+    for _ in range(2):
+        sync_cluster(cluster)
+    cluster.kill_node("oss1")
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "empty", data_directory)
+    cluster.start_nodes()
+    wait_until(lambda: "oss1 was rolled back" in cluster.read_log("sender0"))
+    cluster.kill_node("sender0")
+    return cluster
+
+
+def publish_one_window(cluster, *other_names):
+    point_id = read_manifest(cluster).last_point_id
+    cluster.update_settings(
+        {"replication": {"min_interval_seconds": 3600, "walk_inodes_per_window": 1}}
+    )
+    cluster.start_nodes("sender0", *other_names)
+    wait_until(lambda: read_manifest(cluster).last_point_id > point_id)
+    cluster.kill_node("sender0")
+    cluster.update_settings({"replication": {"walk_inodes_per_window": 1000}})
+
+
+@pytest.mark.parametrize("has_comparison_begun", [False, True])
+def test_lost_stripes_of_a_retired_server_are_compared(cluster, has_comparison_begun):
+    accept_rollback(cluster)
+    if has_comparison_begun:
+        publish_one_window(cluster)
+        assert read_manifest(cluster).position.rollback
+    cluster.configure(ClusterOptions(retired_names=("oss1",)))
+    cluster.start()
+    assert_backup_equals_source(cluster)
+
+
+def test_acceptance_lasts_while_its_server_is_down(cluster):
+    accept_rollback(cluster)
+    cluster.kill_node("oss1")
+    publish_one_window(cluster)
+    assert read_manifest(cluster).last_point.unavailable_servers == ["oss1"]
+    cluster.start_nodes()
     assert_backup_equals_source(cluster)

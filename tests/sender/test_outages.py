@@ -144,3 +144,34 @@ def test_recent_file_is_pending_although_the_coordinator_clock_is_ahead(simulati
         clock.time_ns.return_value = 2_000_000_000 * 10**9
         publish_points(simulation)
         assert not is_exact_without_server(simulation, name)
+
+
+def test_recent_file_is_pending_whatever_its_times(simulation):
+    """A long window can see an old write, and the record of a second one without its data."""
+    name, _ = create_old_files(simulation)
+    write_blocks(simulation, name, data_seed=2, block_count=1)
+    simulation.clock.advance_time(86400)
+    simulation.client.create_directory(get_path("new"))
+    simulation.finish_replication()
+    assert not is_exact_without_server(simulation, name)
+
+
+def test_records_stay_while_the_data_of_a_returned_server_is_pending(simulation):
+    def get_positions():
+        return [
+            shard.get_log_state("fidsync").consumer.position for shard in simulation.source.shards
+        ]
+
+    name, _ = create_old_files(simulation)
+    positions = get_positions()
+    write_blocks(simulation, name, data_seed=2, block_count=1)
+    assert not is_exact_without_server(simulation, name)
+    simulation.source.unavailable_servers = []
+    simulation.source.failing_method = "read_data"
+    simulation.source.unreadable_fids = {get_fid(simulation, name)}
+    for _ in range(2):
+        assert simulation.run_cycle().pending.files.fids
+        assert get_positions() == positions
+    simulation.source.unreadable_fids = set()
+    finish_outage(simulation)
+    assert get_positions() != positions

@@ -255,6 +255,7 @@ class RecentInodes(msgspec.Struct, frozen=True, tag=True):
     """At least those that changed within this time before the base."""
 
     seconds: float
+    walk_point_id: int  # Rows up to this point can be those of idle files.
 
 
 class AllInodes(msgspec.Struct, frozen=True, tag=True):

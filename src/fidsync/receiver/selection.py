@@ -42,8 +42,8 @@ _LITERAL_PATH = re.compile(r"(/[^/*?[\\ ]+)+/?")
 def select_inodes(repository: Repository, request: messages.SelectInodes) -> FidPage:
     view, start_fid = repository.open_plan_view(request.plan_id), request.start_fid
     match request.selection:
-        case messages.RecentInodes(seconds):
-            return FidPage(_select_recent(repository, view, seconds), None)
+        case messages.RecentInodes(seconds, walk_point_id):
+            return FidPage(_select_recent(repository, view, seconds, walk_point_id), None)
         case messages.PendingInodes(directories):
             return FidPage(_select_pending(view, directories), None)
         case messages.AllInodes():
@@ -99,19 +99,24 @@ def _select_pending(view: View, directories: BitMap64) -> BitMap64:
     return pending_fids & descendants
 
 
-def _select_recent(repository: Repository, view: View, seconds: float) -> BitMap64:
+def _select_recent(
+    repository: Repository, view: View, seconds: float, walk_point_id: int
+) -> BitMap64:
     points = repository.catalog.scan_points(view.manifest)
     if not (last_point := next(points, None)):  # Format 1 has none during initial sync.
         return BitMap64()
     start_clock_ns = last_point.clock_ns - seconds * 1e9
     start_id = next((point.point_id for point in points if point.clock_ns < start_clock_ns), 0)
-    # A walk also writes the rows of old files. Clients' clocks can differ from the coordinator's,
-    # and either can be far ahead, so the earlier of the two counts as the present.
+    is_recent = pl.col("point_id") > walk_point_id
+    if walk_point_id > start_id:
+        # Only the times distinguish the rows that a walk wrote for idle files. Clients' clocks can
+        # differ from the coordinator's, so the earlier of the two counts as the present.
+        pages = view.scan_changes(INODES, start_id)
+        times = (page["ctime_ns"].fill_null(0).to_numpy().max(initial=0) for page in pages)
+        time_ns = min(last_point.cut_time_ns, int(max(times, default=0)))
+        is_recent |= pl.col("ctime_ns") > time_ns - int(3 * seconds * 1e9)
     pages = view.scan_changes(INODES, start_id)
-    times = (page["ctime_ns"].fill_null(0).to_numpy().max(initial=0) for page in pages)
-    min_time_ns = min(last_point.cut_time_ns, int(max(times, default=0))) - int(3 * seconds * 1e9)
-    pages = view.scan_changes(INODES, start_id)
-    return union_bitmaps(select_fids(page, pl.col("ctime_ns") > min_time_ns) for page in pages)
+    return union_bitmaps(select_fids(page, is_recent & ~pl.col("deleted")) for page in pages)
 
 
 def _select_included(view: View, patterns: list[str], start_fid: int) -> FidPage:

@@ -73,7 +73,7 @@ def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
     if manifest.accepts_rollback and plan.failback_count != manifest.failback_count:
         # Its point would lack what the failback has copied, and a mirror would delete that.
         raise StalePlanError(f"the cut {plan.cut.snapshot_name} may precede the last failback")
-    if plan.rollback and not manifest.accepts_rollback:
+    if plan.rollback and not _is_accepted(manifest, plan.rollback):
         raise StalePlanError(
             f"no failback has accepted the rollback of {plan.rollback.server_names}"
         )
@@ -110,6 +110,9 @@ def publish_window(
     manifest = add_runs(catalog, manifest, clock_ns, plan_id, plan.point_id, runs)
     if plan.starts_full_walk or ROOT_FID in plan.resync_requests.values():
         manifest = replace(manifest, unmatched_delete_count=0)
+    start_indexes, base = plan.cut.key_by_shard(plan.start_indexes), manifest.position
+    if base and not plan.rollback and base.unread_fids.intersect(pending_changes.added_fids):
+        start_indexes = base.unread_start_indexes or start_indexes  # Their records are older.
     if plan.rollback:
         manifest = _record_rollback(manifest, plan.rollback)
     manifest = replace(
@@ -129,9 +132,7 @@ def publish_window(
             else damage
             for damage in manifest.damage
         ],
-        pending=manifest.pending.apply_window(
-            pending_changes, plan.cut.key_by_shard(plan.start_indexes)
-        ),
+        pending=manifest.pending.apply_window(pending_changes, start_indexes),
     )
     return _add_point(catalog, manifest, clock_ns, plan_id, plan, stats)
 
@@ -153,6 +154,15 @@ def add_runs(
     run_bytes = manifest.totals.published_run_bytes + sum(run.size for run in runs)
     manifest = replace(manifest, totals=replace(manifest.totals, published_run_bytes=run_bytes))
     return catalog.add_runs(manifest, runs, plan_id)
+
+
+def _is_accepted(manifest: Manifest, rollback: Rollback) -> bool:
+    """A server can have been down since the failback. Its comparison joins an unfinished one."""
+    base = manifest.position
+    names = set(base.cut.accepted_servers if base else ())
+    if base and base.rollback and names.intersection(rollback.server_names):
+        names.update(base.rollback.rollback.server_names)
+    return manifest.accepts_rollback or names.issuperset(rollback.server_names)
 
 
 def _record_rollback(manifest: Manifest, rollback: Rollback) -> Manifest:

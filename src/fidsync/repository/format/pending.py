@@ -38,11 +38,15 @@ class PendingFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     start_indexes: dict[str, int] | None = None  # Of the cut before the oldest of the changes.
 
     def add_files(self, other: "PendingFiles") -> "PendingFiles":
-        """The changes of `other` must be the later ones."""
+        starts = [item for item in (self.start_indexes, other.start_indexes) if item]
         return PendingFiles(
             fids=self.fids | other.fids,
             byte_count=max(self.byte_count + other.byte_count, 0),
-            start_indexes=self.start_indexes or other.start_indexes,
+            start_indexes={
+                name: min(start.get(name, 0) for start in starts)
+                for name in sorted(set().union(*starts))
+            }
+            or None,
         )
 
     def remove_fids(self, fids: BitMap64) -> "PendingFiles":

@@ -24,6 +24,7 @@ class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cut_counts: dict[int, int] = {}  # By position. A shard with a lower count was rolled back.
     boot_ids: list[str] = []  # A shard with another ID has restarted, and may have lost changes.
     unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
+    accepted_servers: list[str] = []  # Those among them whose rollback a failback has accepted.
     retired_shard_count: int = 0  # Reveals a shard that existed only between two cuts.
 
     def align_shards(self, shard_names: list[str]) -> "Cut":
@@ -75,6 +76,7 @@ class UnseenWrites(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     start_clock_ns: int = 0  # Of the period of `fids`, on the repository clock.
     fids: BitMap64 = default_to_empty()
     previous_fids: BitMap64 = default_to_empty()  # Of the period before it.
+    walk_point_id: int = 0  # Of the last window of a full walk, which writes rows of idle files.
     loss_clock_ns: int | None = None  # Of the last window that lacked records of such writes.
 
 

@@ -76,6 +76,7 @@ class CutResult(NamedTuple):
     unlogged_fids: BitMap64 | None  # Changed without a record since the previous cut, if known.
     rolled_back_servers: frozenset[str] = frozenset()
     all_open_fids: BitMap64 = BitMap64()  # Also those without a known write.
+    lacks_records: bool = False  # Entries or attributes may have changed without a record.
 
 
 class SourceController:
@@ -110,6 +111,7 @@ class SourceController:
     ) -> CutResult:
         self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
 
+        old_shard_names = previous.shard_names if previous else []
         previous = previous.align_shards(self.shard_names) if previous else None
         self._source.prepare_barrier()
         # The order matters. A time-only change is unlogged if its file has had a record since
@@ -145,21 +147,26 @@ class SourceController:
         rolled_back = frozenset(unlogged.rolled_back_servers).union(
             name for name, mark in zip(self.shard_names, marks, strict=True) if mark.is_rolled_back
         )
+        unavailable_servers = sorted(unavailable_servers + unlogged.failed_servers)
         absent_names: set[str] = set()
         if previous:
             arguments = self._source, self._consumer, previous
             absent_names = list_absent_rollbacks(*arguments, unavailable_servers)
             if rolled_back:
                 record_rollback(*arguments, rolled_back | absent_names)
-        if (rolled_back or absent_names) and not accepts_rollback:
-            raise create_rollback_error(", ".join(sorted(rolled_back | absent_names)))
+        refused_names = (rolled_back | absent_names) - set(
+            previous.accepted_servers if previous else ()
+        )
+        if refused_names and not accepts_rollback:
+            raise create_rollback_error(", ".join(sorted(refused_names)))
         for shard in self._source.shards:
             if shard.name in rolled_back:  # Its flags can describe the records that it lost.
                 SummaryStore(shard, self._consumer).delete_summaries(sys.maxsize)
         unlogged_fids = unlogged.partial_fids if unlogged.failed_servers else unlogged.fids
-        unavailable_servers = sorted(unavailable_servers + unlogged.failed_servers)
-        if absent_names.difference(unavailable_servers):
-            unlogged_fids = None  # The share of a retired server is unknown.
+        if absent_names.intersection(old_shard_names):
+            unlogged_fids = None  # The share of a retired metadata server is unknown.
+        # A retired storage server's share is compared by hash, which a full walk would not do.
+        rolled_back |= absent_names.difference(old_shard_names, unavailable_servers)
         if previous and unlogged_fids is not None:
             # A server that has stopped cannot say which open files it has received writes for.
             if unavailable_servers:
@@ -181,11 +188,14 @@ class SourceController:
             cut_counts=dict(enumerate(mark.cut_count for mark in marks)),
             boot_ids=[log.boot_id for log in logs],
             unavailable_servers=unavailable_servers,
+            accepted_servers=sorted(absent_names.intersection(unavailable_servers)),
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
         )
         cleared_indexes = [point.consumer.position for point in recheck_marks]
-        return CutResult(cut, cleared_indexes, unlogged_fids, rolled_back, all_open_fids)
+        return CutResult(
+            cut, cleared_indexes, unlogged_fids, rolled_back, all_open_fids, unlogged.lacks_records
+        )
 
     @telemetry.measure("step", "clear")
     def clear_logs(self, published: Cut, end_indexes: dict[str, int]) -> None:

@@ -9,7 +9,6 @@ from fidsync.patterns import compile_patterns
 from fidsync.receiver.messages import PendingInodes
 from fidsync.repository.format.position import Walk
 from fidsync.sender.coordinator.steps import WindowSteps
-from fidsync.source.interface import Snapshot
 
 
 def find_moved_subtrees(
@@ -57,13 +56,13 @@ def find_moved_subtrees(
 
 
 def find_excluded_pending(
-    steps: WindowSteps, snapshot: Snapshot, directories: BitMap64
+    steps: WindowSteps, read_links: LinkReader, directories: BitMap64
 ) -> BitMap64:
     """Return at least the pending files that the renames of `directories` have excluded."""
     if not (directories and (patterns := steps.plan.exclude_patterns)):
         return BitMap64()
     old = match_directories(steps.lookup_ancestors(directories), patterns)
-    new = match_directories(read_ancestor_links(snapshot.list_links, directories), patterns)
+    new = match_directories(read_ancestor_links(read_links, directories), patterns)
     roots = BitMap64(
         fid
         for fid in directories

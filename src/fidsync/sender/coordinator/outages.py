@@ -44,7 +44,9 @@ def assess_outage(
         retried_fids = unread_fids - snapshot.select_unavailable(unread_fids)
         retried_fids |= base.unreadable_fids
     if not set(servers) <= set(old_servers):
-        recent_fids = steps.select_inodes(RecentInodes(_WRITE_BACK_SECONDS))
+        recent_fids = steps.select_inodes(
+            RecentInodes(_WRITE_BACK_SECONDS, base.unseen_writes.walk_point_id)
+        )
         recent_fids |= base.unseen_writes.fids | base.unseen_writes.previous_fids
         fids = fids | snapshot.select_unavailable(recent_fids)
 
@@ -70,6 +72,9 @@ def update_unseen_writes(
         old = replace(old, start_clock_ns=state.clock_ns, fids=BitMap64(), previous_fids=old.fids)
     if state.position and (plan.lists_changed_inodes or plan.starts_full_walk):
         old = replace(old, loss_clock_ns=state.clock_ns)
+    walk = state.position.walk if state.position else None
+    if plan.starts_full_walk or (walk and walk.start_point_id):
+        old = replace(old, walk_point_id=plan.point_id)
     return replace(old, fids=(old.fids | added_fids) - removed_fids)
 
 

@@ -100,7 +100,7 @@ def create_plan(
         start_indexes=start_indexes,
         cut=result.cut,
         starts_full_walk=needs_walk,
-        lists_changed_inodes=bool(loss or lacks_records) and not needs_walk,
+        lists_changed_inodes=bool(loss or lacks_records or result.lacks_records) and not needs_walk,
         walk_reason=loss,
         rollback=create_rollback(base, result.cut, result.rolled_back_servers, last_point_id + 1),
         is_adopting=state.is_adopting,

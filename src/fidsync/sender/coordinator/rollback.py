@@ -47,9 +47,10 @@ def list_absent_rollbacks(
 ) -> set[str]:
     """Return the servers that lacked `previous`, and cannot be asked again."""
     _, value = _get_register(source, consumer).read_version()
-    if not value or value[0] != previous.snapshot_name:
-        return set()
-    return set(value[1]).intersection([*source.list_retired_servers(), *unavailable_servers])
+    names = set(previous.accepted_servers)
+    if value and value[0] == previous.snapshot_name:
+        names.update(value[1])
+    return names.intersection([*source.list_retired_servers(), *unavailable_servers])
 
 
 def _get_register(source: Source, consumer: str) -> CasRegister[tuple[str, list[str]]]:
@@ -62,11 +63,12 @@ def create_rollback(
     """An unfinished comparison starts again, together with the new one."""
     if not server_names:
         return None
-    names = set(server_names)
+    names, shard_names = set(server_names), set(cut.shard_names)
     if base and base.rollback:
         names.update(base.rollback.rollback.server_names)
+        shard_names.update(base.rollback.rollback.metadata_servers)  # One can have retired.
     return Rollback(
         point_id=point_id,
-        metadata_servers=sorted(names.intersection(cut.shard_names)),
-        storage_servers=sorted(names.difference(cut.shard_names)),
+        metadata_servers=sorted(names.intersection(shard_names)),
+        storage_servers=sorted(names.difference(shard_names)),
     )

@@ -105,10 +105,11 @@ class WindowSteps:
         """Return a result with exactly one dirty set."""
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
+        boot_ids = cut.boot_ids or [""] * len(cut.indexes)
         tasks = [
-            ScanTask(self.window, shard_name, segment, indexes, recheck_index)
-            for shard_name, indexes, recheck_index in zip(
-                cut.shard_names, index_ranges, cut.recheck_indexes, strict=True
+            ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id)
+            for shard_name, indexes, recheck_index, boot_id in zip(
+                cut.shard_names, index_ranges, cut.recheck_indexes, boot_ids, strict=True
             )
             for segment in split_range(indexes)
         ]

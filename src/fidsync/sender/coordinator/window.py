@@ -221,7 +221,7 @@ def _follow_moved_directories(
     read_links = functools.partial(read_trusted_links, snapshot, hints.template.mislinked_fids)
     walk = add_subtrees(walk, *find_moved_subtrees(steps, read_links, moved_fids, walk, *patterns))
     if state.pending_file_count:
-        excluded_fids = find_excluded_pending(steps, snapshot, moved_fids)
+        excluded_fids = find_excluded_pending(steps, read_links, moved_fids)
         metadata = steps.compare_inodes(hints, metadata, excluded_fids)
     if changes.rebuild.has_lost_inodes and changes.rebuild.directories:
         # No table names a directory that lost both its entry and its inode, so none has listed it.

@@ -14,7 +14,7 @@ from fidsync.sender.backlog.segments import read_segment
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.messages import ListResult, ListTask, ScanResult, ScanTask
-from fidsync.source.errors import UnknownServerError
+from fidsync.source.errors import SnapshotMissingError, UnknownServerError
 from fidsync.source.interface import Shard
 
 ROWS_PER_SAMPLE = 2048
@@ -39,6 +39,9 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
             recheck_fids |= flagged.fids
         flagged_directories |= flagged.directories
         dirty_sets.append(flagged)
+    # No snapshot covers the log, and a shard that restarts from a copy reuses the indexes.
+    if task.boot_id and shard.get_log_state(context.consumer).boot_id != task.boot_id:
+        raise SnapshotMissingError(f"{shard.name} has restarted since the cut")
     dirty = union_dirty_sets(dirty_sets)
     sample_keys = _write_weights(context, compute_weights(records))
     return ScanResult(

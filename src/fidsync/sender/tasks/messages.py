@@ -34,6 +34,7 @@ class ScanTask(Request[ScanResult]):
     segment: IndexRange
     window_range: IndexRange
     recheck_index: int
+    boot_id: str = ""  # Of the shard at the cut, if known.
 
 
 class ListResult(WeightsResult, frozen=True):

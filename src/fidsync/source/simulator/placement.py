@@ -27,6 +27,14 @@ class SnapshotPlacement:
         rotations = [rotation for layout in self.membership.rotations for rotation in layout]
         self._stripe_counts = np.array(list(map(len, rotations)))
         self._rotations = np.array([(r * MAX_STRIPE_COUNT)[:MAX_STRIPE_COUNT] for r in rotations])
+        # A retired server keeps its stripes here, because it can have lost their data.
+        self._original_rotations = np.array(
+            [
+                ((layout[start:] + layout[:start]) * MAX_STRIPE_COUNT)[:MAX_STRIPE_COUNT]
+                for layout in self.membership.layouts
+                for start in range(len(layout))
+            ]
+        )
         self._layout_sizes = np.array(list(map(len, self.membership.layouts)))
         self._layout_starts = self._layout_sizes.cumsum() - self._layout_sizes
 
@@ -58,8 +66,18 @@ class SnapshotPlacement:
 
     def match_servers(self, fids: Integers, names: Collection[str]) -> NDArray[np.bool_]:
         """Return a row for each file that says which of its first stripes are on those servers."""
+        return self._match_rotations(names)[self._find_rotations(fids)]
+
+    def match_stripes(
+        self, fids: Integers, stripe_indexes: Integers, names: Collection[str]
+    ) -> NDArray[np.bool_]:
+        rows = self._find_rotations(fids)
+        return self._match_rotations(names)[rows, stripe_indexes % self._stripe_counts[rows]]
+
+    def _match_rotations(self, names: Collection[str]) -> NDArray[np.bool_]:
         server_ids = [key for key, name in self._servers.names.items() if name in names]
-        return np.isin(self._rotations, server_ids)[self._find_rotations(fids)]
+        retired_ids = list(filter(self.membership.is_retired, server_ids))
+        return np.isin(self._rotations, server_ids) | np.isin(self._original_rotations, retired_ids)
 
     def _find_rotations(self, fids: Integers) -> Integers:
         # A file with a later layout is newer than the snapshot, so any server finds it absent.

@@ -26,6 +26,7 @@ from fidsync.shards import format_shard_name
 from fidsync.sim import layout, messages
 from fidsync.sim.connections import FIDS_PER_REQUEST
 from fidsync.sim.layout import STRIPE_BYTES
+from fidsync.sim.membership import is_storage
 from fidsync.source.errors import BatchTooLargeError, create_oversize_error
 from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 from fidsync.source.simulator.placement import Integers, SnapshotPlacement
@@ -103,7 +104,9 @@ class SimulatorSnapshot:
     def select_stored_fids(self, fids: BitMap64, server_names: Collection[str]) -> BitMap64:
         values = np.frombuffer(fids.to_array(), np.int64)
         shard_indexes = [
-            i for i in self._placement.shard_indexes if format_shard_name(i) in server_names
+            i
+            for i in self._servers.names
+            if not is_storage(i) and format_shard_name(i) in server_names
         ]
         files = _select_regular_files(values)
         is_stored = self._placement.match_servers(files, server_names)
@@ -125,9 +128,9 @@ class SimulatorSnapshot:
     ) -> pl.DataFrame:
         parts = split_ranges(ranges, STRIPE_BYTES)
         fids, offsets = _to_arrays(parts["fid", "offset"])
-        server_ids = [key for key, name in self._servers.names.items() if name in server_names]
-        stripe_servers = self._placement.find_servers(fids, offsets // STRIPE_BYTES)
-        return parts.filter(np.isin(stripe_servers, server_ids))
+        return parts.filter(
+            self._placement.match_stripes(fids, offsets // STRIPE_BYTES, server_names)
+        )
 
     def _list_entries(
         self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64
