@@ -7,7 +7,9 @@ import threading
 from unittest import mock
 
 import pytest
+from pyroaring import BitMap64
 
+from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import cache as cache_module
 from fidsync.repository.store.base import ObjectMissingError, open_backend
@@ -46,9 +48,19 @@ def count_run_reads(backend, history, store):
     return sum(".parquet" in str(call) for call in backend.method_calls if call[0][:3] == "get")
 
 
-def test_written_runs_are_never_read_from_the_store(backend, directory):
-    history = publish_history(store := CachedStore(backend, directory))
+def list_required_keys(backend):
+    return [call.args[0] for call in backend.require_object.call_args_list]
+
+
+def test_written_runs_cost_only_one_existence_request(backend, directory, monkeypatch):
+    monkeypatch.setattr(cache_module, "_CONFIRMATION_SECONDS", 3600)
+    history = publish_history(CachedStore(backend, directory))
+    store = CachedStore(backend, directory)
     assert count_run_reads(backend, history, store) == 0
+    run_keys = sorted(run.object_key for run in list_runs(history.repository))
+    assert sorted(list_required_keys(backend)) == run_keys
+    assert count_run_reads(backend, history, store) == 0
+    assert list_required_keys(backend) == []
     assert count_run_reads(backend, history, backend) > 0
     assert {stat.S_IMODE(path.stat().st_mode) for path in directory.iterdir()} == {0o600}
 
@@ -98,6 +110,35 @@ def test_lookup_fails_if_only_the_cache_has_a_run(backend, directory):
     backend.delete(get_copy_key(key))
     with pytest.raises(ObjectMissingError, match=key):
         history.check_points(Repository(store))
+
+
+@pytest.mark.parametrize(
+    "read_fid",
+    [
+        lambda view: view.lookup_entry(1, b"file"),
+        lambda view: view.read_rows(ENTRIES, BitMap64(range(8)))["fid"].item(),
+        lambda view: next(view.list_entries(BitMap64([1])))["fid"].item(),
+    ],
+    ids=["one key", "batch", "scan"],
+)
+def test_window_uses_no_cached_rows_of_a_lost_run(backend, directory, read_fid):
+    def open_window():
+        return repository.open_plan_view(Window(repository).plan_id)
+
+    repository = Repository(CachedStore(backend, directory))
+    repository.chain.initialize()
+    (window := Window(repository)).set_entry(1, b"file", 2)
+    [run] = window.publish().inline_runs
+    assert read_fid(view := open_window()) == 2
+    backend.reset_mock()
+    assert read_fid(repository.open_plan_view(view.manifest.plan_id)) == 2
+    assert list_required_keys(backend) == []
+
+    backend.delete(run.object_key)
+    assert read_fid(open_window()) == 2
+    backend.delete(get_copy_key(run.object_key))
+    with pytest.raises(ObjectMissingError, match=run.object_key):
+        read_fid(open_window())
 
 
 def test_hung_disk_delays_one_read(backend, directory, monkeypatch):

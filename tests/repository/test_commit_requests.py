@@ -1,16 +1,19 @@
 """A receiver's commits stay correct if a request is repeated or a manifest read is stale."""
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.encoding import encode_msgpack
 from fidsync.receiver import commits, messages
 from fidsync.repository.backfill import BackfillBatch
-from fidsync.repository.format.manifest import WindowStats, generate_key
+from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import ResumePosition
 from fidsync.repository.publication import StalePlanError
+from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, compute_checksum
+from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.repository.model import Window, read_state
 
 
@@ -28,6 +31,17 @@ def create_publication(repository, window):
     run_lists = {key: compute_checksum(data)}
     return messages.Publish(
         window.plan_id, position, window.runs[:1], WindowStats(), PendingChanges(), run_lists
+    )
+
+
+def create_last_batch(job):
+    return BackfillBatch(
+        job=job,
+        runs=[],
+        changes=PendingChanges(),
+        remaining_file_count=0,
+        remaining_bytes=0,
+        is_last=True,
     )
 
 
@@ -58,15 +72,7 @@ def test_publication_after_a_stale_read_is_validated(repository, monkeypatch, lo
 
 def test_backfill_batch_is_refused_after_a_stale_read(repository, monkeypatch):
     stale_manifest = Window(repository).publish(unread_fids=BitMap64([1]))
-    job = repository.open_backfill(1, "snapshot").backfill
-    batch = BackfillBatch(
-        job=job,
-        runs=[],
-        changes=PendingChanges(),
-        remaining_file_count=0,
-        remaining_bytes=0,
-        is_last=True,
-    )
+    batch = create_last_batch(job := repository.open_backfill(1, "snapshot").backfill)
     monkeypatch.setattr(repository, "read_manifest", lambda: stale_manifest)
     with pytest.raises(StalePlanError):
         commits.commit_backfill(repository, messages.CommitBackfill(batch))
@@ -82,3 +88,42 @@ def test_only_a_new_request_fences_the_backfill_job(repository):
         assert commits.open_backfill(repository, request).backfill == job
         job_ids.add(job.job_id)
     assert len(job_ids) == 2
+
+
+def confirm_window(repository):
+    return commits.publish_window(repository, create_publication(repository, Window(repository)))
+
+
+def confirm_window_of_a_killed_receiver(repository):
+    Window(repository).publish()
+    return commits.read_state(repository, messages.GetManifest())
+
+
+def confirm_backfill_batch(repository):
+    Window(repository).publish(unread_fids=BitMap64([1]))
+    batch = create_last_batch(repository.open_backfill(1, "snapshot").backfill)
+    return commits.commit_backfill(repository, messages.CommitBackfill(batch))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize(
+    "confirm_state", [confirm_window, confirm_window_of_a_killed_receiver, confirm_backfill_batch]
+)
+def test_loss_of_the_newest_manifest_undoes_no_reply(repository, confirm_state, is_deleted):
+    state, store = confirm_state(repository), repository.store
+    key = get_manifest_key(repository.read_manifest().sequence)
+    if is_deleted:
+        store.delete_objects([key, get_copy_key(key)])
+    else:
+        put_redundant(store, key, b"corrupt")
+    Repository(store).chain.supersede_lost_manifest()
+    actual = commits.summarize_manifest(Repository(store).read_manifest())
+    assert replace(actual, sequence=state.sequence) == state
+
+
+def test_reading_a_confirmed_state_commits_nothing(repository):
+    confirm_window(repository)
+    Window(repository)
+    manifest = repository.read_manifest()
+    commits.read_state(repository, messages.GetManifest())
+    assert repository.read_manifest() == manifest

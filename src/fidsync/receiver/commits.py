@@ -64,9 +64,14 @@ def summarize_manifest(manifest: Manifest) -> ReplicationState:
     )
 
 
+def _confirm_state(repository: Repository, manifest: Manifest) -> ReplicationState:
+    """Senders clear logs up to the reply, so the loss of the newest manifest must not undo it."""
+    return summarize_manifest(repository.chain.confirm_publications(manifest))
+
+
 def read_state(repository: Repository, request: messages.GetManifest) -> ReplicationState:
     if request.plan_id is None:
-        return summarize_manifest(repository.read_manifest())
+        return _confirm_state(repository, repository.read_manifest())
     return summarize_manifest(repository.open_plan_view(request.plan_id).manifest)
 
 
@@ -114,20 +119,18 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
     except ObjectMissingError:  # The outputs of a closed plan are compacted or collected.
         manifest = repository.read_manifest()
         if manifest.position == request.position:  # The request was repeated.
-            return summarize_manifest(manifest)
+            return _confirm_state(repository, manifest)
         get_open_plan(manifest, request.plan_id)
         raise
-    return summarize_manifest(
-        repository.publish_window(
-            request.plan_id, request.position, runs, request.stats, request.pending_changes
-        )
+    manifest = repository.publish_window(
+        request.plan_id, request.position, runs, request.stats, request.pending_changes
     )
+    return _confirm_state(repository, manifest)
 
 
 def open_backfill(repository: Repository, request: messages.OpenBackfill) -> ReplicationState:
-    return summarize_manifest(
-        repository.open_backfill(request.point_id, request.snapshot_name, request.request_id)
-    )
+    manifest = repository.open_backfill(request.point_id, request.snapshot_name, request.request_id)
+    return _confirm_state(repository, manifest)
 
 
 def commit_backfill(repository: Repository, request: messages.CommitBackfill) -> ReplicationState:
@@ -139,7 +142,7 @@ def commit_backfill(repository: Repository, request: messages.CommitBackfill) ->
             f"of backfill job {batch.job.job_id}"
         )
     if manifest.backfill != batch.job:  # The request was repeated, or its job was fenced.
-        return summarize_manifest(manifest)
+        return _confirm_state(repository, manifest)
     # A listing would include the outputs of all earlier batches.
     keys = _list_output_keys(repository, batch.job.job_id, batch.runs)
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
@@ -152,7 +155,7 @@ def commit_backfill(repository: Repository, request: messages.CommitBackfill) ->
         raise CorruptDataError(
             f"FID {format_fid(exact_fids.min())} is not pending in point {batch.job.point_id}"
         )
-    return summarize_manifest(repository.commit_backfill(batch))
+    return _confirm_state(repository, repository.commit_backfill(batch))
 
 
 def add_hold(repository: Repository, request: messages.AddHold) -> int:

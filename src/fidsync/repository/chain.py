@@ -50,6 +50,7 @@ _CACHED_MANIFEST_COUNT = 8
 _COPY_POLL_SECONDS = 0.02
 _OBJECT_FIELDS = ("inline_runs", "run_pages", "point_pages", "fid_sets")
 _PROTECTION_FIELDS = ("promoted", "failback_count", "holds", "hold_locks")
+_REPLICATION_FIELDS = ("position", "pending", "last_point", "backfill")
 
 T = TypeVar("T")
 
@@ -213,6 +214,15 @@ class ManifestChain:
         return self._append_manifest(
             replace(_upgrade_manifest(newest), sequence=newest.sequence + 1)
         )
+
+    def confirm_publications(self, manifest: Manifest) -> Manifest:
+        """Return the state of `manifest` once two manifests have its windows and batches."""
+        fields = operator.attrgetter(*_REPLICATION_FIELDS)
+        is_duplicate = fields(manifest) == fields(self.read_previous(manifest))
+        if is_duplicate or self.find_newest_sequence() != manifest.sequence:
+            return manifest
+        duplicate = replace(_upgrade_manifest(manifest), sequence=manifest.sequence + 1)
+        return self._append_manifest(duplicate) or manifest  # Any successor suffices.
 
     def read_previous(self, manifest: Manifest) -> Manifest:
         """Return the predecessor of `manifest`, or `manifest` if none is intact."""

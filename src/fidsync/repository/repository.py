@@ -1,6 +1,7 @@
 """A repository: the commits that replication makes, and the views that recovery reads."""
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from typing import Self
@@ -27,9 +28,12 @@ from fidsync.repository.holds import validate_label
 from fidsync.repository.locks import set_lock
 from fidsync.repository.pins import pin_newest_manifest
 from fidsync.repository.publication import StalePlanError
+from fidsync.repository.query.cache import create_run_check
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import ObjectMissingError, Store, open_store
+
+_CACHED_RUN_CHECK_COUNT = 4
 
 
 class Repository:
@@ -40,6 +44,10 @@ class Repository:
         self.chain = chain_class(store)
         self.catalog = Catalog(store)
         self.scanner = Scanner(store)
+        # One for each writer. Its ID can repeat after a rollback, but not with the same clock.
+        self._get_run_check = functools.lru_cache(_CACHED_RUN_CHECK_COUNT)(
+            lambda _plan_id, _clock_ns: create_run_check(store)
+        )
 
     @classmethod
     def open(cls, url: str, create: bool = False) -> Self:
@@ -75,7 +83,10 @@ class Repository:
             yield self.open_view(manifest, point_id)
 
     def open_plan_view(self, plan_id: int) -> View:
-        """Return the base of a plan or a backfill job. It stays readable while that is open."""
+        """Return the base of a plan or a backfill job. It stays readable while that is open.
+
+        Its reads use no cached rows of a run that was lost before the plan or job was opened.
+        """
         try:
             manifest = self.chain.read_manifest(plan_id)
         except ObjectMissingError:
@@ -84,7 +95,8 @@ class Repository:
         _check_open(manifest, plan_id)
         job = manifest.backfill
         point_id = job.point_id if job and job.job_id == plan_id else manifest.last_point_id
-        return View(self.catalog, self.scanner, manifest, manifest.epoch, point_id)
+        check_runs = self._get_run_check(plan_id, manifest.clock_ns)
+        return View(self.catalog, self.scanner, manifest, manifest.epoch, point_id, check_runs)
 
     def open_preloaded_view(self, manifest: Manifest) -> View:
         return View(self.catalog, self.scanner, manifest, PRELOAD_EPOCH, PRELOAD_POINT_ID)

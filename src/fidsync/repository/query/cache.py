@@ -1,14 +1,19 @@
 """Caches of what has been read from runs."""
 
+import functools
 import threading
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from typing import Generic, TypeVar
 
 import cachetools
 
 from fidsync.repository.format.runs import RowGroup, Run
+from fidsync.repository.store.base import Store
+from fidsync.repository.store.redundancy import read_redundant
 
 T = TypeVar("T")
+
+RunCheck = Callable[[Iterable[Run]], None]
 
 
 def estimate_cached_bytes(rows: Run | RowGroup) -> int:
@@ -37,3 +42,22 @@ class RunCache(Generic[T]):
         with self._lock:
             for key in [key for key in self._items if key[0] not in checksums]:
                 del self._items[key]
+
+
+def skip_run_check(_runs: Iterable[Run]) -> None:
+    """Cached rows are correct, so a reader that commits nothing may use those of a lost run."""
+
+
+def create_run_check(store: Store) -> RunCheck:
+    """Return a function that raises an error unless `store` has had each run since this call."""
+    found_keys: set[str] = set()
+
+    def require_run(key: str) -> None:
+        read_redundant(store, key, store.require_object)
+        found_keys.add(key)
+
+    def check_runs(runs: Iterable[Run]) -> None:
+        if keys := {run.object_key for run in runs if run.object_key not in found_keys}:
+            store.call_concurrently(*(functools.partial(require_run, key) for key in keys))
+
+    return check_runs

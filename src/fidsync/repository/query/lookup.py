@@ -11,6 +11,7 @@ import polars as pl
 from fidsync.repository.format.arrays import clip_fids, drop_duplicates, match_fids
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, Table
+from fidsync.repository.query.cache import RunCheck
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.run_set import Tier, is_small
 from fidsync.repository.query.scanner import Scanner
@@ -20,7 +21,12 @@ _CONCURRENT_SEARCH_COUNT = 8  # Other requests need the store's threads too.
 
 
 def lookup_versions(
-    scanner: Scanner, table: Table, tiers: list[Tier], ranges: KeyRanges, point_id: int
+    scanner: Scanner,
+    table: Table,
+    tiers: list[Tier],
+    ranges: KeyRanges,
+    point_id: int,
+    check_runs: RunCheck,
 ) -> Iterator[pl.DataFrame]:
     """Yield, in any order, at least the versions that decide the keys in `ranges` at `point_id`.
 
@@ -43,6 +49,7 @@ def lookup_versions(
             for run, span in tier.find_runs(open_ranges)
             if run.min_point_id <= point_id and open_ids[span].min() <= run.max_point_id
         ]
+        check_runs(run for run, _ in spans)
         if table is ENTRIES and tier is tiers[-1]:  # Its filters are the largest, and save least.
             open_ranges = dataclasses.replace(open_ranges, probes=None)
         for rows in _search_runs(scanner, table, tier, spans, open_ranges, point_id):

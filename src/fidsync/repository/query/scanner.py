@@ -19,7 +19,7 @@ from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import PENDING, Key, Table
 from fidsync.repository.query.block_reader import BlockReader
-from fidsync.repository.query.cache import RunCache, estimate_cached_bytes
+from fidsync.repository.query.cache import RunCache, RunCheck, estimate_cached_bytes, skip_run_check
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, RunSet
 from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
@@ -133,6 +133,7 @@ class Scanner:
         filter_rows: RowFilter = lambda rows: rows,
         *,
         use_cache: bool = True,
+        check_runs: RunCheck = skip_run_check,
     ) -> Iterator[pl.DataFrame]:
         """Yield non-empty batches sorted by key and point ID. No key spans two batches.
 
@@ -140,6 +141,7 @@ class Scanner:
         """
         frames: list[pl.DataFrame] = []
         for groups_by_run, end in self._plan_batches(filter(may_match, runs), may_match):
+            check_runs(groups_by_run)
             reads = (
                 functools.partial(self._read_groups, *item, use_cache)
                 for item in groups_by_run.items()

@@ -13,6 +13,7 @@ from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, Key, Table
+from fidsync.repository.query.cache import RunCheck, skip_run_check
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.lookup import lookup_versions
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
@@ -25,13 +26,20 @@ class View:
     """Methods return live rows in key order, with all columns of their table. Thread-safe."""
 
     def __init__(
-        self, catalog: Catalog, scanner: Scanner, manifest: Manifest, epoch: int, point_id: int
+        self,
+        catalog: Catalog,
+        scanner: Scanner,
+        manifest: Manifest,
+        epoch: int,
+        point_id: int,
+        check_runs: RunCheck = skip_run_check,
     ) -> None:
         self.manifest = manifest
         self.point_id = point_id
         self._catalog = catalog
         self.scanner = scanner
         self._epoch = epoch
+        self._check_runs = check_runs
         self._run_set = scanner.load_run_set(manifest, catalog.list_runs)
 
     @property
@@ -156,6 +164,7 @@ class View:
 
     def _find_versions(self, table: Table, run: Run, key: Key) -> Iterator[pl.DataFrame]:
         if run.first_row_key <= key <= run.last_row_key:
+            self._check_runs([run])
             for group in self.scanner.open_run(run).groups:
                 if group.first_row_key <= key <= group.last_row_key:
                     rows = self.scanner.read_group(run, group).decode_rows()
@@ -170,12 +179,13 @@ class View:
             self.list_runs(table),
             lambda bounds: bounds.min_point_id <= self.point_id and may_match(bounds),
             filter_rows,
+            check_runs=self._check_runs,
         )
         return filter(len, map(resolver.select_newest, batches))
 
     def _lookup_versions(self, table: Table, ranges: KeyRanges) -> Iterator[pl.DataFrame]:
         tiers = self._run_set.get_table(self._epoch, table).tiers
-        return lookup_versions(self.scanner, table, tiers, ranges, self.point_id)
+        return lookup_versions(self.scanner, table, tiers, ranges, self.point_id, self._check_runs)
 
     def _select_live(self, table: Table, versions: Iterable[pl.DataFrame]) -> pl.DataFrame:
         rows = sort_versions(table, table.concat_rows(list(versions)))
