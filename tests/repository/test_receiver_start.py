@@ -1,5 +1,7 @@
 """A receiver uses no repository that it cannot use safely."""
 
+import os
+import shutil
 from pathlib import Path
 from unittest import mock
 
@@ -72,3 +74,22 @@ def test_unused_repository_is_refused_while_that_of_a_peer_has_a_source(config):
         assert receiver._compare_with_peers()
     receiver._check_initialization()
     assert receiver.leadership.handlers[GetLeaderStatus](GetLeaderStatus()).has_source
+
+
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_lone_receiver_creates_no_repository_in_its_former_mount_point(
+    config, monkeypatch, is_mounted
+):
+    root = Path(config.repository)
+    mount_points = {"/", str(root.resolve())}
+    monkeypatch.setattr(os.path, "ismount", lambda path: str(path) in mount_points)
+    assert Receiver(config, config.receivers[0])._initialize_repository()
+    shutil.rmtree(root)
+    root.mkdir()
+    if not is_mounted:
+        mount_points.remove(str(root.resolve()))
+
+    receiver = Receiver(config, config.receivers[0])
+    assert receiver._initialize_repository() == is_mounted
+    assert any(root.iterdir()) == is_mounted
+    assert any("no longer mounted" in error for error in receiver._list_errors()) != is_mounted

@@ -23,14 +23,19 @@ from fidsync.rpc.router import Handlers
 _CLEANUP_INTERVAL_SECONDS = 30.0
 
 
+def get_cache_directory(config: Config) -> Path:
+    if config.cache.directory:
+        return Path(config.cache.directory)
+    return Path(os.getenv("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "fidsync")
+
+
 def open_cached_store(config: Config, peers: Peers) -> tuple[Store, CachedStore | None]:
     """Return the store, and its cache. The kernel already caches a repository in a directory."""
     backend = open_backend(config.repository)
     if not config.repository.startswith("s3://"):
         return add_encryption(backend), None
-    default_directory = Path(os.getenv("XDG_CACHE_HOME") or Path.home() / ".cache", "fidsync")
     name = compute_checksum(f"{config.repository} {peers.host}".encode())
-    cache = CachedStore(backend, Path(config.cache.directory or default_directory, name), peers)
+    cache = CachedStore(backend, get_cache_directory(config) / name, peers)
     return add_encryption(cache), cache
 
 

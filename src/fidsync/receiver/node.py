@@ -19,6 +19,7 @@ from fidsync.receiver.caching import clean_cache, create_cache_handlers, open_ca
 from fidsync.receiver.commits import count_committed_runs
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
+from fidsync.receiver.mount_record import record_mount_point, require_mount_point
 from fidsync.receiver.peers import Peers
 from fidsync.repository.batching import BatchingChain
 from fidsync.repository.chain import ManifestChain
@@ -107,13 +108,15 @@ class Receiver:
             self._initialization_error = str(error)
             return False
         self._initialization_error = None
+        record_mount_point(self._config)
         return True
 
     def _refuse_second_repository(self) -> None:
-        """An empty location is an unmounted file system if another receiver has a repository."""
+        """An empty location is an unmounted file system if a receiver knows of a repository."""
         chain, nodes = self.repository.chain, self._config.receivers
         if chain.find_newest_sequence() is not None:
             return
+        require_mount_point(self._config)
         peer = self._peers.find_healthy_receiver(self._peer_indexes)
         if peer and chain.find_newest_sequence() is None:  # The peer may just have created it.
             raise StoreError(
