@@ -4,6 +4,7 @@ import pytest
 
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS
+from tests.monitoring.conftest import clock  # noqa: F401
 from tests.recovery.conftest import (  # noqa: F401
     model,
     repository_arguments,

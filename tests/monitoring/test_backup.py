@@ -12,6 +12,7 @@ from fidsync.monitoring import cache
 from fidsync.monitoring.backup import BackupObserver, GetBackupStatus
 from fidsync.monitoring.metrics import StatusCollector
 from fidsync.monitoring.pending import PendingObserver
+from fidsync.monitoring.report import format_status
 from fidsync.monitoring.usage import read_pending_bytes, select_directories
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.pending import Backfill, PendingFiles, PendingState
@@ -19,6 +20,7 @@ from fidsync.repository.format.tables import PENDING
 from fidsync.repository.repository import Repository
 from tests.monitoring.test_status import RECEIVER, build_status
 from tests.repository.model import Window
+from tests.repository.test_mass_changes import Tree, create_project
 
 
 @pytest.fixture
@@ -58,6 +60,29 @@ def test_state_is_damaged_until_a_complete_point_follows_the_repair(repository):
     Window(repository).publish()
     assert summarize_status(read_status(repository)) == ("ok", 3, ["history_damaged"])
     assert [point.point_id for point in read_status(repository).recent_points] == [3, 1]
+
+
+def test_every_automatic_hold_is_in_an_alert_until_it_is_released(repository):
+    tree = Tree(repository)
+    other_files, files = tree.create_files(b"/other", 1), create_project(tree)
+    tree.publish(Tree.defer_overwrite, other_files)
+    tree.publish(Tree.delete_file, files)
+    tree.apply_retention()
+    labels = list(repository.read_manifest().holds)
+    assert len(labels) == 2
+    while labels:
+        messages = [alert.message for alert in read_status(repository).alerts]
+        assert all(any(label in message for message in messages) for label in labels)
+        repository.release_hold(labels.pop())
+    assert read_status(repository).alerts == []
+
+
+@pytest.mark.parametrize("next_audited_fid", [None, 0])
+def test_status_names_an_unfinished_audit(repository, next_audited_fid):
+    Window(repository).publish(next_audited_fid=next_audited_fid)
+    status = read_status(repository)
+    assert ("Audit:" in format_status(status)) == (next_audited_fid is not None)
+    assert status.is_auditing == (next_audited_fid is not None)
 
 
 def test_range_that_changed_in_several_windows_counts_once(repository):

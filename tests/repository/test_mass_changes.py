@@ -4,20 +4,24 @@ import dataclasses
 import random
 import stat
 
+import polars as pl
 import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.repository import automatic_holds
 from fidsync.repository.automatic_holds import list_unacknowledged_changes
-from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.format.manifest import WindowStats, get_manifest_key
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.maintenance import runner
 from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.mass_changes import subtree
+from fidsync.repository.mass_changes.changes import FID_HASH
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY, read_counters, write_state_object
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import get_copy_key
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance
 
 NOW_NS = 10**18
@@ -84,6 +88,10 @@ class Tree:
         self.delete_file(file)
         self.create_file(file.parent_fid, None)
 
+    def advance_clock(self, seconds):
+        chain = self.repository.chain
+        chain.follow_clock(chain.read_newest().sequence, chain.read_clock() + seconds * 10**9)
+
     def publish(self, change=None, files=()):
         for file in files:
             change(self, file)
@@ -128,6 +136,11 @@ class Tree:
         fields = {"mode": stat.S_IFREG, "uid": UID, "size": len(file.data), "mtime_ns": mtime_ns}
         version = self._window.point_id
         self._window.add_row(INODES, (file.fid,), data_version=version, deleted=False, **fields)
+
+
+def hash_fid(fid):
+    """Samples prefer low values."""
+    return pl.Series("fid", [fid], pl.UInt64).to_frame().select(FID_HASH).item()
 
 
 def create_project(tree, file_count=1000, mtime_ns=OLD_NS):
@@ -360,4 +373,60 @@ def test_counters_without_loss_point_id_are_continued(repository):
     counters = read_counters(store)
     write_state_object(store, COUNTERS_KEY, counters.point_id, counters.rows.drop("loss_point_id"))
     tree.publish(Tree.delete_file, files[450:600])
+    assert len(tree.apply_retention()) == 1
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "is_held"), [(4096, 16384, True), (7000, 11000, False), (12000, 16384, False)]
+)
+def test_overwrite_of_most_bytes_after_a_header_is_a_mass_change(repository, start, end, is_held):
+    def write_range(tree, file, start=start, end=end):
+        data = file.data[:start] + tree.random.randbytes(end - start) + file.data[end:]
+        tree._write_file(file, data, NOW_NS)
+
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/data", 400)
+    clean_id = tree.publish(lambda tree, file: write_range(tree, file, 0, 16384), files)
+    tree.publish(write_range, files)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id] * is_held
+
+
+def test_old_isolated_loss_does_not_move_the_held_point(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.publish(Tree.overwrite_file, files[:20])
+    detect_mass_changes(repository)
+    tree.advance_clock(1300)
+    clean_id = tree.publish()
+    detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_file, files[20:])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+    assert list(repository.read_manifest().holds.values()) == [clean_id]
+
+
+@pytest.mark.parametrize("cause", ["appends", "large subtree"])
+def test_first_overwrite_that_no_sample_has_follows_a_held_point(repository, monkeypatch, cause):
+    tree = Tree(repository)
+    files = sorted(create_project(tree, 2000), key=lambda file: hash_fid(file.fid))
+    clean_id = tree.publish()
+    if cause == "appends":
+        for file in files[:100]:
+            tree.append_to_file(file)
+    else:
+        monkeypatch.setattr(subtree, "_SAMPLED_ENTRIES_PER_LEVEL", 500)
+    tree.publish(Tree.overwrite_file, files[-1:])
+    for _ in range(12):
+        tree.publish()
+    detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_file, files[100:-1])
+    assert tree.apply_retention()
+    assert min(repository.read_manifest().holds.values()) <= clean_id
+
+
+def test_loss_of_the_newest_manifest_undoes_no_automatic_hold(repository):
+    tree = Tree(repository)
+    tree.publish(Tree.delete_file, create_project(tree))
+    detect_mass_changes(repository)
+    key = get_manifest_key(repository.read_manifest().sequence)
+    repository.store.delete_objects([key, get_copy_key(key)])
     assert len(tree.apply_retention()) == 1

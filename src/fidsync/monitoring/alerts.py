@@ -33,6 +33,14 @@ def list_alerts(
         )
         if backup and not is_partial and backup.pending.byte_count:
             message += f"; pending data: {filesize.decimal(backup.pending.byte_count)}"
+        if backup and backup.is_auditing:
+            message += "; points are partial until the audit ends"
+        alerts.append(Alert(AlertName.POINT_STALE, message))
+    elif observation.backup and observation.backup.is_age_unknown:
+        message = (
+            "the newest point may be older than reported, because a receiver's clock precedes "
+            "its publication; synchronize the clocks"
+        )
         alerts.append(Alert(AlertName.POINT_STALE, message))
     return [
         *alerts,
@@ -189,6 +197,13 @@ def _check_mass_changes(backup: BackupStatus) -> Iterator[Alert]:
             f"the entry count fell from {deletion.held_entry_count:,} at point "
             f"{deletion.held_point_id} to {deletion.entry_count:,} at point {deletion.point_id}; "
             f"the earlier point is held until `fidsync release {deletion.hold_label}`",
+        )
+    named_labels = {item.hold_label for item in (deletion, *backup.mass_changes) if item}
+    if labels := [label for label in backup.automatic_hold_labels if label not in named_labels]:
+        yield Alert(
+            AlertName.MASS_DELETION,
+            f"these holds also precede a mass change or a part of it: {', '.join(labels)}; "
+            "acknowledge each with `fidsync release`",
         )
 
 

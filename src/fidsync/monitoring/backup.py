@@ -17,7 +17,7 @@ from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Sub
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
 from fidsync.monitoring.usage import measure_link_usage
 from fidsync.receiver.commits import summarize_manifest
-from fidsync.repository.automatic_holds import list_unacknowledged_changes
+from fidsync.repository.automatic_holds import list_automatic_labels, list_unacknowledged_changes
 from fidsync.repository.format.manifest import Manifest, MassDeletion
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.maintenance.ledger import read_pack_data_bytes
@@ -30,6 +30,7 @@ from fidsync.sender.state import WalkProgress, summarize_walk
 T = TypeVar("T")
 
 _POLL_REUSE_SECONDS = 1.0
+_MAX_RECEIVER_SKEW_NS = 5 * 10**9
 _WAIT_SECONDS = 2.0  # For all cached queries of a request. Well below the caller's timeout.
 
 
@@ -44,15 +45,18 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     recent_points: list[PointSummary] = []  # Complete ones.
     point_age_seconds: float | None = None  # Before the first point, that of the newest window.
     partial_point_age_seconds: float | None = None
+    is_age_unknown: bool = False  # The ages are then only lower bounds.
     is_initial_sync: bool = False  # The current epoch has no recovery point.
     full_walk_reason: str | None = None  # Also while the source lists its changed inodes instead.
     walk: WalkProgress | None = None
+    is_auditing: bool = False
     is_promoted: bool = False
     promoted_progress: RepositoryProgress | None = None
     excluded_file_count: int = 0
     skipped_file_counts: dict[str, int] = {}  # By reason.
     mass_deletion: MassDeletion | None = None  # Until its hold is released.
     mass_changes: list[MassChange] = []
+    automatic_hold_labels: list[str] = []
     damage: DamageSummary | None = None
     inconsistency: Inconsistency | None = None
     pending: PendingStatus = PendingStatus()
@@ -82,6 +86,15 @@ class PointAgeTracker:
         self._min_cut_time = -math.inf
         self._last_time_ns: int | None = None
         self._previous_read_time = -math.inf
+        self._unknown_cut_time_ns: int | None = None  # Of the last cut whose age nothing bounds.
+
+    def is_age_unknown(self, manifest: Manifest) -> bool:
+        """Whether the age rests on a wall clock that precedes the publication of the point."""
+        point, unknown_time_ns = (
+            manifest.newest_point or manifest.last_point,
+            self._unknown_cut_time_ns,
+        )
+        return bool(point and unknown_time_ns is not None and point.cut_time_ns <= unknown_time_ns)
 
     def measure_ages(self, manifest: Manifest, read_time: float) -> tuple[float, float] | None:
         """Return the ages of the newest complete point and of the last point.
@@ -94,6 +107,11 @@ class PointAgeTracker:
             last_time_ns = last_point.cut_time_ns
             if last_time_ns < (self._last_time_ns or 0):  # The repository was rolled back.
                 self._min_cut_time = self._previous_read_time = -math.inf
+            if self._previous_read_time == -math.inf:
+                lead_ns = (last_point.backup_time_ns or 0) - time.time_ns()
+                self._unknown_cut_time_ns = (
+                    last_time_ns if lead_ns > _MAX_RECEIVER_SKEW_NS else None
+                )
             last_time = self._convert_time(last_time_ns, last_point.backup_time_ns)
             # A point can become complete long after its cut, so the bounds do not apply to it.
             complete_time_ns = (manifest.newest_point or last_point).cut_time_ns
@@ -163,6 +181,7 @@ class BackupObserver:
                 )
             )
             age_seconds, partial_age_seconds = self._measure_ages(manifest, read_time)
+            is_age_unknown = self._age_tracker.is_age_unknown(manifest)
         measurement_time = time.monotonic()
         point, deletion = manifest.newest_point, manifest.mass_deletion
         walk = manifest.position.walk if manifest.position else None
@@ -172,15 +191,18 @@ class BackupObserver:
             recent_points=points,
             point_age_seconds=age_seconds,
             partial_point_age_seconds=partial_age_seconds,
+            is_age_unknown=is_age_unknown,
             is_initial_sync=point is None or point.epoch != manifest.epoch,
             full_walk_reason=_find_comparison_reason(manifest),
             walk=summarize_walk(walk) if walk else None,
+            is_auditing=bool(manifest.position and manifest.position.next_audited_fid is not None),
             is_promoted=manifest.promoted,
             promoted_progress=progress if manifest.promoted else None,
             excluded_file_count=len(point.excluded_fids) if point else 0,
             skipped_file_counts=manifest.position.skipped_file_counts if manifest.position else {},
             mass_deletion=deletion if deletion and deletion.hold_label in manifest.holds else None,
             mass_changes=list_unacknowledged_changes(manifest),
+            automatic_hold_labels=list_automatic_labels(manifest),
             damage=_summarize_damage(manifest),
             inconsistency=inconsistency,
             pending=pending,

@@ -137,6 +137,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     pending_file_count: int | None
     pending_bytes: int | None
     pending_seconds_left: float | None
+    is_auditing: bool | None
     repository_bytes: int | None
     link_usage: LinkUsage | None
     unreachable_servers: list[str]  # Of the source.

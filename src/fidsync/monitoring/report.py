@@ -70,6 +70,8 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
     if partial_age_seconds is not None and partial_age_seconds != status.point_age_seconds:
         yield "Partial point", f"{format_duration(partial_age_seconds)} old"
     yield "Pending", _format_pending(status)
+    if status.is_auditing:
+        yield "Audit", "points are partial until the scan for included files without data ends"
     yield "Backlog", _format_backlog(status)
     if bottleneck := status.bottleneck:
         yield "Bottleneck", format_bottleneck(bottleneck)

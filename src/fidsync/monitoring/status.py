@@ -47,6 +47,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         pending_file_count=backup.pending.file_count if backup else None,
         pending_bytes=backup.pending.byte_count if backup else None,
         pending_seconds_left=backup.pending.seconds_left if backup and is_running else None,
+        is_auditing=backup.is_auditing if backup else None,
         repository_bytes=backup.repository_bytes if backup else None,
         link_usage=backup.link_usage if backup else None,
         unreachable_servers=_list_unreachable_servers(observation, config),

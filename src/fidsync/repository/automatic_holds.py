@@ -15,6 +15,12 @@ MAX_AUTOMATIC_HOLD_COUNT = 32
 MAX_MASS_CHANGE_COUNT = 32
 
 
+def list_automatic_labels(manifest: Manifest) -> list[str]:
+    """Return them in the order of their points."""
+    labels = (label for label in manifest.holds if label.startswith(AUTOMATIC_LABEL_PREFIX))
+    return sorted(labels, key=manifest.holds.__getitem__)
+
+
 def add_automatic_hold(
     manifest: Manifest, points: Iterator[Point], point_id: int
 ) -> tuple[Manifest, str]:
@@ -26,7 +32,7 @@ def add_automatic_hold(
     points = itertools.dropwhile(lambda point: point.point_id > point_id, points)
     complete_id = next((point.point_id for point in points if point.is_complete), point_id)
     added = {f"{AUTOMATIC_LABEL_PREFIX}{held_id}": held_id for held_id in (complete_id, point_id)}
-    labels = {label for label in manifest.holds if label.startswith(AUTOMATIC_LABEL_PREFIX)}
+    labels = set(list_automatic_labels(manifest))
     if len(labels | added.keys()) > MAX_AUTOMATIC_HOLD_COUNT:
         holds = manifest.holds
         return manifest, min(labels, key=lambda x: (holds[x] > point_id, abs(holds[x] - point_id)))
@@ -34,18 +40,18 @@ def add_automatic_hold(
 
 
 def hold_before_mass_change(
-    catalog: Catalog, change: MassChange, burst_base_id: int, manifest: Manifest
+    catalog: Catalog, change: MassChange, other_point_ids: list[int], manifest: Manifest
 ) -> Manifest:
     """Record `change`, or merge it into the one that it continues. Idempotent.
 
-    The point `burst_base_id`, which precedes most of the change, is held too. A merged change
-    gets its holds as well, because the earlier change's point can lack its files.
+    `other_point_ids` are held too. A merged change gets its holds as well, because the earlier
+    change's point can lack its files.
     """
     changes = list_unacknowledged_changes(manifest)
     point = catalog.find_point(manifest, change.clean_point_id)
     manifest, label = add_automatic_hold(manifest, catalog.scan_points(manifest), point.point_id)
-    if burst_base_id > point.point_id and burst_base_id in get_point_ids(manifest):
-        manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), burst_base_id)
+    for point_id in filter(get_point_ids(manifest).__contains__, other_point_ids):
+        manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), point_id)
     for index, earlier in enumerate(changes):
         is_nested = posixpath.commonpath([earlier.path, change.path]) in (earlier.path, change.path)
         if is_nested and earlier.clean_point_id <= change.clean_point_id <= earlier.point_id:

@@ -20,12 +20,12 @@ from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 
 OLD_FILE_AGE_NS = 86400 * 10**9
+COMPARED_FILE_COUNT = 32
 
 FID_HASH = pl.col("fid").hash()  # Selects samples. Consecutive FIDs are correlated.
 
 _VERSION_COLUMNS = ["fid", "point_id", "deleted", "size"]
-_HEAD_BYTES = 4096
-_COMPARED_FILE_COUNT = 32
+_BLOCK_BYTES = 4096
 _BATCH_FILE_COUNT = 100_000
 
 
@@ -102,33 +102,48 @@ def add_name_stems(entries: pl.DataFrame) -> pl.DataFrame:
 def estimate_overwritten_fraction(
     store: Store, base: View, view: View, files: pl.DataFrame
 ) -> float:
-    """Return the fraction of the written `files` in which most of the first bytes differ.
+    """Return the fraction of the written `files` whose start or most of whose interior differs.
 
     That separates encryption and truncation from appends and short updates.
     """
     files = files.filter("is_written")
     base_pending = base.read_rows(PENDING, to_bitmap(files["fid"]))
     files = files.join(base_pending, on="fid", how="anti")
-    ranges = files.bottom_k(_COMPARED_FILE_COUNT, by=FID_HASH).sort("fid")
-    ranges = ranges.select("fid", offset=0, length=pl.col("size").clip(0, _HEAD_BYTES))
-    if ranges.is_empty():
+    files = files.bottom_k(COMPARED_FILE_COUNT, by=FID_HASH).sort("fid")
+    if files.is_empty():
         return 0.0
-    ranges = ranges.cast(RANGE_SCHEMA)
-    differs = _read_heads(store, base, ranges) != _read_heads(store, view, ranges)
+    is_overwritten = _compare_blocks(store, base, view, files, pl.lit(0))
+    if (others := files.filter(~is_overwritten)).height:  # Encryption can spare a header.
+        offsets = (pl.col("size") // 4 * quarter for quarter in (1, 2, 3))
+        results = [_compare_blocks(store, base, view, others, offset) for offset in offsets]
+        is_overwritten[~is_overwritten] = np.sum(results, axis=0) >= 2
+    return float(np.mean(is_overwritten))
+
+
+def _compare_blocks(
+    store: Store, base: View, view: View, files: pl.DataFrame, offset: pl.Expr
+) -> NDArray[np.bool_]:
+    """Return whether most bytes at `offset` differ, for each of the sorted `files`."""
+    length = (pl.col("size") - offset).clip(0, _BLOCK_BYTES)
+    ranges = files.select("fid", offset=offset, length=length).cast(RANGE_SCHEMA)
+    differs = _read_blocks(store, base, ranges) != _read_blocks(store, view, ranges)
     # A mass overwrite usually exceeds the link, so its data is still pending.
     pending = clip_ranges(merge_ranges(view.read_rows(PENDING, to_bitmap(ranges["fid"]))), ranges)
-    for index, offset, length in pending.select("range_index", "offset", "length").iter_rows():
-        differs[index, offset : offset + length] = True
-    return float(np.mean(2 * differs.sum(axis=1) > ranges["length"].to_numpy()))
+    for index, start, count in pending.select("range_index", "offset", "length").iter_rows():
+        differs[index, start - ranges["offset"][index] :][:count] = True
+    return np.asarray(2 * differs.sum(axis=1) > ranges["length"].to_numpy())
 
 
-def _read_heads(store: Store, view: View, ranges: pl.DataFrame) -> NDArray[np.uint8]:
+def _read_blocks(store: Store, view: View, ranges: pl.DataFrame) -> NDArray[np.uint8]:
     """Return one row of bytes for each of the sorted `ranges`. Damaged data reads as zeros."""
-    heads = np.zeros((len(ranges), _HEAD_BYTES), np.uint8)
+    blocks = np.zeros((len(ranges), _BLOCK_BYTES), np.uint8)
     rows = view.read_chunks(ranges)
     indexes = ranges["fid"].search_sorted(rows["fid"])
     chunks = read_intact_chunks(store, rows)
     for index, offset, data in zip(indexes, rows["offset"], chunks, strict=True):
-        head = np.frombuffer(data or b"", np.uint8)[: ranges["length"][index] - offset]
-        heads[index, offset : offset + len(head)] = head
-    return heads
+        _, start, length = ranges.row(index)
+        part = np.frombuffer(data or b"", np.uint8)[
+            max(start - offset, 0) : start + length - offset
+        ]
+        blocks[index, max(offset - start, 0) :][: len(part)] = part
+    return blocks

@@ -202,13 +202,14 @@ def _examine_subtree(
     def compare_subtree(base: View, view: View) -> SubtreeComparison:
         comparison = SubtreeComparison(repository, base, view, counter.scope)
         if comparison.is_mass_change:
-            change, burst_base_id = comparison.describe_change()
+            change, other_point_ids = comparison.describe_change()
             logger.warning("mass change detected", extra=asdict(change))
             repository.chain.commit(
                 functools.partial(
-                    hold_before_mass_change, repository.catalog, change, burst_base_id
+                    hold_before_mass_change, repository.catalog, change, other_point_ids
                 )
             )
+            repository.chain.duplicate_newest()  # The cursor moves on, so nothing would repeat it.
         return comparison
 
     def reset_counter(due_count: int, loss_point_id: int) -> ChangeCounter:

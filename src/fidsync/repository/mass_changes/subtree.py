@@ -22,6 +22,7 @@ from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.changes import (
+    COMPARED_FILE_COUNT,
     FID_HASH,
     add_name_stems,
     compare_files,
@@ -90,11 +91,11 @@ class SubtreeComparison:
         is_large = scope.includes_recent or file_count >= 0.9 * MIN_OLD_FILE_COUNT
         self.is_mass_change = is_large and self.loss_count >= self.required_count
 
-    def describe_change(self) -> tuple[MassChange, int]:
+    def describe_change(self) -> tuple[MassChange, list[int]]:
         """Locate a mass change in the tree and in time. The caller assigns `hold_label`.
 
-        Also return the ID of the point before its main burst. The losses before that burst can
-        be its start or legitimate work, so an operator may need either point.
+        Also return the IDs of further points that an operator may need. The losses before the
+        main burst can be its start or legitimate work, and samples can miss the first ones.
         """
         directories = read_parent_directories(self._base, self._files)
         affected, weights = self._files.filter(_IS_AFFECTED), Counter[int]()
@@ -119,7 +120,26 @@ class SubtreeComparison:
             deleted_count=deleted_count,
             overwritten_count=overwritten_count,
         )
-        return change, burst_base_id
+        return change, [burst_base_id, self._find_margin_id(clean_point_id, directory.fids[-1])]
+
+    def _find_margin_id(self, clean_point_id: int, directory_fid: int) -> int:
+        """Return the point `MAX_PAUSE_NS` earlier, unless no loss can have followed that one."""
+        repository, manifest = self._repository, self._view.manifest
+        clean = repository.open_view(manifest, clean_point_id)
+        epoch, min_clock_ns = clean.point.epoch, clean.point.clock_ns - MAX_PAUSE_NS
+        points = repository.catalog.list_points(manifest)
+        margin_id = next(
+            p.point_id for p in points if p.epoch == epoch and p.clock_ns >= min_clock_ns
+        )
+        if margin_id >= clean_point_id:
+            return clean_point_id
+        scope = self._scope._replace(directory_fid=directory_fid)
+        margin = SubtreeComparison(
+            repository, repository.open_view(manifest, margin_id), clean, scope
+        )
+        files = margin._files
+        is_sampled = (files["weight"] > 1).any() or files["is_written"].sum() > COMPARED_FILE_COUNT
+        return margin_id if is_sampled or margin.loss_count else clean_point_id
 
     def _estimate_losses(self, files: pl.DataFrame) -> tuple[int, int]:
         """Return the numbers of deleted and of overwritten files."""
