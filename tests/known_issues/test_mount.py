@@ -7,8 +7,6 @@ import pytest
 
 from tests.known_issues.support import check_promise, mark_known_issue
 from tests.recovery.test_mount import mount_point, pytestmark  # noqa: F401
-from tests.support.cli import start_fidsync
-from tests.support.waiting import wait_until
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="an overlay requires root")
 
@@ -36,18 +34,3 @@ def test_writable_mount_keeps_hard_links(model, repository_arguments, tmp_path, 
         (output / "file").write_bytes(b"new")
         with check_promise():
             assert (output / "link").read_bytes() == b"new"
-
-
-@mark_known_issue("`sim mount` appends at the size that the kernel has cached for each name")
-def test_appends_through_two_hard_links_are_kept(cluster, source, output):
-    output.mkdir()
-    with start_fidsync("sim", "mount", "-c", cluster.config_path, output):
-        wait_until(output.is_mount)
-        (output / "file").touch()
-        os.link(output / "file", output / "link")
-        with (output / "file").open("ab", 0) as first, (output / "link").open("ab", 0) as second:
-            for index, file in enumerate([first, second] * 3):
-                file.write(b"%d" % index)
-                os.fsync(file)
-        with check_promise():
-            assert source.client.read_file("/file") == b"012345"

@@ -142,3 +142,12 @@ def test_exchange_is_refused_and_keeps_both_files(mountpoint):
     assert ctypes.CDLL(None, use_errno=True).renameat2(0, first, 0, second, rename_exchange) == -1
     assert ctypes.get_errno() == errno.EINVAL
     assert run_shell("cat first second", mountpoint) == b"1\n2\n"
+
+
+def test_appends_through_two_hard_links_are_kept(mountpoint):
+    run_shell("touch log; ln log log-link", mountpoint)
+    paths = mountpoint / "log", mountpoint / "log-link"
+    with paths[0].open("ab+", 0) as first, paths[1].open("ab+", 0) as second:
+        for index, file in enumerate([first, second] * 3):
+            file.write(b"%d" % index)
+        assert [os.pread(file.fileno(), 10, 0) for file in (first, second)] == [b"012345"] * 2

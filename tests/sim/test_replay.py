@@ -92,12 +92,25 @@ def test_directory_swap_is_visible_to_its_stream_and_after_a_barrier(source, cli
     assert client.listdir("swap/c").keys() == {b"own-before", b"other-before"}
 
 
+def test_stream_sees_a_rename_whose_target_leads_through_the_directory(source, client, tmp_path):
+    lines = [
+        trace.Mkdir("run", 0o755),
+        trace.Create("run/output", 0o644),
+        trace.Rename("run", "run/../kept"),
+        trace.Unlink("run/output"),
+    ]
+    path = write_trace(tmp_path / "trace.jsonl", lines)
+    assert "line 4" in source.run("sim", "replay", path, expected_exit_code=1).stderr
+    assert list(client.listdir("/kept")) == [b"output"]
+
+
 @pytest.mark.parametrize(
     ("line", "expected_message"),
     [
         (b'{"op": "unlink", "path": "absent"}', "No such file or directory"),
         (b'{"op": "unlink", "path": "\\ud800"}', "surrogates not allowed"),
         (b'{"op": "unlink"}', "missing required field `path`"),
+        (b'{"op": "barrier", "strem": 1}', "unknown field `strem`"),
         (b'{"op": "copy", "path": "a"}', "Invalid value 'copy'"),
         (b'{"op": "truncate", "path": "a", "size": -1}', "$.size"),
         (b'{"op": "unl', "malformed at column 12"),

@@ -4,12 +4,14 @@ The kernel writes through, and the simulator acknowledges only durable writes, s
 for `flush` or `fsync` to do. File locks are local to one mount.
 """
 
+import ctypes
 import errno
 import os
 import stat
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 import mfusepy
 
@@ -62,6 +64,12 @@ class _Fuse(mfusepy.FUSE):
         if flags & ~_RENAME_NOREPLACE:
             return -errno.EINVAL
         return super().rename_fuse_3(old, new, flags)
+
+    def write(self, path: bytes | None, buffer: Any, size: int, offset: int, file: Any) -> int:
+        # The kernel's `offset` is the size that it has cached for one hard link in one mount.
+        if file.contents.flags & os.O_APPEND:
+            return int(self.operations.append(ctypes.string_at(buffer, size), file.contents.fh))
+        return super().write(path, buffer, size, offset, file)
 
     # mfusepy discards the handle, which alone identifies a file that was unlinked or replaced.
     truncate_fuse_3 = mfusepy.FUSE.ftruncate
@@ -180,6 +188,10 @@ class SimulatorOperations:
     def write(self, _path: str | None, data: bytes, offset: int, handle_id: int) -> int:
         self._run_task(self._fids.write(self._handles[handle_id], offset, data))
         return len(data)
+
+    def append(self, data: bytes, handle_id: int) -> int:
+        size, _ = self._run_task(self._fids.get_size_and_write_time(self._handles[handle_id].fid))
+        return self.write(None, data, size, handle_id)
 
     def truncate(self, path: str, size: int, handle_id: int | None = None) -> None:
         self._run_task(self._fids.truncate(self._resolve_fid(path, handle_id), size))

@@ -69,6 +69,8 @@ class GrantSequence(Operation):
 
 
 class Create(Operation):
+    """Fails with EIDRM if another client uses the sequence of `fid`."""
+
     parent_fid: int
     name: bytes
     fid: int

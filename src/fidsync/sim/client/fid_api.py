@@ -112,11 +112,10 @@ class FidApi:
         self, parent_fid: int, name: bytes, mode: int = 0o644, uid: int = 0, gid: int = 0
     ) -> Task[Handle]:
         """Create a regular file exclusively, and open it for writing."""
-        shard_index = get_shard_index(parent_fid)
-        fid = yield from self._allocate_fid(shard_index, stat.S_IFREG)
         handle_id = next(self._handle_ids)
         mode = stat.S_IFREG | mode & 0o7777
-        yield shard_index, Create(parent_fid, name, fid, mode, uid, gid, handle_id)
+        operation = Create(parent_fid, name, 0, mode, uid, gid, handle_id)
+        fid = yield from self._create_inode(get_shard_index(parent_fid), operation)
         return Handle(fid, handle_id, True)
 
     def mknod(
@@ -133,11 +132,9 @@ class FidApi:
         file_type = stat.S_IFMT(mode) or stat.S_IFREG
         if file_type == stat.S_IFDIR:
             raise create_os_error(errno.EPERM)
-        shard_index = get_shard_index(parent_fid)
-        fid = yield from self._allocate_fid(shard_index, file_type)
         mode |= file_type
-        yield shard_index, Create(parent_fid, name, fid, mode, uid, gid, 0, device, symlink_target)
-        return fid
+        operation = Create(parent_fid, name, 0, mode, uid, gid, 0, device, symlink_target)
+        return (yield from self._create_inode(get_shard_index(parent_fid), operation))
 
     def symlink(
         self, parent_fid: int, name: bytes, target: bytes, uid: int = 0, gid: int = 0
@@ -165,12 +162,10 @@ class FidApi:
                 shard_indexes = yield from self.list_active_shards()
                 shard_index = layout.choose_directory_shard(parent_fid, name, shard_indexes)
             try:
-                fid = yield from self._allocate_fid(shard_index, stat.S_IFDIR)
-                operation = Create(parent_fid, name, fid, stat.S_IFDIR | mode & 0o1777, uid, gid)
+                operation = Create(parent_fid, name, 0, stat.S_IFDIR | mode & 0o1777, uid, gid)
                 if shard_index != get_shard_index(parent_fid):
                     operation.parent = yield from self.get_inode(parent_fid)
-                yield shard_index, operation
-                return fid
+                return (yield from self._create_inode(shard_index, operation))
             except FileNotFoundError:
                 if not self._servers.membership.is_retired(shard_index):
                     raise
@@ -342,10 +337,22 @@ class FidApi:
         yield from writes
         handle.is_writable = False
 
-    def _allocate_fid(self, shard_index: int, file_type: int) -> Task[int]:
+    def _create_inode(self, shard_index: int, operation: Create) -> Task[int]:
+        """Execute `operation` with a new FID, and return that."""
         if not self._servers.membership.version:
             yield from self.refresh_membership()
-        layout_index = len(self._servers.membership.layouts) - 1
+        key = shard_index, stat.S_IFMT(operation.mode), len(self._servers.membership.layouts) - 1
+        while True:
+            operation.fid = yield from self._allocate_fid(*key)
+            try:
+                yield shard_index, operation
+                return operation.fid
+            except OSError as error:
+                if error.errno != errno.EIDRM:
+                    raise
+                self._granted_fids.pop(key, None)
+
+    def _allocate_fid(self, shard_index: int, file_type: int, layout_index: int) -> Task[int]:
         key = shard_index, file_type, layout_index
         if fid := next(self._granted_fids[key], 0):
             return fid

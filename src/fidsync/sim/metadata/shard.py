@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.fid import ROOT_FID, unpack_fid
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType
 from fidsync.sim import operations
 from fidsync.sim.database import Database
@@ -20,7 +20,7 @@ from fidsync.sim.metadata.namespace import Entry, Namespace
 from fidsync.sim.metadata.participant import Participant
 from fidsync.sim.operations import Inode, NamespaceOperation, Query, create_os_error
 from fidsync.sim.peers import Peers
-from fidsync.sim.tables import GroupTable
+from fidsync.sim.tables import GroupTable, Table
 from fidsync.sim.versions import VersionedTable
 
 # The flags of TRUNC, SETATTR and time records name the attributes that were set.
@@ -46,6 +46,8 @@ class Shard:
         self._other_links = GroupTable[Entry, bool](Entry, bool)
         database.add_table("entries", self._entries, in_snapshots=True)
         database.add_table("other_links", self._other_links, in_snapshots=True)
+        # The ID of the client that first used each FID sequence.
+        self._sequence_owners = database.add_table("sequence_owners", Table[int, int](int, int))
         self.changelog = Changelog(database, clock_skew_seconds)
         self.handles = Handles(database, self._inodes)
         self.namespace = Namespace(
@@ -125,6 +127,8 @@ class Shard:
     def apply_operation(
         self, batch: ExecuteBatch, transaction: Transaction, index: int, operation: object
     ) -> int | None:
+        if isinstance(operation, operations.Create):
+            self._claim_sequence(operation.fid, batch.client_id)
         if isinstance(operation, NamespaceOperation):
             vote = transaction.votes.get(index)
             if vote not in (errno.EAGAIN, errno.ESTALE):  # These would invalidate a local error.
@@ -140,6 +144,14 @@ class Shard:
         if (grant_number := self._database.increment_counter("grant_number")) >= MAX_GRANT_COUNT:
             raise create_os_error(errno.ENOSPC)
         return grant_number
+
+    def _claim_sequence(self, fid: int, client_id: int) -> None:
+        """A disk that is restored from a copy can repeat the grant of a running client."""
+        sequence, _ = unpack_fid(fid)
+        if (owner_id := self._sequence_owners.get(sequence)) is None:
+            self._sequence_owners.put(sequence, client_id)
+        elif owner_id != client_id:
+            raise create_os_error(errno.EIDRM)
 
     def _complete_creation(self, operation: operations.Create, batch: ExecuteBatch) -> None:
         fid = operation.fid

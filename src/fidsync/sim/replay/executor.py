@@ -137,6 +137,11 @@ class _CachingPathApi(PathApi):
         self._directories.pop(entry, None)  # The caller may rename, replace or remove the entry.
         return entry
 
+    def rename(self, path: str | bytes, new_path: str | bytes) -> Task[None]:
+        entry = yield from self.resolve_parent(path)
+        yield from super().rename(path, new_path)
+        self._directories.pop(entry, None)  # `new_path` can lead through it.
+
     def resolve_directory(self, path: bytes) -> Task[int]:
         fid = ROOT_FID
         for name in filter(None, path.split(b"/")):

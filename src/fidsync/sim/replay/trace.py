@@ -23,7 +23,14 @@ class TraceError(FidsyncError):
     """A line of a trace is malformed, or its operation failed."""
 
 
-class _Line(msgspec.Struct, tag_field="op", tag=str.lower, kw_only=True, gc=False):
+class _Line(
+    msgspec.Struct,
+    tag_field="op",
+    tag=str.lower,
+    kw_only=True,
+    gc=False,
+    forbid_unknown_fields=True,
+):
     stream: int = 0
 
 
