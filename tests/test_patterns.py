@@ -1,13 +1,15 @@
 """Path patterns, with Git as the reference."""
 
+import contextlib
 import itertools
 import random
 import subprocess
 
 import pytest
 
+from fidsync.config import PathsConfig
 from fidsync.errors import ConfigurationError
-from fidsync.patterns import compile_patterns, unite_patterns
+from fidsync.patterns import compile_patterns, unite_patterns, validate_patterns
 
 DIRECTORIES = [p for depth in range(3) for p in itertools.product([b"a", b"b.tmp"], repeat=depth)]
 NAMES = [b"core.1", b"x.tmp", b".hidden", b"\xff\n.tmp", b"sp ace", b"#", "자료".encode()]
@@ -59,15 +61,48 @@ def choose_patterns(generator):
     return [generator.choice(["", "", "!"]) + pattern for pattern in patterns]
 
 
-def test_matches_equal_those_of_git(tmp_path):
-    subprocess.run(["git", "init", "--quiet", tmp_path], check=True)
-    paths = [b"/".join([*directory, name]) for directory in DIRECTORIES for name in NAMES]
-    generator = random.Random(1)
-    for patterns in (choose_patterns(generator) for _ in range(150)):
+@pytest.fixture
+def list_git_matches(tmp_path):
+    def list_git_matches(patterns, paths):
         (tmp_path / ".gitignore").write_text("\n".join(patterns) + "\n")
         command = ["git", "-c", "core.excludesFile=", "check-ignore", "-z", "--stdin"]
         result = subprocess.run(command, input=b"\0".join(paths), capture_output=True, cwd=tmp_path)
-        assert list_matches(patterns) == set(result.stdout.split(b"\0")[:-1]), patterns
+        return set(result.stdout.split(b"\0")[:-1])
+
+    subprocess.run(["git", "init", "--quiet", tmp_path], check=True)
+    return list_git_matches
+
+
+def test_matches_equal_those_of_git(list_git_matches):
+    paths = [b"/".join([*directory, name]) for directory in DIRECTORIES for name in NAMES]
+    generator = random.Random(1)
+    for patterns in (choose_patterns(generator) for _ in range(150)):
+        validate_patterns(patterns)
+        assert list_matches(patterns) == list_git_matches(patterns, paths), patterns
+
+
+def test_unusual_pattern_matches_as_in_git_or_is_refused(list_git_matches):
+    names = [*(bytes([byte]) for byte in b"abz-]![^\\*1& "), b"[a", b"a\\", b"a\\ ", b"a ", b"[]"]
+    paths = [prefix + name for prefix in (b"", b"d/", b"d/e/") for name in names]
+    tokens = [*"az/*?[[]]!^-\\& ", "d/", "***", "[:digit:]", "[:foo:]", "[:"]
+    generator, accepted_count = random.Random(1), 0
+    for template in ("{}", "[{}]") * 200:
+        pattern = template.format("".join(generator.choices(tokens, k=generator.randint(1, 5))))
+        with contextlib.suppress(ConfigurationError):
+            validate_patterns([pattern])
+            matcher = compile_patterns([pattern])
+            matches = {path for path in paths if matcher.matches_path(path.split(b"/"), False)}
+            assert matches == list_git_matches([pattern], paths), pattern
+            accepted_count += 1
+    assert accepted_count > 150
+
+
+@pytest.mark.parametrize("pattern", ["d/***/a", "***/a", "[a", "a\\", "a\\\\ ", "[!z-a]", "[a/]"])
+def test_pattern_that_differs_from_git_is_refused_only_as_a_setting(pattern):
+    for key in ("exclude", "priority"):
+        with pytest.raises(ConfigurationError, match="pattern"):
+            PathsConfig(**{key: [pattern]})
+    assert compile_patterns([pattern]).may_match  # As recorded in an earlier point.
 
 
 def test_inclusion_of_matches_is_never_claimed_wrongly():

@@ -11,7 +11,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 
 from fidsync.errors import ConfigurationError
-from fidsync.patterns import compile_patterns
+from fidsync.patterns import validate_patterns
 from fidsync.shards import format_shard_name
 from fidsync.text import parse_duration
 
@@ -133,8 +133,8 @@ class PathsConfig(Section, frozen=True):
     priority: list[str] = []
 
     def __post_init__(self) -> None:
-        compile_patterns(self.exclude)
-        compile_patterns(self.priority)
+        validate_patterns(self.exclude)
+        validate_patterns(self.priority)
 
 
 class RetentionConfig(Section, frozen=True):

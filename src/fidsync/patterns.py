@@ -20,6 +20,17 @@ MAX_PATTERN_BYTES = 4096
 _ANY_DIRECTORIES = b"**"
 _FLAGS = fnmatch.DOTMATCH | fnmatch.CASE | fnmatch.FORCEUNIX
 
+_CHARACTER_CLASS = (
+    rb"\[:(?:alnum|alpha|blank|cntrl|digit|graph|lower|print|punct|space|upper|xdigit):\]"
+)
+_SET_CHARACTER = rb"(?:\\.|(?!\[:)[^\\\]-])"
+# A character class, one character, or a range with its two bounds as groups.
+_SET_ITEM = re.compile(rb"%b|(%b)-(%b)|%b" % (_CHARACTER_CLASS, *[_SET_CHARACTER] * 3), re.DOTALL)
+_TOKEN = re.compile(
+    rb"\\.|[^\\\[]|\[[!^]?+(?!\](?:-[^\]]|\Z))[\]-]?+(?P<items>(?:%b)*+)-?\]" % _SET_ITEM.pattern,
+    re.DOTALL,
+)
+
 
 class _Rule(NamedTuple):
     components: tuple[bytes, ...]
@@ -96,6 +107,36 @@ def compile_patterns(patterns: Iterable[str]) -> Matcher:
     if len(rules) > MAX_PATTERN_COUNT:
         raise ConfigurationError(f"{len(rules)} patterns exceed the limit of {MAX_PATTERN_COUNT}")
     return _create_matcher(rules)
+
+
+def validate_patterns(patterns: Sequence[str]) -> None:
+    """Refuse new patterns that would match differently than in Git.
+
+    `compile_patterns` accepts those, because points that recorded them must keep their meaning.
+    """
+    compile_patterns(patterns)
+    for pattern in patterns:
+        problems = map(_describe_irregular_glob, parse_pattern(pattern).components)
+        if re.search(r"(?<!\\)(\\\\)+ +\Z", pattern):
+            raise ConfigurationError(f"pattern {pattern!r} has a trailing space; remove it")
+        if problem := next(filter(None, problems), None):
+            raise ConfigurationError(f"pattern {pattern!r} has {problem}")
+
+
+def _describe_irregular_glob(glob: bytes) -> str | None:
+    if re.fullmatch(rb"\*{3,}", glob):
+        return "a name of more than two asterisks; use `*` or `**`"
+    offset = 0
+    while offset < len(glob):
+        if not (token := _TOKEN.match(glob, offset)):
+            if glob[offset:] == b"\\":
+                return "a backslash at the end of a name; write a literal one as `\\\\`"
+            return "a malformed `[...]`; put a backslash before a literal `[` or `-`"
+        for first, last in _SET_ITEM.findall(token["items"] or b""):
+            if first[-1:] > last[-1:]:
+                return "a descending range in `[...]`"
+        offset = token.end()
+    return None
 
 
 def unite_patterns(old: list[str], new: list[str]) -> list[str] | None:
