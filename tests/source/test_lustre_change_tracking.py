@@ -230,3 +230,69 @@ def test_file_on_a_lost_ost_is_compared_without_it(lustre, retired_targets):
         assert offset == 0 and length >= 65536
         expected = [(0, 32768), (32768, 32768)] if retired_targets else whole_file
         assert list_changed_ranges(source, lustre, name, mirrored) == expected
+
+
+def test_ost_that_missed_the_first_cuts_is_not_streamed_in_full(lustre, captured_node):  # noqa: F811
+    mounts = list(captured_node.mounts)
+    captured_node.mounts[:] = [m for m in mounts if m.options.get("svname") != "lab-OST0001"]
+    cut = publish_cut(lustre, publish_cut(lustre, None).cut).cut
+    assert cut.unavailable_servers == ["OST0001"]
+    captured_node.mounts[:] = mounts
+    cut = publish_cut(lustre, cut).cut
+    assert cut.unavailable_servers == []
+    take_cut(lustre, cut)
+    [command] = lustre.pools["OST0001"].with_suffix(".sends").read_text().splitlines()
+    assert f"-i ost1/ost1#fidsync.{CONSUMER}.{cut.snapshot_name} " in command
+
+
+def test_ranges_are_unknown_in_a_stream_with_too_many_objects(lustre, monkeypatch):
+    monkeypatch.setattr("fidsync.source.lustre.agent.send_stream._MAX_OBJECTS_PER_STREAM", 1)
+    name = take_cut(lustre, publish_cut(lustre, None).cut).cut.snapshot_name
+    [(offset, length)] = list_changed_ranges(
+        lustre.source, lustre, name, encode_plain_layout((0, 0x27))
+    )
+    assert offset == 0 and length >= 65536
+
+
+def test_tails_are_hashed_in_bounded_requests(start_agents, captured_node):  # noqa: F811
+    def hash_tails(request):
+        assert sum(length for _, _, length, _ in request.tails) <= 128 << 20
+        return b"".join(b"%d," % fid for fid, *_ in request.tails)
+
+    fids = range(1, 2500)
+    tails = pl.DataFrame({"fid": fids, "offset": 0, "length": 128 << 10, "prefix_length": 0})
+    config = start_agents(captured_node.handlers | {messages.HashTails: hash_tails})
+    with open_source(config) as source:
+        digests = source.open_snapshot("name").hash_tails(tails)
+    assert digests == b"".join(b"%d," % fid for fid in fids)
+
+
+def test_unmounted_ost_is_listed_as_down(lustre, captured_node, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("fidsync.source.lustre.adapter._PING_INTERVAL_SECONDS", 0)
+    assert lustre.source.list_down_servers() == []
+    mounts = captured_node.mounts
+    mounts[:] = [mount for mount in mounts if mount.options.get("svname") != "lab-OST0001"]
+    assert lustre.source.list_down_servers() == ["OST0001"]
+
+
+def test_each_window_in_which_lfsck_may_have_run_lacks_records(lustre, tmp_path):
+    cursor = publish_cut(lustre, None).cut.unlogged_cursor
+
+    def set_state(status, start_time):
+        text = f"status: {status}\nlatest_start_time: {start_time}\ntime_since_latest_start: 1"
+        (tmp_path / "mdd/lab-MDT0002/lfsck_namespace").write_text(text)
+
+    def lacks_records(change_after_barrier=lambda: None):
+        nonlocal cursor
+        lustre.controller.create_snapshot(name := lustre.controller.generate_snapshot_name())
+        change_after_barrier()
+        cursor = (result := lustre.source.list_unlogged_changes(cursor, name)).cursor
+        return result.lacks_records
+
+    assert not lacks_records()
+    set_state("scanning-phase1", 5)
+    assert lacks_records() and lacks_records()
+    assert lacks_records(lambda: set_state("completed", 5))
+    assert lacks_records() and not lacks_records()
+    set_state("completed", 9)
+    assert lacks_records() and not lacks_records()

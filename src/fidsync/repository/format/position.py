@@ -24,6 +24,7 @@ class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cut_counts: dict[int, int] = {}  # By position. A shard with a lower count was rolled back.
     boot_ids: list[str] = []  # A shard with another ID has restarted, and may have lost changes.
     unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
+    accepted_servers: list[str] = []  # Those among them whose rollback a failback has accepted.
     retired_shard_count: int = 0  # Reveals a shard that existed only between two cuts.
 
     def align_shards(self, shard_names: list[str]) -> "Cut":
@@ -75,6 +76,8 @@ class UnseenWrites(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     start_clock_ns: int = 0  # Of the period of `fids`, on the repository clock.
     fids: BitMap64 = default_to_empty()
     previous_fids: BitMap64 = default_to_empty()  # Of the period before it.
+    walk_point_id: int = 0  # Of the last window of a full walk, which writes rows of idle files.
+    loss_clock_ns: int | None = None  # Of the last window that lacked records of such writes.
 
 
 class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -91,6 +94,11 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     unwalked_fids: BitMap64 = default_to_empty()  # Unreadable when a walk could have found them.
     unverified_fids: BitMap64 = default_to_empty()  # Unread, and affected by damage.
     requested_fids: BitMap64 = default_to_empty()  # Unread, and named by `fidsync resync`.
+    # Unread, but without a known change. Their storage server names those that it has changed when
+    # it returns, so the others are not compared.
+    unchecked_fids: BitMap64 = default_to_empty()
+    # Omitted servers on which any file can have changed, although not all of those are pending.
+    unchecked_servers: list[str] = []
     # Records that were never cleared name these, so a change of their times is not logged.
     uncleared_fids: BitMap64 = default_to_empty()
     exclude_patterns: list[str] = []  # Those of the point. Only files that they match lack data.

@@ -100,7 +100,7 @@ def create_plan(
         start_indexes=start_indexes,
         cut=result.cut,
         starts_full_walk=needs_walk,
-        lists_changed_inodes=bool(loss or lacks_records) and not needs_walk,
+        lists_changed_inodes=bool(loss or lacks_records or result.lacks_records) and not needs_walk,
         walk_reason=loss,
         rollback=create_rollback(base, result.cut, result.rolled_back_servers, last_point_id + 1),
         is_adopting=state.is_adopting,
@@ -146,6 +146,14 @@ def advance_publication(
         walk=summarize_walk(walk) if walk else None,
         record_loss=record_loss,
     )
+
+
+def mark_promotion(publication: Publication, state: ReplicationState) -> Publication:
+    """Record that `state` is promoted, so that a copy from before the promotion is refused."""
+    is_newer = publication.failback_count > state.failback_count
+    if is_newer or publication.repository_id != state.repository_id:
+        return publication
+    return replace(publication, is_promoted=True, failback_count=state.failback_count)
 
 
 def _check_repository_id(state: ReplicationState, publication: Publication) -> None:
