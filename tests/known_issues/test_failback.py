@@ -1,13 +1,13 @@
 """Open bugs of `failback`."""
 
-import os
-import shutil
+from unittest import mock
 
 import pytest
 
+from fidsync.errors import FidsyncError
+from fidsync.recovery.failback.procedure import Failback
 from tests.known_issues.support import check_promise, mark_known_issue
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
-from tests.test_runbook import Runbook
 
 
 @pytest.fixture
@@ -20,28 +20,15 @@ def live(model, tmp_path):
     return tmp_path / "live"
 
 
-@mark_known_issue("a pass reverts a client's change since the previous pass without listing it")
-@pytest.mark.parametrize(
-    ("operation", "arguments"), [("chmod", [0o400]), ("rename", ["/renamed"]), ("unlink", [])]
-)
-def test_change_between_passes_is_listed(cluster, source, live, operation, arguments):
+@mark_known_issue("a client's change after an interrupted pass is reverted without being listed")
+def test_change_after_an_interrupted_pass_is_listed(cluster, source, live):
     (live / "run/file").write_bytes(b"data")
-    run_failback(cluster, "--from", live, "--pre-copy")
-    getattr(source.client, operation)("/run/file", *arguments)
+    with (
+        mock.patch.object(Failback, "prepare_next_pass", side_effect=FidsyncError("interrupted")),
+        pytest.raises(FidsyncError, match="interrupted"),
+    ):
+        run_failback(cluster, "--from", live, "--pre-copy")
+    source.client.chmod("/run/file", 0o400)
     changes = run_failback(cluster, "--from", live)["unreplicated_changes"]
     with check_promise():
         assert "/run/file" in [change["path"] for change in changes]
-
-
-@pytest.mark.skipif(not shutil.which("rsync"), reason="requires rsync")
-def test_rsync_replaces_a_file_with_a_lost_stripe(cluster, source, live, output, tmp_path):
-    """`output` stands for the mount of a source whose storage server was rolled back."""
-    source.client.mkdir("/run")
-    shutil.copytree(live, output)
-    for root, data in [(live, b"first, last"), (output, b"\0\0\0\0\0, last")]:
-        (root / "run/file").write_bytes(data)
-        os.utime(root / "run/file", (1, 1))
-    with Runbook(tmp_path) as runbook:
-        runbook.select_cluster(cluster)
-        runbook.run_next_block("A source filled by other means", LIVE=live, MOUNT=output)
-    assert (output / "run/file").read_bytes() == b"first, last"

@@ -26,10 +26,13 @@ from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback import content, local
 from fidsync.recovery.failback.changes import DirectoryChanges
 from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
+from fidsync.recovery.failback.inodes import InodeWriter
+from fidsync.recovery.failback.procedure import Failback
 from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
+from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.planning import advance_publication
 from fidsync.sender.state import Controls
 from fidsync.sim.client import SimulatorClient
@@ -222,7 +225,10 @@ def test_write_through_a_mapping_after_a_pre_copy_is_copied(empty_cluster, paren
         assert client.read_file("/run/output") == b"later"
 
 
-def test_last_pass_fails_beside_a_job_that_writes_through_a_mapping(empty_cluster, monkeypatch):
+@pytest.mark.parametrize("parent_directory", ["/var/tmp", "/dev/shm"], ids=["disk", "tmpfs"])
+def test_last_pass_fails_beside_a_job_that_writes_through_a_mapping(
+    empty_cluster, monkeypatch, parent_directory
+):
     def write_before(owner, name):
         original = getattr(owner, name)
 
@@ -234,7 +240,7 @@ def test_last_pass_fails_beside_a_job_that_writes_through_a_mapping(empty_cluste
 
     write_before(DirectoryChanges, "find_changes")
     write_before(DirectoryChanges, "scan_tree")
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as live:
+    with tempfile.TemporaryDirectory(dir=parent_directory) as live:
         (path := Path(live, "output")).write_bytes(bytes(1))
         with (
             path.open("r+b") as file,
@@ -431,3 +437,64 @@ def test_the_backup_key_needs_the_token_of_the_writer(empty_cluster, tree, monke
         check_refusal(address, "requires the certificate")
         monkeypatch.setenv(TOKEN_VARIABLE, "a" * 32)
         assert run_failback(empty_cluster, "--from", tree, "--writer", address)["is_complete"]
+
+
+@pytest.mark.parametrize(
+    ("owner", "method_name"), [(Failback, "_mark_source"), (InodeWriter, "update_files")]
+)
+def test_paused_command_does_not_modify_a_source_in_use(
+    empty_cluster, tmp_path, monkeypatch, owner, method_name
+):
+    def complete_other_failback(*arguments):
+        monkeypatch.setattr(owner, method_name, original)
+        with mock.patch.object(SourceController, "destroy_snapshots"):  # As if all were read.
+            run_failback(empty_cluster, "--from", live, "--index-directory", tmp_path / "other")
+        with SimulatorClient(empty_cluster.config) as client:
+            client.write_file("/output", b"written after the failback")
+        expected.update(read_source_tree(empty_cluster.config))
+        return original(*arguments)
+
+    live, expected, original = tmp_path / "live", {}, getattr(owner, method_name)
+    live.mkdir()
+    (live / "output").write_bytes(b"data")
+    monkeypatch.setattr(owner, method_name, complete_other_failback)
+    with pytest.raises(FidsyncError, match="has completed"):
+        run_failback(empty_cluster, "--from", live)
+    assert_trees_equal(read_source_tree(empty_cluster.config), expected)
+
+
+def test_later_partial_point_is_named(create_cluster, model):
+    model.add_directory("run")
+    model.publish()
+    model.pending[model.add_file("run/output")] = 0
+    model.publish()
+    model.repository.promote_backup()
+    url = model.repository.store.url
+    cluster = create_cluster(shards=1, storage_nodes=1, senders=0, receivers=0, repository=url)
+    message = "using point 1, because / is not exact in partial point 2"
+    assert message in cluster.run("failback").stderr
+
+
+@pytest.mark.parametrize(
+    ("operation", "arguments", "expected"),
+    [
+        ("chmod", ["/run/file", 0o400], {("attributes", "/run/file")}),
+        ("chmod", ["/", 0o700], {("attributes", "/")}),
+        ("rename", ["/run/file", "/new"], {("removed", "/run/file"), ("renamed", "/new")}),
+        ("rename", ["/run", "/new"], {("removed", "/run"), ("renamed", "/new")}),
+        ("unlink", ["/run/file"], {("removed", "/run/file")}),
+        ("write_file", ["/run/file", b"other"], {("modified", "/run/file")}),
+        ("read_file", ["/run/file"], set()),
+    ],
+)
+def test_change_between_passes_is_listed(empty_cluster, tmp_path, operation, arguments, expected):
+    (live := tmp_path / "live").mkdir()
+    (live / "run").mkdir()
+    (live / "run/file").write_bytes(b"data")
+    run_failback(empty_cluster, "--from", live, "--pre-copy")
+    with SimulatorClient(empty_cluster.config) as client:
+        getattr(client, operation)(*arguments)
+    changes = run_failback(empty_cluster, "--from", live)["unreplicated_changes"]
+    assert {(change["change"], change["path"]) for change in changes} == expected
+    with open_source_state(empty_cluster.config) as (source, _):
+        assert not source.list_snapshots()

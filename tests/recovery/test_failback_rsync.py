@@ -8,6 +8,9 @@ import pytest
 
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.failback.rsync import list_rsync_filters
+from fidsync.sim.client import SimulatorClient
+from tests.recovery.test_failback import empty_cluster, isolate_index  # noqa: F401
+from tests.test_runbook import Runbook
 
 DIRECTORY_NAMES = [b"a", b"b", b"d.tmp"]
 FILE_NAMES = [b"f", b"x.tmp", b"*", b"a b", b"\\", b"#", b"\xff\n", b"[x"]
@@ -42,3 +45,22 @@ def test_rsync_keeps_exactly_the_excluded_files(patterns, tmp_path):
     filters = b"\0".join(list_rsync_filters(patterns))
     subprocess.run(command, input=filters, cwd=tmp_path, check=True)
     assert set(filter(os.path.exists, paths)) == expected
+
+
+@pytest.mark.skipif(not shutil.which("rsync") or os.geteuid(), reason="requires rsync and root")
+def test_runbook_replaces_lost_stripes_and_keeps_excluded_data(empty_cluster, tmp_path):  # noqa: F811
+    """`mount` stands for a source whose storage server was rolled back."""
+    with SimulatorClient(empty_cluster.config) as client:
+        client.mkdir("/run")
+    live, mount = tmp_path / "live", tmp_path / "mount"
+    for root, data in [(live, b"first, last"), (mount, b"\0\0\0\0\0, last")]:
+        (root / "run").mkdir(parents=True)
+        (root / "run/file").write_bytes(data)
+        os.utime(root / "run/file", (1, 1))
+    (live / "run/ excluded\n*").touch(0)
+    (mount / "run/ excluded\n*").write_bytes(b"only copy")
+    with Runbook(tmp_path) as runbook:
+        runbook.select_cluster(empty_cluster)
+        runbook.run_next_block("A source filled by other means", LIVE=live, MOUNT=mount)
+    assert (mount / "run/file").read_bytes() == b"first, last"
+    assert (mount / "run/ excluded\n*").read_bytes() == b"only copy"

@@ -37,6 +37,7 @@ from fidsync.recovery.failback.selection import check_entry_count, open_local_tr
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.writer import CheckSource, WriterClient, WriterConnection
 from fidsync.recovery.mirror import get_default_index_path
+from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import resume_mirror
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
@@ -150,6 +151,8 @@ def run_command(
                     open_local_tree(repository, manifest, directory, mirror_index_path)
                 )
             else:
+                if point_id is None and manifest.newest_point:  # Names a later partial point.
+                    PointSelector().open_view(repository, manifest, [b"/"], print_warning)
                 tree = open_point_tree(repository, manifest, point_id)
             if identity != manifest.source_identity and (fids := tree.base.point.excluded_fids):
                 print_warning(f"excluded files are empty and have mode 000 (count: {len(fids):,})")

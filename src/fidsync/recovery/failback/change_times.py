@@ -10,6 +10,7 @@ import stat
 import time
 from contextlib import suppress
 
+from fidsync.recovery.destination.content import read_nonzero_data
 from fidsync.recovery.failback import local
 from fidsync.recovery.syscalls import sync_file_system
 
@@ -26,7 +27,7 @@ class ChangeTimeValidator:
         self._flushed_devices: set[int] = set()
         self._mount_paths = [b""]
         self._tick_end_ns = 0  # Until then, a write can leave a listed change time as it is.
-        self._has_write_back = True
+        self._memory_devices: set[int] = set()
         self._flush_file_system(root)
 
     def flush_mounts(self, path: bytes, listing: local.Listing) -> None:
@@ -45,7 +46,19 @@ class ChangeTimeValidator:
             self._flush_path(path)
 
     def may_hide_writes(self, status: os.stat_result) -> bool:
-        return not self._has_write_back and stat.S_ISREG(status.st_mode) and status.st_size > 0
+        return bool(self._memory_devices) and _has_data(status)
+
+    def hash_hidden_writes(self, path: bytes, listing: local.Listing) -> int:
+        """Return a hash of the data of those files in `listing` that are never flushed."""
+        digest = 0
+        for name, status in listing.items() if self._memory_devices else ():
+            if status.st_dev in self._memory_devices and _has_data(status):
+                file_path = os.path.join(path, name)
+                with local.open_regular_file(self._root, file_path, status.st_ino) as descriptor:
+                    if descriptor is not None:
+                        extents = read_nonzero_data(descriptor, 0, status.st_size)
+                        digest += sum(hash((file_path, *extent)) for extent in extents)
+        return digest
 
     def is_settled(self, status: os.stat_result) -> bool:
         """Return whether any modification after the flush alters the change time."""
@@ -58,8 +71,13 @@ class ChangeTimeValidator:
 
     def _flush_file_system(self, descriptor: int) -> None:
         sync_file_system(descriptor)
-        self._flushed_devices.add(os.fstat(descriptor).st_dev)
-        self._has_write_back &= _read_file_system_type(descriptor) not in _MEMORY_FILE_SYSTEM_TYPES
+        self._flushed_devices.add(device := os.fstat(descriptor).st_dev)
+        if _read_file_system_type(descriptor) in _MEMORY_FILE_SYSTEM_TYPES:
+            self._memory_devices.add(device)
+
+
+def _has_data(status: os.stat_result) -> bool:
+    return stat.S_ISREG(status.st_mode) and status.st_size > 0
 
 
 def _read_file_system_type(descriptor: int) -> int:

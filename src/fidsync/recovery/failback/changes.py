@@ -109,6 +109,7 @@ class DirectoryChanges:
         for path, listing in listings:
             self.change_times.flush_mounts(path, listing)
             entry_count += len(listing)
+            signature += self.change_times.hash_hidden_writes(path, listing)
             for name, entry in listing.items():
                 signature += hash((path, name, entry.st_size, entry.st_mtime_ns, entry.st_ctime_ns))
         return ScanResult(signature, entry_count)

@@ -22,6 +22,8 @@ _BARRIER_RETRY_SECONDS = 60.0  # The barrier of a killed command lasts until its
 class CreateFailbackSnapshot(Request[str]):
     """Replace the snapshots of earlier passes, and return the name of the new one."""
 
+    retained_name: str | None = None
+
 
 class DestroyFailbackSnapshots(Request[None]):
     name: str | None = None  # None selects all.
@@ -57,11 +59,11 @@ class SourceControl:
         reply: ReplyT = self.handlers[type(request)](request)
         return reply
 
-    def _create_snapshot(self, _request: CreateFailbackSnapshot) -> str:
+    def _create_snapshot(self, request: CreateFailbackSnapshot) -> str:
         snapshots = SourceController(self._source, self._settings)
         deadline = time.monotonic() + _BARRIER_RETRY_SECONDS
         while True:
-            snapshots.destroy_snapshots()
+            snapshots.destroy_snapshots([request.retained_name] if request.retained_name else [])
             name = snapshots.generate_snapshot_name()
             try:
                 barrier = snapshots.create_snapshot(name)

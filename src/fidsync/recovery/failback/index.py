@@ -39,6 +39,8 @@ CREATE TABLE IF NOT EXISTS links (
 CREATE TABLE IF NOT EXISTS staged (name BLOB PRIMARY KEY, path BLOB) WITHOUT ROWID;
 -- The lines of the list of unreplicated changes.
 CREATE TABLE IF NOT EXISTS differences (line BLOB UNIQUE, is_written INTEGER DEFAULT FALSE);
+-- The snapshot that shows how the last pass left the source, until another pass writes.
+CREATE TABLE IF NOT EXISTS baseline (snapshot_name TEXT, cursor BLOB);
 COMMIT;
 """
 
@@ -69,6 +71,11 @@ class Creation(NamedTuple):
     key: bytes
     size: int
     mtime_ns: int
+
+
+class Baseline(NamedTuple):
+    snapshot_name: str
+    cursor: bytes
 
 
 def is_same_time(stored_ns: int, requested_ns: int) -> bool:
@@ -127,6 +134,16 @@ class CopyIndex:
     def get_staged_path(self, name: bytes) -> bytes | None:
         row = self.connection.execute("SELECT path FROM staged WHERE name = ?", [name]).fetchone()
         return row[0] if row else None
+
+    def get_baseline(self) -> Baseline | None:
+        row = self.connection.execute("SELECT * FROM baseline").fetchone()
+        return Baseline(*row) if row else None
+
+    def commit_baseline(self, baseline: Baseline | None) -> None:
+        with self.connection as connection:
+            connection.execute("DELETE FROM baseline")
+            if baseline:
+                connection.execute("INSERT INTO baseline VALUES (?, ?)", baseline)
 
     def commit_differences(self, lines: Iterable[bytes]) -> None:
         with self.connection as connection:

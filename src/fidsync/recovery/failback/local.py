@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 
 from fidsync.encoding import encode_msgpack
-from fidsync.recovery.destination.directories import DIRECTORY_FLAGS
+from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_descriptor
 from fidsync.recovery.destination.properties import (
     count_targets,
     get_short_path,
@@ -51,6 +51,22 @@ def open_short_path(root: int, path: bytes) -> Iterator[bytes]:
     parent_path, name = os.path.split(path)
     with open_directory(root, parent_path) as parent:
         yield get_short_path(parent, name)
+
+
+@contextmanager
+def open_regular_file(root: int, path: bytes, inode_number: int) -> Iterator[int | None]:
+    """Yield None if a job has just removed, renamed or replaced the file."""
+    try:
+        with open_short_path(root, path) as short_path:
+            descriptor = os.open(short_path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+            raise
+        yield None
+        return
+    with closing_descriptor(descriptor):
+        status = os.fstat(descriptor)
+        yield descriptor if stat.S_ISREG(status.st_mode) and status.st_ino == inode_number else None
 
 
 def scan_directories(root: int) -> Iterator[tuple[bytes, Listing]]:

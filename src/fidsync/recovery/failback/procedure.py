@@ -22,15 +22,15 @@ from fidsync.recovery.failback.control import (
     SetMarker,
 )
 from fidsync.recovery.failback.inconsistency import Inconsistencies
-from fidsync.recovery.failback.index import CopyIndex, FailbackError
+from fidsync.recovery.failback.index import Baseline, CopyIndex, FailbackError
 from fidsync.recovery.failback.namespace import NamespacePass
 from fidsync.recovery.failback.preload import preload_nodes
 from fidsync.recovery.failback.promotion import get_promotion_number
 from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.staging import StagingDirectory
 from fidsync.recovery.failback.tree import BackupTree, lookup_keys
-from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
-from fidsync.recovery.failback.writer import WriterClient, WriterConnection
+from fidsync.recovery.failback.unreplicated import BaselineChanges, UnreplicatedDirectory
+from fidsync.recovery.failback.writer import SUPERSEDED_MESSAGE, WriterClient, WriterConnection
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
@@ -41,6 +41,11 @@ from fidsync.sender import state as sender_state
 from fidsync.sender.coordinator.rollback import list_absent_rollbacks
 from fidsync.sender.progress import UNDONE_FAILBACK_MESSAGE, describe_rollback, get_progress
 from fidsync.source.interface import Source
+
+_UNKNOWN_CHANGES_MESSAGE = (
+    "the source cannot be compared with its snapshot from the previous pass, so attribute "
+    "changes, renames and deletions by other clients are reverted without being listed"
+)
 
 
 class PassReport(msgspec.Struct, frozen=True):
@@ -70,6 +75,7 @@ class Failback:
         self._connection = connection
         self._state_store = source.shards[0].state_store
         self._unreadable_fids = BitMap64()
+        self._attempt_key: str | None = None  # Of this command's last pass.
         self._number = get_promotion_number(manifest)
         self._marker_key = f"{manifest.repository_id}/{self._number}"
         # The number of a promotion repeats after an accepted rollback, but its last cut does not.
@@ -117,7 +123,7 @@ class Failback:
         report_progress: ReportProgress,
     ) -> tuple[PassReport, bool]:
         staging_name = b".fidsync-failback-%d" % self._number
-        with self._create_snapshot() as snapshot_name:
+        with self._create_snapshot(baseline := index.get_baseline()) as snapshot_name:
             rollback = self._describe_repository_rollback()
             self._check_promotion()  # Afterwards, so that an outdated manifest is no rollback.
             if rollback:
@@ -135,11 +141,19 @@ class Failback:
                 self._list_rewritten_files(tree) if base else None,
             )
             state.unreadable_fids = self._unreadable_fids
-            attempt_id = self._mark_source(state)
+            writer.attempt_key = self._attempt_key = self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
             inconsistencies = Inconsistencies(self._source, state, writer)
             unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
+            if baseline:
+                patterns = tree.base.point.exclude_patterns
+                if changes := self._compare_with_baseline(baseline, snapshot_name, index):
+                    unreplicated.list_client_changes(changes, patterns, staging_name)
+                else:
+                    writer.warn(_UNKNOWN_CHANGES_MESSAGE)
+                index.commit_baseline(None)
+                self._connection.call(DestroyFailbackSnapshots(baseline.snapshot_name))
             staging = StagingDirectory(staging_name, self._source, index, writer)
             unreplicated.collect_changes(staging_name)
             if state.base and tree.changes and (links := tree.changes.fallback_links):
@@ -162,8 +176,7 @@ class Failback:
                 preload,
             )
             namespace.copy_tree(report_progress)
-        if self._list_attempts() != [attempt_id]:
-            raise FailbackError("another failback is filling the same source")
+        self._check_attempt()
         report = PassReport(
             namespace.written_entry_count,
             writer.sent_bytes,
@@ -174,11 +187,15 @@ class Failback:
         return report, not namespace.incomplete_fids
 
     def prepare_next_pass(self, index: CopyIndex) -> None:
-        with self._create_snapshot() as name:
-            SourceState(self._source, name, index).record_data_versions()
+        """Keep a snapshot, against which that pass finds the changes of other clients."""
+        name = self._connection.call(CreateFailbackSnapshot())
+        cursor = self._connection.call(ListSourceChanges(None, name)).cursor
+        index.commit_baseline(Baseline(name, cursor))
+        SourceState(self._source, name, index).record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
         self._check_promotion()
+        self._check_attempt()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
         with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
             self._connection.call(SetMarker(self._completion_key, is_present=True))
@@ -203,8 +220,9 @@ class Failback:
         return describe_rollback(progress, publication, controls)
 
     @contextmanager
-    def _create_snapshot(self) -> Iterator[str]:
-        name = self._connection.call(CreateFailbackSnapshot())
+    def _create_snapshot(self, baseline: Baseline | None) -> Iterator[str]:
+        retained_name = baseline.snapshot_name if baseline else None
+        name = self._connection.call(CreateFailbackSnapshot(retained_name))
         try:
             yield name
         finally:
@@ -221,7 +239,16 @@ class Failback:
         self._remove_attempts()
         key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
         self._connection.call(SetMarker(key, is_present=True))
+        try:
+            self._check_promotion()  # A command that completes from now on removes the key.
+        except FailbackError:
+            self._remove_marker()
+            raise
         return key
+
+    def _check_attempt(self) -> None:
+        if self._attempt_key and self._list_attempts() != [self._attempt_key]:
+            raise FailbackError(SUPERSEDED_MESSAGE)
 
     def _is_marked(self) -> bool:
         return self._state_store.get(MARKER_PREFIX + self._marker_key) is not None
@@ -287,6 +314,15 @@ class Failback:
             for rows in view.scan_changes(table, point_id):
                 fids |= to_bitmap(rows[table.key_columns[0]])
         return SourcePosition(tree.key, cursor, follows_base=True), fids
+
+    def _compare_with_baseline(
+        self, baseline: Baseline, snapshot_name: str, index: CopyIndex
+    ) -> BaselineChanges | None:
+        """Return None if the changes since `baseline` are unknown."""
+        _, fids = self._list_changed_fids(baseline.cursor, snapshot_name)
+        if fids is None or baseline.snapshot_name not in self._source.list_snapshots():
+            return None
+        return BaselineChanges(SourceState(self._source, baseline.snapshot_name, index), fids)
 
     def _list_changed_fids(
         self, cursor: bytes | None, snapshot_name: str

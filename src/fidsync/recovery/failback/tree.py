@@ -3,7 +3,6 @@
 Unchanged entries come from the repository, in batches. Only the others are read from DIR.
 """
 
-import errno
 import itertools
 import os
 import stat
@@ -19,7 +18,6 @@ from fidsync.changelog.columns import ENTRY_SCHEMA, RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.encoding import encode_msgpack
 from fidsync.recovery.destination.content import read_nonzero_data
-from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.index import compute_signature
 from fidsync.recovery.destination.properties import (
     get_short_path,
@@ -158,18 +156,8 @@ class BackupTree:
 
     def _read_local_file(self, path: bytes, node: Node) -> Iterator[Extents | None]:
         """Yield once, and close the file afterwards."""
-        try:
-            with local.open_short_path(self._root, path) as short_path:
-                descriptor = os.open(short_path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-        except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
-                raise
-            yield None
-            return
-        with closing_descriptor(descriptor):
-            status = os.fstat(descriptor)
-            is_same = stat.S_ISREG(status.st_mode) and status.st_ino == node.inode.fid
-            yield read_nonzero_data(descriptor, 0, node.inode.size) if is_same else None
+        with local.open_regular_file(self._root, path, node.inode.fid) as descriptor:
+            yield None if descriptor is None else read_nonzero_data(descriptor, 0, node.inode.size)
 
     def _read_local_children(self, directory: Node) -> Children:
         if directory.local_path is None or not self.changes:

@@ -17,7 +17,7 @@ from fidsync.changelog.columns import is_in_bitmap
 from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.failback.content import list_writes
-from fidsync.recovery.failback.inconsistency import Inconsistencies
+from fidsync.recovery.failback.inconsistency import Entry, Inconsistencies
 from fidsync.recovery.failback.index import CopyIndex, is_same_time
 from fidsync.recovery.failback.source_state import SourceState, split_fids
 from fidsync.recovery.failback.writer import WriterClient
@@ -42,6 +42,11 @@ class SourceEntry(NamedTuple):
     name: bytes
     path: bytes
     inode: Inode
+
+
+class BaselineChanges(NamedTuple):
+    baseline: SourceState  # As the previous pass left the source.
+    fids: BitMap64  # At least the inodes that have changed since.
 
 
 def create_private_attributes(file_type: int, size: int = 0) -> Attributes:
@@ -114,6 +119,40 @@ class UnreplicatedDirectory:
                 [entry for entry in entries if entry.inode.fid not in kept_fids]
             )
         self.write_list()
+
+    def list_client_changes(
+        self, changes: BaselineChanges, patterns: list[str], staging_name: bytes
+    ) -> None:
+        """List the attribute changes, renames and deletions since the previous pass."""
+        state, baseline, root = self._state, changes.baseline, (b"/", compile_patterns(patterns))
+
+        def list_entries(version: SourceState, fids: BitMap64) -> dict[Entry, SourceEntry]:
+            links = read_ancestor_links(version.snapshot.list_links, fids)
+            directories = derive_values(links, root, _enter_directory)
+            inodes = version.read_inodes(fids)
+            entries = self._list_entries(links, directories, inodes, staging_name)
+            entries += [SourceEntry(0, b"", b"/", inodes[ROOT_FID])] if ROOT_FID in inodes else []
+            return {(entry.parent_fid, entry.name, entry.inode.fid): entry for entry in entries}
+
+        # An inode whose name has changed need not have changed itself, but its directory has.
+        fids = changes.fids.copy()
+        for batch in split_fids(changes.fids, 1000):
+            old_rows, rows = (_list_children(version, batch) for version in (baseline, state))
+            fids.update([fid for _, _, fid in old_rows ^ rows])
+        for batch in split_fids(fids):
+            old_entries, entries = list_entries(baseline, batch), list_entries(state, batch)
+            old_inodes = baseline.read_inodes(batch)
+            lines = [
+                _describe_change(old_entries[key].path, Change.REMOVED)
+                for key in old_entries.keys() - entries.keys()
+            ]
+            for key, (_, _, path, inode) in entries.items():
+                # The pass lists a created or modified file when it moves that aside.
+                if (old := old_inodes.get(inode.fid)) and (
+                    change := _classify_change(old, inode, is_renamed=key not in old_entries)
+                ):
+                    lines.append(_describe_change(path, change, inode))
+            self._index.commit_differences(lines)
 
     def collect_files(
         self,
@@ -263,13 +302,28 @@ class UnreplicatedDirectory:
     ) -> Iterator[bytes]:
         for parent_fid, name, path, inode in entries:
             if (base := base_inodes.get(inode.fid)) and base.data_version == inode.data_version:
-                if stat.S_ISDIR(inode.mode):  # Its time changes with its entries.
-                    base = base._replace(mtime_ns=inode.mtime_ns)
                 assert self._state.base
-                if name and self._state.base.view.lookup_entry(parent_fid, name) != inode.fid:
-                    yield _describe_change(path, Change.RENAMED, inode)
-                elif not has_attributes(inode, base):
-                    yield _describe_change(path, Change.ATTRIBUTES, inode)
+                view = self._state.base.view
+                is_renamed = bool(name) and view.lookup_entry(parent_fid, name) != inode.fid
+                if change := _classify_change(base, inode, is_renamed=is_renamed):
+                    yield _describe_change(path, change, inode)
+
+
+def _classify_change(old: Inode, inode: Inode, *, is_renamed: bool) -> Change | None:
+    """Return None if the inode is unchanged, or has other data."""
+    if old.data_version != inode.data_version:
+        return None
+    if stat.S_ISDIR(inode.mode):  # Its time changes with its entries.
+        old = old._replace(mtime_ns=inode.mtime_ns)
+    if is_renamed:
+        return Change.RENAMED
+    return None if has_attributes(inode, old) else Change.ATTRIBUTES
+
+
+def _list_children(state: SourceState, fids: BitMap64) -> set[Entry]:
+    inodes = state.read_inodes(fids).values()
+    listings = state.list_directories(BitMap64(i.fid for i in inodes if stat.S_ISDIR(i.mode)))
+    return {(fid, *child) for fid, listing in listings.items() for child in listing.items()}
 
 
 def _enter_directory(

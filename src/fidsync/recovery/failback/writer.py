@@ -19,13 +19,15 @@ from msgspec import Raw
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.config import ReplicationConfig
 from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
-from fidsync.recovery.failback.control import SourceControl
+from fidsync.recovery.failback.control import MARKER_PREFIX, SourceControl
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.progress import ReportWarning
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Source
 from fidsync.source.operations import Operation, OperationExecutor, OperationResults
+
+SUPERSEDED_MESSAGE = "another failback is filling the same source, or has completed"
 
 _MAX_REQUEST_BYTES = 8 << 20
 _MAX_REQUEST_OPERATION_COUNT = 2000
@@ -47,6 +49,7 @@ class OpenSession(Request[None]):
 class ExecuteOperations(Request[OperationResults]):
     session_id: str
     compressed_operations: bytes
+    attempt_key: str | None = None  # The writer refuses the request if this marker is absent.
 
 
 class HashRanges(Request[list[bytes]]):
@@ -91,6 +94,10 @@ class Writer(SourceControl):
     def _execute_operations(self, request: ExecuteOperations) -> OperationResults:
         data = zstandard.decompress(request.compressed_operations)
         operations = decode_msgpack(data, list[Operation], "operations")
+        # A session fences only this writer's requests. Another command can have another writer.
+        store, key = self._source.shards[0].state_store, request.attempt_key
+        if key and store.get(MARKER_PREFIX + key) is None:
+            raise FailbackError(SUPERSEDED_MESSAGE)
         with self._condition:
             if request.session_id != self._session_id:
                 raise FailbackError("the writer has restarted, or serves another failback")
@@ -128,6 +135,7 @@ class WriterClient:
     def __init__(self, connection: WriterConnection, warn: ReportWarning) -> None:
         self.sent_bytes = 0
         self.warn = warn
+        self.attempt_key: str | None = None  # The marker of the current pass.
         self._connection = connection
         self._session_id = secrets.token_hex(8)
         connection.call(OpenSession(self._session_id))
@@ -151,7 +159,8 @@ class WriterClient:
 
     def _send_batch(self, batch: list[Raw]) -> tuple[int, OperationResults]:
         data = zstandard.compress(encode_msgpack(batch))
-        return len(data), self._connection.call(ExecuteOperations(self._session_id, data))
+        request = ExecuteOperations(self._session_id, data, self.attempt_key)
+        return len(data), self._connection.call(request)
 
 
 def _encode_batches(operations: Iterable[Operation]) -> Iterator[list[Raw]]:
