@@ -9,7 +9,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.source.errors import BarrierError
 from fidsync.source.factory import open_source
 from tests.faults.features import find_second_links, read_source
-from tests.faults.source_faults import DANGLING_NAMES, FAULT_DIRECTORY
+from tests.faults.source_faults import DANGLING_NAMES, DIRECTORY_LINKS, FAULT_DIRECTORY
 from tests.support.failback import UNREPLICATED_PATTERN, check_failback, map_moved_paths
 from tests.support.trees import omit_paths, read_source_files
 from tests.support.waiting import wait_until
@@ -47,6 +47,9 @@ class FailbackChecker:
                 elif path not in self._kept_paths:
                     self._unreplicated_files.append((path, tree[path]))
 
+    def _is_listed(self, path, moved_paths):
+        return path in moved_paths and path in dict(self._unreplicated_files)
+
     def check_source(self, cluster, live_tree):
         tree, fids = read_source(cluster), read_fids(cluster)
         versions = set(read_versions(cluster).values())
@@ -68,8 +71,22 @@ class FailbackChecker:
         # The former primary and a mount keep both links to a directory, and a copy gets one.
         links = find_second_links(tree, live_tree) or find_second_links(live_tree, tree)
         tree = omit_paths(tree, [*left_paths, *self._kept_paths, *links])
-        expected_files = self._unreplicated_files + moved_files
+        # A file in such a directory has two paths but one entry, so it is moved aside only once.
+        moved_paths = set(map_moved_paths(tree).values())
+        expected_files = moved_files + [
+            (path, fields)
+            for path, fields in self._unreplicated_files
+            if path in moved_paths or not self._is_listed(get_other_path(path), moved_paths)
+        ]
         check_failback(cluster.config, omit_paths(live_tree, links), expected_files, tree)
+
+
+def get_other_path(path):
+    """Return the path of the same entry through the other link of its directory, or None."""
+    for link, other_link in (DIRECTORY_LINKS, DIRECTORY_LINKS[::-1]):
+        if path.startswith(link + b"/"):
+            return other_link + path.removeprefix(link)
+    return None
 
 
 def read_fids(cluster, includes_directories=True):

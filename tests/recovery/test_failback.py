@@ -483,7 +483,7 @@ def test_later_partial_point_is_named(create_cluster, model):
         ("rename", ["/run/file", "/new"], {("removed", "/run/file"), ("renamed", "/new")}),
         ("rename", ["/run", "/new"], {("removed", "/run"), ("renamed", "/new")}),
         ("unlink", ["/run/file"], {("removed", "/run/file")}),
-        ("write_file", ["/run/file", b"other"], {("modified", "/run/file")}),
+        ("write_file", ["/run/new", b"other"], {("created", "/run/new")}),
         ("read_file", ["/run/file"], set()),
     ],
 )
@@ -498,3 +498,16 @@ def test_change_between_passes_is_listed(empty_cluster, tmp_path, operation, arg
     assert {(change["change"], change["path"]) for change in changes} == expected
     with open_source_state(empty_cluster.config) as (source, _):
         assert not source.list_snapshots()
+
+
+def test_pass_continues_without_the_snapshot_of_the_previous_one(empty_cluster, tmp_path):
+    (live := tmp_path / "live").mkdir()
+    (live / "file").touch()
+    run_failback(empty_cluster, "--from", live, "--pre-copy")
+    with open_source_state(empty_cluster.config) as (source, _):
+        [name] = source.list_snapshots()
+        source.destroy_snapshot(name)
+    with SimulatorClient(empty_cluster.config) as client:
+        client.unlink("/file")
+    assert "without being listed" in empty_cluster.run("failback", "--from", live).stderr
+    assert_trees_equal(read_source_tree(empty_cluster.config), live)

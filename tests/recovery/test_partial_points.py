@@ -13,6 +13,7 @@ from fidsync.errors import ConfigurationError
 from fidsync.recovery.mirror import get_default_index_path
 from fidsync.recovery.shared_mirror import resume_mirror
 from fidsync.recovery.times import format_time
+from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import ROOT_FID
 from tests.recovery.test_failback import isolate_index  # noqa: F401
@@ -227,3 +228,22 @@ def test_promotion_skips_points_whose_root_is_pending(model, run_command, tmp_pa
     for options in (["--partial"], ["--partial"], []):
         assert promote_mirror(run_command, mirror, *options) == expected
         assert (mirror / f"{prefix}confirmed").read_bytes() == b"data"
+
+
+def test_failback_leaves_a_new_file_of_a_stopped_storage_server(create_cluster, tmp_path):
+    cluster, mirror = create_cluster(shards=1, storage_nodes=2), tmp_path / "mirror"
+    request_sync(cluster.config, 120)
+    cluster.run("mirror", "--once", "--workers", 1, mirror)
+    cluster.kill_node("sender0")
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/pending", bytes(range(256)) * (6 << 12))
+        client.mkdir("/exact")
+    expected = read_source_tree(cluster.config)
+    cluster.kill_node("oss1")
+    cluster.start_nodes("sender0")
+    request_sync(cluster.config, 120, paths=[b"/exact"])
+    arguments = "promote", "--yes", "--partial", "--workers", 1, "--mirror", mirror
+    assert "omitted: pending" in cluster.run(*arguments, expected_exit_code=3).stdout
+    cluster.start_nodes()
+    assert cluster.run_json("failback", "--from", mirror)["unreplicated_changes"] == []
+    assert_trees_equal(read_source_tree(cluster.config), expected)

@@ -16,9 +16,14 @@ from fidsync.repository.repository import Repository
 from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.factory import open_source
-from tests.faults.failback_checker import EXCLUDED_PATH, FailbackChecker, read_versions
+from tests.faults.failback_checker import (
+    EXCLUDED_PATH,
+    FailbackChecker,
+    get_other_path,
+    read_versions,
+)
 from tests.faults.features import check_pending_paths, get_exit_code, read_source
-from tests.faults.source_faults import FAULT_DIRECTORY, PENDING_PATH
+from tests.faults.source_faults import DIRECTORY_LINKS, FAULT_DIRECTORY, PENDING_PATH
 from tests.faults.tree_workload import TREE_PATTERNS, modify_tree
 from tests.support.cli import check_result, run_fidsync, start_fidsync
 from tests.support.failback import UNREPLICATED_PATTERN, start_writer
@@ -71,6 +76,7 @@ def run_scenario(procedure):
         result = procedure.run_with_kills(*command, "--partial", expected_exit_code=3)
         for path in check_pending_paths(json.loads(result.stdout), cause):
             del live_versions[path]  # The mirror has an older point's file, even if it is equal.
+            live_versions.pop(get_other_path(path), None)
     else:
         procedure.run_with_kills(*command)
     checker = FailbackChecker(features)
@@ -86,7 +92,7 @@ def run_scenario(procedure):
     target_mount = old_mount if is_former else mount_source(procedure, target)
     if kind == "overlay":
         start_mount(procedure, live, "mount", "-c", old.config_path, "--writable", f"{live} upper")
-        assert_trees_equal(live, features.omit_excluded_paths(live_tree))
+        assert_trees_equal(live, separate_directory_links(features.omit_excluded_paths(live_tree)))
     elif kind == "mirror":
         features.check_copy(live, live_tree)
     else:
@@ -157,6 +163,13 @@ def run_passes(procedure, target, command, live, operation_count, checker):
         modify_tree(live, generator, generator.randint(0, operation_count))
     repeat_with_kills(procedure, *command)
     checker.check_source(target, read_live_tree(live))
+
+
+def separate_directory_links(tree):
+    """The kernel's overlay gives each path of a directory an inode number of its own."""
+    return tree | {
+        path: tree[path] | {"first_link": path} for path in tree.keys() & DIRECTORY_LINKS
+    }
 
 
 def read_live_tree(live):

@@ -29,7 +29,7 @@ from fidsync.recovery.failback.promotion import get_promotion_number
 from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.staging import StagingDirectory
 from fidsync.recovery.failback.tree import BackupTree, lookup_keys
-from fidsync.recovery.failback.unreplicated import BaselineChanges, UnreplicatedDirectory
+from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
 from fidsync.recovery.failback.writer import SUPERSEDED_MESSAGE, WriterClient, WriterConnection
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.format.manifest import Manifest
@@ -40,6 +40,7 @@ from fidsync.repository.repository import Repository
 from fidsync.sender import state as sender_state
 from fidsync.sender.coordinator.rollback import list_absent_rollbacks
 from fidsync.sender.progress import UNDONE_FAILBACK_MESSAGE, describe_rollback, get_progress
+from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.interface import Source
 
 _UNKNOWN_CHANGES_MESSAGE = (
@@ -77,6 +78,7 @@ class Failback:
         self._unreadable_fids = BitMap64()
         self._attempt_key: str | None = None  # Of this command's last pass.
         self._number = get_promotion_number(manifest)
+        self._staging_name = b".fidsync-failback-%d" % self._number
         self._marker_key = f"{manifest.repository_id}/{self._number}"
         # The number of a promotion repeats after an accepted rollback, but its last cut does not.
         cut_time_ns = manifest.last_point.cut_time_ns if manifest.last_point else 0
@@ -122,7 +124,7 @@ class Failback:
         writer: WriterClient,
         report_progress: ReportProgress,
     ) -> tuple[PassReport, bool]:
-        staging_name = b".fidsync-failback-%d" % self._number
+        staging_name = self._staging_name
         with self._create_snapshot(baseline := index.get_baseline()) as snapshot_name:
             rollback = self._describe_repository_rollback()
             self._check_promotion()  # Afterwards, so that an outdated manifest is no rollback.
@@ -147,10 +149,9 @@ class Failback:
             inconsistencies = Inconsistencies(self._source, state, writer)
             unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
             if baseline:
-                patterns = tree.base.point.exclude_patterns
-                if changes := self._compare_with_baseline(baseline, snapshot_name, index):
-                    unreplicated.list_client_changes(changes, patterns, staging_name)
-                else:
+                if not self._list_client_changes(
+                    baseline, tree, index, unreplicated, snapshot_name
+                ):
                     writer.warn(_UNKNOWN_CHANGES_MESSAGE)
                 index.commit_baseline(None)
                 self._connection.call(DestroyFailbackSnapshots(baseline.snapshot_name))
@@ -189,8 +190,13 @@ class Failback:
     def prepare_next_pass(self, index: CopyIndex) -> None:
         """Keep a snapshot, against which that pass finds the changes of other clients."""
         name = self._connection.call(CreateFailbackSnapshot())
-        cursor = self._connection.call(ListSourceChanges(None, name)).cursor
-        index.commit_baseline(Baseline(name, cursor))
+        try:
+            self._check_attempt()  # Otherwise no later command may destroy the snapshot.
+            cursor = self._connection.call(ListSourceChanges(None, name)).cursor
+            index.commit_baseline(Baseline(name, cursor))
+        except BaseException:
+            self._connection.call(DestroyFailbackSnapshots(name))
+            raise
         SourceState(self._source, name, index).record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
@@ -315,14 +321,23 @@ class Failback:
                 fids |= to_bitmap(rows[table.key_columns[0]])
         return SourcePosition(tree.key, cursor, follows_base=True), fids
 
-    def _compare_with_baseline(
-        self, baseline: Baseline, snapshot_name: str, index: CopyIndex
-    ) -> BaselineChanges | None:
-        """Return None if the changes since `baseline` are unknown."""
+    def _list_client_changes(
+        self,
+        baseline: Baseline,
+        tree: BackupTree,
+        index: CopyIndex,
+        unreplicated: UnreplicatedDirectory,
+        snapshot_name: str,
+    ) -> bool:
+        """Return False if the changes since `baseline` are unknown."""
         _, fids = self._list_changed_fids(baseline.cursor, snapshot_name)
-        if fids is None or baseline.snapshot_name not in self._source.list_snapshots():
-            return None
-        return BaselineChanges(SourceState(self._source, baseline.snapshot_name, index), fids)
+        with suppress(SnapshotMissingError):
+            if fids is not None:
+                previous = SourceState(self._source, baseline.snapshot_name, index)
+                patterns = tree.base.point.exclude_patterns
+                unreplicated.list_client_changes(previous, fids, patterns, self._staging_name)
+                return True
+        return False
 
     def _list_changed_fids(
         self, cursor: bytes | None, snapshot_name: str

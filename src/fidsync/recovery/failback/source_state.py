@@ -21,6 +21,7 @@ from fidsync.recovery.failback.index import Copy, CopyIndex
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.links import read_links
+from fidsync.repository.query.pending import PendingTree
 from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import SkipReason, Source
 
@@ -61,6 +62,11 @@ class SourceState:
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()
 
+    @functools.cached_property
+    def _unread_fids(self) -> BitMap64:
+        """The base has the name of such a file, but not its inode if it is new."""
+        return PendingTree(self.base.view).unread_fids if self.base else BitMap64()
+
     def read_inodes(self, fids: BitMap64) -> dict[int, Inode]:
         if not fids:
             return {}
@@ -89,7 +95,7 @@ class SourceState:
             rows = rows.remove(is_excluded & ~has_file_type(stat.S_IFDIR))
             stored_fids = to_bitmap(rows["fid"])
         inodes = _index_inodes(rows.filter(IS_AVAILABLE, pl.col("data_version").is_not_null()))
-        return inodes, stored_fids - BitMap64(inodes)
+        return inodes, (stored_fids | (fids & self._unread_fids)) - BitMap64(inodes)
 
     def list_directories(self, fids: BitMap64) -> Listings:
         listings = group_entries(self.snapshot.list_directories(fids) if fids else [])

@@ -44,11 +44,6 @@ class SourceEntry(NamedTuple):
     inode: Inode
 
 
-class BaselineChanges(NamedTuple):
-    baseline: SourceState  # As the previous pass left the source.
-    fids: BitMap64  # At least the inodes that have changed since.
-
-
 def create_private_attributes(file_type: int, size: int = 0) -> Attributes:
     mode = file_type | (0o700 if file_type == stat.S_IFDIR else 0o600)
     return Attributes(mode, 0, 0, size, 0, time.time_ns(), time.time_ns(), None, {})
@@ -121,10 +116,14 @@ class UnreplicatedDirectory:
         self.write_list()
 
     def list_client_changes(
-        self, changes: BaselineChanges, patterns: list[str], staging_name: bytes
+        self,
+        baseline: SourceState,
+        changed_fids: BitMap64,
+        patterns: list[str],
+        staging_name: bytes,
     ) -> None:
-        """List the attribute changes, renames and deletions since the previous pass."""
-        state, baseline, root = self._state, changes.baseline, (b"/", compile_patterns(patterns))
+        """List the attribute changes, renames and deletions since the snapshot of `baseline`."""
+        state, root = self._state, (b"/", compile_patterns(patterns))
 
         def list_entries(version: SourceState, fids: BitMap64) -> dict[Entry, SourceEntry]:
             links = read_ancestor_links(version.snapshot.list_links, fids)
@@ -135,8 +134,8 @@ class UnreplicatedDirectory:
             return {(entry.parent_fid, entry.name, entry.inode.fid): entry for entry in entries}
 
         # An inode whose name has changed need not have changed itself, but its directory has.
-        fids = changes.fids.copy()
-        for batch in split_fids(changes.fids, 1000):
+        fids = changed_fids.copy()
+        for batch in split_fids(changed_fids, 1000):
             old_rows, rows = (_list_children(version, batch) for version in (baseline, state))
             fids.update([fid for _, _, fid in old_rows ^ rows])
         for batch in split_fids(fids):
