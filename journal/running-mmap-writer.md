@@ -9,8 +9,8 @@ overwrote the job's last writes.
 
 **Fix.** The tree is flushed again after the first scan, once the clock has passed the newest change time.
 
-**Still open.** tmpfs never cleans a page, so such a job is not detected there.
+tmpfs never cleans a page, so there both scans also hash the data.
 
-**Cost.** A second `syncfs` per pass.
+**Cost.** A second `syncfs` per pass. On tmpfs, each scan reads all data.
 
 **Test.** `test_last_pass_fails_beside_a_job_that_writes_through_a_mapping` in `tests/recovery/test_failback.py`.

@@ -17,9 +17,10 @@ which a resumed run reads again.
 
 ## Cost and limit
 
-Like data, a run that is written meanwhile can be left to the next `verify`. The tree check still has no
-position, so a resumed run repeats it: its state is the sets of all FIDs.
+Like data, a run that is written meanwhile can be left to the next `verify`. The tree check saves its
+position, its FID sets and one row per file with several links, so its checkpoint grows with the tree. It continues with
+its own point, or starts again if that was pruned.
 
 ## Test
 
-`test_check_of_metadata_resumes_and_keeps_its_findings` in `tests/recovery/test_verify.py`
+`test_check_of_metadata_resumes_and_keeps_its_findings` and `test_tree_check_resumes_after_each_task` in `tests/recovery/test_verify.py`

@@ -1,6 +1,7 @@
 """Runs the command blocks of docs/runbook.md, as written, against local clusters."""
 
 import contextlib
+import copy
 import os
 import random
 import re
@@ -27,6 +28,7 @@ from tests.support.failback import UNREPLICATED_PATTERN, check_failback, route_t
 from tests.support.trees import (
     assert_restored_tree_equal,
     assert_trees_equal,
+    omit_paths,
     read_source_tree,
     read_tree,
 )
@@ -311,3 +313,44 @@ def test_drill_loss_of_the_primary_and_failback(create_cluster, runbook, tmp_pat
         del tree[path]
     assert_backup_equals(second, tree, tmp_path / "new-epoch")
     assert_backup_equals(second, primary_tree, tmp_path / "old-epoch", last_point_id)
+
+
+@requires_mounts
+def test_two_disasters_with_one_standby_mirror(create_cluster, runbook, tmp_path):
+    standby, mountpoint = tmp_path / "standby", tmp_path / "source"
+    cluster, blocks = (
+        create_cluster(shards=1, storage_nodes=1),
+        copy.deepcopy(runbook.remaining_blocks),
+    )
+    runbook.select_cluster(cluster)
+    runbook.variables |= {"STANDBY": standby, "LIVE": standby, "MOUNT": mountpoint}
+    runbook.variables["XDG_STATE_HOME"] = tmp_path
+    for number in (1, 2):
+        runbook.remaining_blocks = copy.deepcopy(blocks)
+        with SimulatorClient(cluster.config) as client:
+            client.write_file(f"/before{number}", b"replicated")
+            request_sync(cluster.config, 120)
+            runbook.run_next_block("Standby mirror")
+            wait_until((standby / f"before{number}").exists, 120)
+            expected = read_source_tree(cluster.config)
+            cluster.kill_node("sender0")
+            client.write_file("/log", b"never replicated before disaster %d" % number)
+        runbook.run_next_block("Loss of the primary")
+        assert_trees_equal(standby, expected)
+        (standby / f"before{number}").rename(standby / "log")
+        (standby / f"during{number}").write_bytes(b"computed at the backup site")
+        expected = read_tree(standby)
+
+        cluster.start_nodes()
+        runbook.variables["WRITER"] = next(find_free_addresses(set()))
+        with mount_source(cluster, mountpoint):
+            output_path = runbook.run_next_block("Failback")
+            wait_until(lambda path=output_path: "Listening" in path.read_text(), 120)
+            while runbook.remaining_blocks["Failback"]:
+                runbook.run_next_block("Failback")
+            moved_path = mountpoint / f"fidsync-unreplicated-{number}/files/log"
+            assert moved_path.read_text() == f"never replicated before disaster {number}"
+            runbook.close()  # Stops the writer.
+        tree = read_source_tree(cluster.config)
+        assert_trees_equal(omit_paths(tree, [b"fidsync-unreplicated-%d" % number]), expected)
+        assert_backup_equals(cluster, tree, tmp_path / f"restored{number}")

@@ -1,7 +1,6 @@
 """Open bugs of the repository and of its documented readers."""
 
 import contextlib
-from pathlib import Path
 
 import pytest
 from pyroaring import BitMap64
@@ -14,7 +13,6 @@ from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import get_copy_key
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.repository.model import list_runs
-from tests.repository.test_format import read_as_documented
 from tests.repository.test_mass_changes import NOW_NS, OLD_NS, Tree
 
 
@@ -29,22 +27,6 @@ def test_lost_manifest_does_not_undo_a_publication(model, is_newest):
     store.delete_objects([key, get_copy_key(key)])
     with check_promise(), contextlib.suppress(FidsyncError):  # The loss may be reported instead.
         assert Repository.open(store.url).read_manifest().last_point_id == point_id
-
-
-@parametrize_trigger("is_excluded", "the documented `extract_file` writes zeros for excluded data")
-def test_documented_reader_returns_no_wrong_data(model, monkeypatch, is_excluded):
-    model.add_file("included", b"data")
-    model.add_file("file", b"data")
-    if is_excluded:
-        model["file"].data_version, model["file"].chunks = None, {}
-    model.publish()
-    root = Path(model.repository.store.url)
-    assert read_as_documented(root, b"/included", monkeypatch)[1] == b"data"
-    data = None
-    with contextlib.suppress(Exception):  # The recipe may omit or refuse the file.
-        _, data = read_as_documented(root, b"/file", monkeypatch)
-    with check_promise():
-        assert data in (None, b"data")
 
 
 @parametrize_trigger("keeps_header", "automatic holds compare only the first 4 KiB of a file")

@@ -1,6 +1,7 @@
 """verify --against-source and --repair, on a running cluster."""
 
 import itertools
+import json
 import os
 import random
 from contextlib import closing, nullcontext, suppress
@@ -10,6 +11,8 @@ from unittest import mock
 import polars as pl
 import pytest
 
+from fidsync.cli import verify as cli
+from fidsync.errors import FidsyncError
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.restore import restore_point
 from fidsync.recovery.verification import checkpoint, compare
@@ -17,7 +20,7 @@ from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointWrite
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import hold_snapshot, request_sync
+from fidsync.sender.client import SyncTimeoutError, hold_snapshot, request_sync
 from fidsync.source.errors import UnreadableFileError
 from fidsync.source.factory import open_source
 from tests.recovery.model import corrupt_packs, drop_file_data
@@ -199,3 +202,45 @@ def test_repair_heals_old_points_with_data_that_the_source_still_has(cluster, cl
     report = restore_point(Repository.open(cluster.config.repository), tmp_path, old_id, b"/kept")
     assert (tmp_path / "kept").read_bytes() == contents["kept"]
     assert report.open_files == [b"kept"]
+
+
+def test_comparison_outlasts_many_lost_snapshots(cluster):
+    names, repository = ["destroyed"] * 6, Repository.open(cluster.config.repository)
+
+    def hold_next_snapshot():
+        name = names.pop() if names else reply.snapshot_name
+        return nullcontext((reply.point_id, compare.SnapshotHandle(cluster.config_path, name)))
+
+    with hold_snapshot(cluster.config, 120) as reply:
+        comparer = compare.SourceComparer(writer := create_writer(), WorkerPool(1), ignore_progress)
+        comparer.compare_backup(repository, hold_next_snapshot, 600)
+    assert len(writer.checkpoint.comparison.point_ids) == 7
+
+
+def test_skipped_file_that_the_source_can_read_differs(cluster, client, monkeypatch):
+    def mark_skipped(task, original=compare._compare_inode_rows):
+        is_other = pl.col("fid") != fid
+        rows = task.rows.with_columns(pl.when(is_other).then("data_version"))
+        return original(task._replace(rows=rows))
+
+    fid = client.write_file("skipped", b"data")
+    monkeypatch.setattr(compare, "_compare_inode_rows", mark_skipped)
+    with hold_snapshot(cluster.config, 120) as reply:
+        snapshot = open_source(cluster.config).open_snapshot(reply.snapshot_name)
+        problems = compare_point(
+            Repository.open(cluster.config.repository), reply.point_id, snapshot
+        )
+    assert fid in problems["data differs from the source"]
+
+
+def test_findings_are_printed_if_the_resync_times_out(cluster, monkeypatch, capsys):
+    monkeypatch.setattr(cli, "resync_inodes", mock.Mock(side_effect=SyncTimeoutError("timeout")))
+    with pytest.raises(FidsyncError, match="timeout"):
+        cli.run_command(
+            cluster.config_path,
+            is_against_source=True,
+            is_repair=True,
+            worker_count=1,
+            as_json=True,
+        )
+    assert json.loads(capsys.readouterr().out)["compared_point_ids"]

@@ -7,6 +7,7 @@ import stat
 import pytest
 
 from fidsync.recovery.cache import PointCache
+from fidsync.recovery.history import list_versions
 from fidsync.recovery.point import PointTree
 from tests.recovery.test_identity import diverged_model  # noqa: F401
 from tests.recovery.test_selection import SINCE_START, read_files
@@ -138,3 +139,32 @@ def test_mount_cache_separates_points_with_one_id(model, diverged_model):  # noq
         with history.repository.open_point(1) as view:
             entry = cache.resolve_path(PointTree(view), "/file")
             assert entry.inode.ctime_ns == history["file"].ctime_ns
+
+
+def test_repaired_data_is_a_change(model, run_command):
+    for name in ("repaired", "read"):
+        model.add_file(name, b"\0\0ta")
+    for point_id in range(1, 5):
+        if point_id == 3:
+            model["repaired"].chunks, model["read"].atime_ns = {0: b"data"}, 2
+        model.publish()
+    changes = json.loads(run_command("diff", 1, 4, "--json").stdout)
+    assert [(change["change"], change["path"]) for change in changes] == [("modified", "/repaired")]
+    for path, expected in {b"/repaired": [(1, 2), (3, 4)], b"/read": [(1, 4)]}.items():
+        versions = list_versions(model.repository, path)
+        assert [(v.first_point.point_id, v.last_point.point_id) for v in versions] == expected
+
+
+@pytest.mark.parametrize("cause", ["exclude", "paths.exclude", None])
+def test_version_from_before_an_exclusion_is_named(model, run_command, tmp_path, cause):
+    model.add_file("file", b"data")
+    model.publish()
+    if cause:
+        model["file"].data_version, model["file"].chunks = None, {}
+    model.exclude_patterns = ["file"] * (cause == "paths.exclude")
+    model.publish()
+    model.unlink("file")
+    model.publish()
+    result = run_command("restore", "--workers=1", "--json", SINCE_START, tmp_path / "output")
+    assert read_files(tmp_path / "output") == {"file": "data"}
+    assert json.loads(result.stdout)["outdated_files"] == ["file"] * bool(cause)

@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -10,13 +11,16 @@ from fidsync.recovery.destination import runner
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.hosts import membership
 from fidsync.recovery.hosts.leader import SharedPool
+from fidsync.recovery.hosts.mailbox import open_mailbox_directory
 from fidsync.recovery.mirror import get_default_index_path
 from fidsync.recovery.restore import Restore, restore_point
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import release_mirror, resume_mirror
 from fidsync.recovery.shared_restore import SharedRestore
 from fidsync.recovery.workers import WorkerPool
+from fidsync.watchdog import read_clock
 from tests.support.trees import assert_trees_equal
 from tests.support.waiting import wait_until
 
@@ -88,3 +92,17 @@ def test_released_mirror_is_finished_and_then_refuses_updates(model, run_command
     resume_mirror(index_path)
     run_command("mirror", "--once", mirror)
     assert_trees_equal(mirror, model.describe_tree())
+
+
+def test_host_that_the_others_have_removed_does_not_rejoin(tmp_path, monkeypatch):
+    """Its timer has not fired if its clock was stopped, as in a suspended virtual machine."""
+    monkeypatch.setattr(membership, "get_watchdog", lambda: watchdog)
+    watchdog = mock.Mock(restart_count=0)
+    with open_mailbox_directory(tmp_path / "hosts") as mailbox:
+        member = membership.Membership(mailbox, "digest")
+        with member.hold_lease():
+            with member._lock:
+                mailbox.delete(f"members/{member.member_id}")
+            member.announce_leader(None)
+            assert 0 < watchdog.set_deadline.call_args.args[0] <= read_clock()
+            assert not mailbox.list_names("members")

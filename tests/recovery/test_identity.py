@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from fidsync.recovery.destination.index import DestinationError, open_index
+from fidsync.recovery.destination.index import DestinationError, open_index, read_saved_state
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
@@ -135,3 +135,56 @@ def test_older_image_is_refused_during_an_update_or_after_a_release(model, tmp_p
     modify_state(mirror, change_time_ns=mirror.stat().st_ctime_ns + 1, **fields)
     with pytest.raises(DestinationError, match="another directory"):
         update_mirror(model, mirror)
+
+
+@pytest.mark.parametrize("image_time", ["before", "during", "after"])
+def test_image_from_before_the_last_checkpoint_is_refused(model, tmp_path, small_tasks, image_time):
+    def interrupt_update(*_):
+        if read_saved_state(index_path).checkpoint_count == 2:
+            raise KeyboardInterrupt
+
+    model.add_directory("run")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    index_path = get_default_index_path(mirror)
+    for index in range(20):
+        model.add_file(f"run/{index}", b"data")
+    model.publish()
+    with (
+        open_mirror(model.repository, mirror, index_path, worker_count=1) as running,
+        pytest.raises(KeyboardInterrupt),
+    ):
+        running.update_tree(interrupt_update)
+    [staging_path] = mirror.glob(".fidsync-staging-*")
+    if image_time == "after":  # The clock has also been set back.
+        modify_state(mirror, change_time_ns=mirror.stat().st_ctime_ns + 10**12)
+        update_mirror(model, mirror)
+        assert_trees_equal(mirror, model.describe_tree())
+        return
+    for path in (mirror / "run").iterdir():
+        path.unlink()
+    if image_time == "before":
+        shutil.rmtree(staging_path)
+    else:
+        os.truncate(staging_path / "command-checkpoints", 1)
+    with pytest.raises(DestinationError, match="another directory"):
+        update_mirror(model, mirror)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@pytest.mark.parametrize("has_hosts_directory", [True, False])
+def test_mirror_of_another_user_is_refused_before_the_fence(
+    model, run_command, tmp_path, has_hosts_directory
+):
+    model.add_file("file")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    hosts_path = Path(f"{get_default_index_path(mirror)}.hosts")
+    for path in (get_default_index_path(mirror), hosts_path):
+        os.chown(path, 65534, 65534)
+    if not has_hosts_directory:
+        hosts_path.rmdir()
+    with pytest.raises(DestinationError, match="belongs to UID 65534"):
+        run_command("promote", "--yes", "--workers=1", "--mirror", mirror)
+    assert not model.repository.read_manifest().promoted
+    assert hosts_path.exists() == has_hosts_directory

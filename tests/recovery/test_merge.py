@@ -2,12 +2,14 @@
 
 import os
 import shutil
+import stat
 from unittest import mock
 
 import pytest
 
+from fidsync.errors import ConfigurationError
 from fidsync.recovery.access import ACCESS_ACL, Permissions, grants_more_access
-from fidsync.recovery.destination import update
+from fidsync.recovery.destination import sqlite_paths, update
 from tests.recovery.model import encode_acl
 from tests.recovery.test_selection import SINCE_START, mountpoint, read_files  # noqa: F401
 
@@ -122,3 +124,28 @@ def test_acls_are_compared_by_entry(actual, expected, is_wider):
         for entries in (actual, expected)
     ]
     assert grants_more_access(*permissions) == is_wider
+
+
+@pytest.mark.parametrize(("mode", "expected_exit_code"), [(0o711, 0), (0o700, 3)])
+def test_existing_directory_that_others_can_only_search(
+    model, run_restore, output, mode, expected_exit_code
+):
+    model["ocean"].mode = stat.S_IFDIR | mode
+    model.publish()
+    (output / "ocean").mkdir(parents=True)
+    (output / "ocean").chmod(0o711)
+    run_restore("--skip-existing", expected_exit_code=expected_exit_code)
+    assert read_files(output) == ({} if expected_exit_code else {"ocean/a.nc": "first"})
+    assert stat.S_IMODE((output / "ocean").stat().st_mode) == 0o711
+
+
+def test_static_sqlite_is_refused_where_others_can_rename(model, run_restore, output, monkeypatch):
+    model.publish()
+    monkeypatch.setattr(sqlite_paths, "_VFS", None)
+    output.mkdir(parents=True)
+    output.chmod(0o777)
+    with pytest.raises(ConfigurationError, match="static SQLite"):
+        run_restore("--skip-existing")
+    output.chmod(0o1777)
+    run_restore("--skip-existing")
+    assert read_files(output) == {"ocean/a.nc": "first"}

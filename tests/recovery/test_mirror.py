@@ -9,7 +9,12 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.destination import content, runner
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
+from fidsync.recovery.mirror import (
+    compare_mirror,
+    get_default_index_path,
+    open_mirror,
+    read_mirror_status,
+)
 from fidsync.recovery.tree import PathNotFoundError
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
 from fidsync.repository.losses import remove_lost_objects
@@ -73,6 +78,8 @@ def test_random_history_with_crashes_and_pruning(
             assert read_point_id(destination) == point_id
         if mirrored_id := read_point_id(destination):
             assert_trees_equal(destination, trees[mirrored_id])
+            status = compare_mirror(destination, get_default_index_path(destination))
+            assert status.point_id == mirrored_id
 
 
 def test_parallel_workers_apply_random_renames(model, tmp_path, small_tasks, monkeypatch):
@@ -360,3 +367,31 @@ def test_change_that_reverts_a_lost_row_of_the_base_is_applied(model, tmp_path, 
     repository.chain.commit(record_repair)
     update_mirror(model, destination)
     assert_trees_equal(destination, model.describe_tree())
+
+
+@pytest.mark.parametrize(
+    "modify_tree",
+    [
+        lambda root: (root / "run/deep/file").write_text("modified"),
+        lambda root: (root / "run/deep/file").unlink(),
+        lambda root: (root / "run/deep/foreign").touch(),
+        lambda root: (root / "run/deep").rename(root / "run/renamed"),
+        lambda root: (root / "run").chmod(0o700),
+        lambda root: root.chmod(0o700),
+    ],
+    ids=["write", "unlink", "create", "rename", "chmod", "chmod-root"],
+)
+def test_status_finds_a_modification_and_the_next_update_repairs_it(
+    model, run_command, tmp_path, modify_tree
+):
+    for path in ("run", "run/deep"):
+        model.add_directory(path)
+    model.add_file("run/deep/file", b"data")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    run_command("mirror", "--status", mirror)
+    modify_tree(mirror)
+    assert "has modified" in run_command("mirror", "--status", mirror, expected_exit_code=3).stdout
+    update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+    run_command("mirror", "--status", mirror)

@@ -188,3 +188,32 @@ def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
             read_file(file_system, "/file")
         (tmp_path / "unmounted").rename(root)
         assert read_file(file_system, "/file") == b"data"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reads as another user")
+def test_later_permissions_protect_older_points(model, repository_arguments, tmp_path):
+    def run_as_user(*command):
+        options = {"user": NOBODY_UID, "group": 1234, "extra_groups": [5678], "cwd": mountpoint}
+        return subprocess.run(command, capture_output=True, **options).stdout
+
+    denied_paths = ["private/file", "restricted", "deleted", "replaced"]
+    permitted_paths = ["public", "group", "own", "removed"]
+    model.add_directory("private")
+    for path in denied_paths + permitted_paths:
+        model.add_file(path, b"data", uid=NOBODY_UID if path == "own" else 0)
+    model.publish(10**18)
+    model["private"].mode &= ~0o077
+    for path in ("restricted", "deleted", "own"):
+        model[path].mode &= ~0o777
+    model["group"].gid, model["group"].mode = 5678, model["group"].mode & ~0o007
+    model.add_file("replaced", mode=0o600)
+    model.publish(2 * 10**18)
+    for path in ("deleted", "removed"):
+        model.unlink(path)
+    model.publish(3 * 10**18)
+    with mount_point(mountpoint := tmp_path / "mount", *repository_arguments, "--all"):
+        old = Path(format_time(10**18))
+        assert (mountpoint / old / "restricted").read_bytes() == b"data"
+        paths = denied_paths + permitted_paths
+        assert [path for path in paths if run_as_user("cat", old / path)] == permitted_paths
+        assert run_as_user("ls", old) and not run_as_user("ls", old / "private")

@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import stat
+from pathlib import Path
 
 import pytest
 
@@ -17,6 +18,7 @@ from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import ACL_755, create_failure
 from tests.recovery.test_mirror import update_mirror
 from tests.recovery.test_staging import requires_root
+from tests.repository.test_format import read_as_documented
 from tests.support.trees import assert_trees_equal
 
 
@@ -108,3 +110,15 @@ def test_mirror_equals_no_point_while_it_lacks_an_acl(model, run_command, output
     run_command("mirror", "--status", output, expected_exit_code=3)
     run_command(*arguments)
     assert_trees_equal(output, model.describe_tree())
+
+
+def test_documented_reader_refuses_a_file_without_data(model, monkeypatch):
+    for name in ("included", "excluded"):
+        model.add_file(name, b"data")
+    model.publish()
+    model["excluded"].data_version, model["excluded"].chunks = None, {}
+    model.publish()
+    root = Path(model.repository.store.url)
+    assert read_as_documented(root, b"/included", monkeypatch)[1] == b"data"
+    with pytest.raises(ValueError, match="lacks its data"):
+        read_as_documented(root, b"/excluded", monkeypatch)

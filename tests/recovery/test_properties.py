@@ -1,15 +1,18 @@
+import os
 import subprocess
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from fidsync.errors import ConfigurationError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination.properties import (
     POOL_MAP_VARIABLE,
     TargetCounts,
     map_layout,
     open_inode,
 )
+from fidsync.recovery.destination.update import Destination
 from fidsync.source.lustre.properties import (
     APPEND_FLAG,
     IMMUTABLE_FLAG,
@@ -24,6 +27,7 @@ from fidsync.source.lustre.properties import (
     encode_properties,
     read_flags,
 )
+from tests.recovery.test_selection import SINCE_START
 from tests.support.trees import assert_trees_equal, read_tree
 
 FIXTURES = Path(__file__).parents[1] / "fixtures/lustre/node"
@@ -91,3 +95,37 @@ def test_a_mirror_sets_flags_and_updates_locked_inodes(model, run_command, desti
     model.rename("run", "archive")
     immutable_paths = ["archive", "archive/input", "archive/link"]
     update_mirror(dict.fromkeys(immutable_paths, IMMUTABLE_FLAG) | {"archive/log": NODUMP_FLAG})
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@pytest.mark.parametrize("option", ["--skip-existing", SINCE_START])
+def test_merge_sets_the_locking_flags(model, run_command, destination, option, is_interrupted):
+    flags = {"run": APPEND_FLAG, "run/early": IMMUTABLE_FLAG, "run/late": APPEND_FLAG}
+    flags |= {"input": IMMUTABLE_FLAG, "existing": IMMUTABLE_FLAG}
+    for path, value in flags.items():
+        add_node = model.add_directory if path == "run" else model.add_file
+        add_node(path, xattrs={PROPERTIES_XATTR: encode_properties(Properties(value))})
+    model.link("input", "link")
+    model.publish()
+    for paths in (["run/early"], ["run/late", "run", "input", "link", "existing"]):
+        for path in paths if option == SINCE_START else ():
+            model.unlink(path)
+        model.publish()
+    destination.mkdir()
+    (destination / "existing").touch()
+    if is_interrupted:
+        with (
+            mock.patch.object(Destination, "sync_writes", autospec=True) as sync_writes,
+            pytest.raises(FidsyncError, match="interrupted"),
+        ):
+            sync_writes.side_effect = lambda root: root.path == destination and raise_error()
+            run_command("restore", "--workers=1", option, destination)
+    run_command("restore", "--workers=1", option, destination)
+    assert sorted(os.listdir(destination)) == ["existing", "input", "link", "run"]
+    for path, value in (flags | {"existing": 0}).items():
+        with open_inode(bytes(destination / path)) as descriptor:
+            assert read_flags(descriptor) & REPLICATED_FLAGS == value, path
+
+
+def raise_error():
+    raise FidsyncError("interrupted")

@@ -1,6 +1,8 @@
 """A repeated restore gives the result of an uninterrupted one."""
 
+import contextlib
 import errno
+import itertools
 import json
 import os
 import shutil
@@ -10,12 +12,15 @@ import pytest
 
 from fidsync.recovery import restore, selector, shared_restore
 from fidsync.recovery.destination import files
+from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.times import to_datetime
 from fidsync.repository.store.base import StoreError
 from fidsync.watchdog import Watchdog
 from tests.recovery.model import create_failure
-from tests.support.trees import assert_trees_equal
+from tests.recovery.test_selection import SINCE_START
+from tests.support.trees import assert_trees_equal, read_tree
 
 SECOND_NS = 10**9
 
@@ -120,3 +125,72 @@ def test_unmounted_repository_fails_a_task_and_omits_no_file(
         run_restore()
     run_restore()
     assert_trees_equal(output, model.describe_tree("run"))
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_last_step_resumes_without_extended_attributes(
+    model, run_restore, interrupt_restore, output, monkeypatch, is_replaced
+):
+    model["run"].xattrs = {}
+    model.publish()
+    monkeypatch.setenv("XDG_STATE_HOME", str(state_directory := output.with_name("state")))
+    monkeypatch.setattr(os, "setxattr", create_failure(errno.ENOTSUP))
+    interrupt_restore(Destination, "write_root_attributes")
+    if is_replaced:
+        shutil.rmtree(output)
+        (output / "foreign").mkdir(parents=True)
+        with pytest.raises(DestinationError, match="is not empty"):
+            run_restore()
+    else:
+        run_restore()
+        assert_trees_equal(output, model.describe_tree("run"))
+        assert not os.listdir(state_directory / "fidsync")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        [],
+        ["--include=*.nc"],
+        ["--path=/run/deep", "--path=/run/a.nc"],
+        ["--partial"],
+        ["--skip-existing"],
+        [SINCE_START],
+    ],
+    ids=["whole", "include", "paths", "partial", "skip-existing", "deleted-since"],
+)
+def test_each_mode_resumes_after_a_crash_at_each_call(
+    model, run_command, tmp_path, crash_after, options
+):
+    def run_restore(output):
+        run_command("restore", "--workers=1", *options, output, expected_exit_code=exit_code)
+
+    def read_result(output):  # A merge does not preserve the times of existing directories.
+        return {
+            path: fields | {"mtime_ns": None} if is_merge and fields["size"] is None else fields
+            for path, fields in read_tree(output).items()
+        }
+
+    model.add_directory("run", 0o2751)
+    model.add_directory("run/deep", 0o555)
+    for path in ("run/a.nc", "run/deep/b"):
+        model.add_file(path, path.encode())
+    if options == ["--partial"]:
+        model.pending[model.add_file("pending")] = 0
+    model.publish()
+    for path in ("run/a.nc", "run/deep/b") if options == [SINCE_START] else ():
+        model.unlink(path)
+        model.publish()
+    exit_code, is_merge = 3 * bool(model.pending), options in (["--skip-existing"], [SINCE_START])
+    run_restore(tmp_path / "expected")
+    for call_count in itertools.count():
+        output, is_finished = tmp_path / str(call_count), False
+        with crash_after(call_count), contextlib.suppress(AssertionError):
+            run_restore(output)
+            is_finished = True
+        if is_finished:
+            break
+        with contextlib.suppress(DestinationError):  # Only a complete tree may be refused.
+            run_restore(output)
+        assert read_result(output) == read_result(tmp_path / "expected"), call_count
+    assert call_count > 10

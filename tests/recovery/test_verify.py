@@ -1,3 +1,4 @@
+import contextlib
 import stat
 from pathlib import Path
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from fidsync.recovery.verification.verify import Verifier
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format import catalog
 from fidsync.repository.format.tables import BLOCK_BYTES, INODES
+from fidsync.repository.maintenance.reports import take_reports
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.recovery.model import corrupt_packs
@@ -272,3 +274,52 @@ def test_lost_page_is_reported_with_its_points(model, monkeypatch, pattern):
     model.repository = Repository(model.repository.store)  # Without cached pages.
     damages = verify_backup(model).damaged_objects
     assert damages[0].key == key and point_id in damages[-1].point_ids
+
+
+@pytest.mark.parametrize(
+    "function_name", ["summarize_inodes", "summarize_entries", "list_children", "check_extents"]
+)
+def test_tree_check_resumes_after_each_task(
+    model, tmp_path, small_tasks, monkeypatch, function_name
+):
+    original = getattr(structure, function_name)
+
+    def run_once(task):
+        if tasks and tasks[-1]:
+            tasks.append(None)
+            raise KeyboardInterrupt
+        tasks.append(task)
+        return original(task)
+
+    monkeypatch.setattr(structure, "TASK_ROW_COUNT", 4)
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    for index in range(12):
+        model.add_directory(f"run{index}")
+        model.add_file(f"run{index}/file", b"data")
+    model.link("run0/file", "run11/link")
+    model.publish()
+    model.link("run1/file", "run10/uncounted")
+    model["run9/file"].size = 1
+    model.unlink("run5")
+    model.publish_verbatim()
+    expected, tasks, result = verify_backup(model), [], None
+    assert len(expected.problems) == 3
+    monkeypatch.setattr(structure, function_name, run_once)
+    while not result:
+        assert len(tasks) < 60
+        with contextlib.suppress(KeyboardInterrupt):
+            result = verify_backup(model, checkpoint=tmp_path / "checkpoint")
+        if len(tasks) == 2:
+            model.publish()  # The check continues with its own point.
+    assert None in tasks
+    assert (result.point_id, result.problems) == (expected.point_id, expected.problems)
+
+
+def test_restore_reports_a_damaged_pack_to_the_scrub(model, run_command, tmp_path):
+    model.add_file("file", data := model.random.randbytes(100))
+    model.publish()
+    corrupt_packs(tmp_path / "repository", data)
+    run_command("restore", "--workers=1", tmp_path / "output", expected_exit_code=3)
+    [path] = (tmp_path / "repository").rglob("*.pack")
+    with take_reports(model.repository.store) as keys:
+        assert str(path.relative_to(tmp_path / "repository")) in keys

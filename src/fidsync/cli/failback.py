@@ -22,6 +22,7 @@ from fidsync.cli.recovery_options import (
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.processes import reduce_garbage_collection
+from fidsync.recovery.destination.marker_file import get_state_directory
 from fidsync.recovery.failback.changes import OverlayChanges
 from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import DelegatingClient, read_token
@@ -202,10 +203,9 @@ def _release_indexes(index_path: Path, mirror_index_path: Path | None) -> None:
 
 
 def _get_index_path(directory: Path | None, manifest: Manifest, identity: str) -> Path:
-    state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
     key = f"{manifest.repository_id} {get_promotion_number(manifest)} {identity}"
     name = f"failback-{compute_checksum(key.encode())[:16]}.sqlite"
-    return (directory or state_directory / "fidsync") / name
+    return (directory or get_state_directory()) / name
 
 
 def _print_result(manifest: Manifest, identity: str, report: PassReport, as_json: bool) -> None:

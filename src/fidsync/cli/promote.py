@@ -24,6 +24,8 @@ from fidsync.recovery.mirror import (
     get_default_index_path,
 )
 from fidsync.recovery.mirror_index import (
+    check_index_access,
+    check_mirror_tree,
     read_mirror_state,
 )
 from fidsync.recovery.mirror_release import end_outdated_release, has_unreplicated_output
@@ -77,6 +79,9 @@ def run_command(
         option = "--mirror-index" if index_path else "--partial"
         raise ConfigurationError(f"{option} requires --mirror")
     manifest = repository.read_manifest()
+    if mirror_path and index_path and not manifest.promoted:  # Only a failback ends the fence.
+        check_index_access(index_path)
+        check_mirror_tree(mirror_path, index_path)
     point = manifest.newest_point or repository.catalog.find_point(manifest, manifest.last_point_id)
     if not is_confirmed and not manifest.promoted:
         description = "point" if point.is_complete else "point is only partial, and"

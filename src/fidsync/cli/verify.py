@@ -23,7 +23,7 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
-from fidsync.errors import ConfigurationError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.hosts.command import digest_command
 from fidsync.recovery.verification.checkpoint import (
     Checkpoint,
@@ -108,7 +108,7 @@ def run_command(
             print_warning("continuing an interrupted verify; what it has checked is not read again")
         if is_against_source:
             SourceComparer(writer, pool, report_progress).compare_backup(
-                repository, hold_new_snapshot
+                repository, hold_new_snapshot, timeout_seconds
             )
         scrubber = Scrubber(repository, writer, bytes_per_second, report_progress)
         verifier = Verifier(repository, scrubber, pool, report_progress)
@@ -116,7 +116,18 @@ def run_command(
         if is_repair:
             verifier.repair_metadata()
         try:
-            if is_repair and config_path and scrubber.checkpoint.damaged_fids:
+            repair_from_source(verifier, verification, bool(scrubber.checkpoint.damaged_fids))
+        except FidsyncError as error:  # The findings must be printed all the same.
+            if not is_repair:
+                raise
+            verification.repair_error = str(error)
+        return verification
+
+    def repair_from_source(
+        verifier: Verifier, verification: Verification, has_damage: bool
+    ) -> None:
+        try:
+            if is_repair and config_path and has_damage:
                 with hold_new_snapshot() as (_, snapshot):
                     verifier.repair_chunks(verification, snapshot.open_snapshot())
         finally:  # The source can be unreachable.
@@ -127,7 +138,6 @@ def run_command(
                 verification.resynced_point_id = resync_inodes(
                     config, state, verifier.problem_fids, timeout_seconds
                 )
-        return verification
 
     digest = digest_command(
         repository_id, point_id, is_against_source, is_repair, bool(config_path)
@@ -138,6 +148,8 @@ def run_command(
         )
     warn_of_paths("excluded from replication, so without data", verification.excluded_files)
     (print_json if as_json else _print_verification)(verification)
+    if verification.repair_error:
+        raise FidsyncError(f"the repair is unfinished: {verification.repair_error}")
     if not verification.is_intact:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
     if not as_json:

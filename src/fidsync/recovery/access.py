@@ -61,13 +61,21 @@ def grants_more_access(actual: Permissions, expected: Permissions) -> bool:
     )
 
 
-def _parse_search_rules(permissions: Permissions) -> _SearchRules:
+def has_permission(permissions: Permissions, bit: int, uid: int, gids: set[int]) -> bool:
+    """`bit` is `S_IROTH` or `S_IXOTH`. The owner has every permission."""
+    xattrs = permissions.xattrs
+    unparsed = {name: xattrs[name] for name in xattrs.keys() - {ACCESS_ACL, DEFAULT_ACL}}
+    mode = limit_mode_without_acls(permissions.mode, unparsed)
+    return _parse_search_rules(permissions._replace(mode=mode), bit).can_search(uid, gids)
+
+
+def _parse_search_rules(permissions: Permissions, bit: int = stat.S_IXOTH) -> _SearchRules:
     uid, gid, mode, xattrs = permissions
-    users, groups = {}, {gid: bool(mode & stat.S_IXGRP)}
+    users, groups = {}, {gid: bool(mode >> 3 & bit)}
     # The group bits are the ACL's mask. Linux ignores an ACL whose mask is empty.
     acl = xattrs.get(ACCESS_ACL, b"") if mode & stat.S_IRWXG else b""
     for tag, bits, entry_id in _parse_acl(acl):
-        can_search = bool(bits & stat.S_IXOTH and mode & stat.S_IXGRP)
+        can_search = bool(bits & mode >> 3 & bit)
         if tag == _NAMED_USER:
             users[entry_id] = can_search
         elif tag == _OWNING_GROUP:
@@ -75,7 +83,7 @@ def _parse_search_rules(permissions: Permissions) -> _SearchRules:
         elif tag == _NAMED_GROUP:
             groups[entry_id] = can_search or groups.get(entry_id, False)
     users[uid] = True  # The owner can change the mode.
-    return _SearchRules(users, groups, bool(mode & stat.S_IXOTH))
+    return _SearchRules(users, groups, bool(mode & bit))
 
 
 def _parse_acl(acl: bytes) -> list[tuple[int, int, int]]:

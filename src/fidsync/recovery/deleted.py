@@ -48,6 +48,7 @@ class _Deletions(NamedTuple):
     point_id: int  # The last that has them.
     paths: list[bytes]
     excluded_paths: list[bytes]
+    outdated_paths: list[bytes]  # Among `paths`. A later point has the file without its data.
 
 
 class _Removals(NamedTuple):
@@ -69,7 +70,7 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     patterns = restore.selection.list_required_patterns()
     total = Report(point_id=points[-1].point_id, unmatched_patterns=patterns)
     creating_point_ids: dict[bytes, list[int]] = {}
-    for point_id, paths, excluded_paths in _list_deletions(restore, points):
+    for point_id, paths, excluded_paths, outdated_paths in _list_deletions(restore, points):
         total.excluded_entry_count += len(excluded_paths)
         if paths:
             part = dataclasses.replace(
@@ -78,12 +79,20 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
                 selection=restore.selection._replace(paths=tuple(paths), is_recursive=False),
                 required_paths=(),
                 discards_other_restore=True,
+                defers_flags=True,
                 creating_point_ids=creating_point_ids,
             )
             total.add_report(part.add_missing_entries(destination_path))
             for path in _collect_ancestors(paths):
                 creating_point_ids.setdefault(path, []).append(point_id)
+        total.outdated_files += (_get_relative_path(restore, path) for path in outdated_paths)
+    restore.set_flags(destination_path, total)
     return total
+
+
+def _get_relative_path(restore: Restore, path: bytes) -> bytes:
+    root = restore.selection.root
+    return posixpath.basename(path) if path == root else posixpath.relpath(path, root)
 
 
 def _collect_ancestors(paths: list[bytes]) -> set[bytes]:
@@ -156,8 +165,8 @@ def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletion
         return [path for path in paths if not is_resolved(path, steps[path])]
 
     def list_absent(view: View, group: list[Point], fids: BitMap64) -> Iterator[_Deletions]:
-        for point_id, paths, excluded_paths in _list_epoch_deletions(restore, view, group, fids):
-            yield _Deletions(point_id, select_absent(paths), select_absent(excluded_paths))
+        for point_id, *path_lists in _list_epoch_deletions(restore, view, group, fids):
+            yield _Deletions(point_id, *map(select_absent, path_lists))
 
     yield from list_absent(last_view, last_group, BitMap64())
     for view, group in epochs:
@@ -217,6 +226,7 @@ def _list_epoch_deletions(
         rows = tree.read_all_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
         if patterns := restore.selection.include_patterns:
             rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
+        later_fids = {key[2] for key in unavailable} | excluded.keys()
         for key in _list_keys(rows.filter(_IS_UNAVAILABLE)):
             unavailable.setdefault(key, (point.point_id, paths[key]))
         excluded_paths = defaultdict(list)
@@ -225,6 +235,8 @@ def _list_epoch_deletions(
         excluded = dict(excluded_paths) | excluded
         rows = rows.remove(_IS_UNAVAILABLE | IS_EXCLUDED)
         found_keys, found_fids = set(_list_keys(rows)), to_bitmap(rows["fid"]) & deleted_fids
+        outdated_keys = _list_keys(rows.filter(has_file_type(stat.S_IFREG)))
+        outdated_paths = [paths[key] for key in outdated_keys if key[2] in later_fids]
         unavailable = {
             key: value
             for key, value in unavailable.items()
@@ -233,13 +245,15 @@ def _list_epoch_deletions(
         deleted_fids -= found_fids
         searched_fids = BitMap64(key[2] for key in unavailable) & deleted_fids
         excluded = {fid: value for fid, value in excluded.items() if fid not in found_fids}
-        yield _Deletions(point.point_id, [paths[key] for key in _list_keys(rows)], [])
+        yield _Deletions(
+            point.point_id, [paths[key] for key in _list_keys(rows)], [], outdated_paths
+        )
 
-    yield _Deletions(last_view.point_id, [], list(itertools.chain(*excluded.values())))
+    yield _Deletions(last_view.point_id, [], list(itertools.chain(*excluded.values())), [])
     unavailable_paths = defaultdict(list)  # Their restore reports them.
     for point_id, path in unavailable.values():
         unavailable_paths[point_id].append(path)
-    yield from (_Deletions(*item, []) for item in unavailable_paths.items())
+    yield from (_Deletions(*item, [], []) for item in unavailable_paths.items())
 
 
 def _find_removals(restore: Restore, view: View, points: list[Point]) -> _Removals:

@@ -24,6 +24,7 @@ from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
 
+_Kind = Literal["modified", "attributes"]
 _KIND = (
     pl.when(pl.col("fid").is_null())
     .then(pl.lit("deleted"))
@@ -92,17 +93,29 @@ class PointComparison:
             new_paths, new_inodes = self._read_files(new, fids | moved_fids)
         common_fids = BitMap64(old_inodes.keys() & new_inodes.keys())
         if new.manifest.list_rollbacks(old.point_id, new.point_id):  # Data versions mean nothing.
-            pairs = to_series(common_fids).to_frame().with_columns(old_fid="fid")
-            kinds = dict(compare_inodes(self._store, old, new, pairs).select("fid", _KIND).rows())
+            kinds = self._compare_contents(common_fids)
         else:
             kinds = {
                 fid: _compare_versions(old_inodes[fid], new_inodes[fid]) for fid in common_fids
             }
+            # A resync repairs data without a new version.
+            same_version_fids = BitMap64(
+                fid
+                for fid in common_fids
+                if stat.S_ISREG(new_inodes[fid].mode) and kinds[fid] != "modified"
+                if not (old_inodes[fid].is_excluded or new_inodes[fid].is_excluded)
+            )
+            kinds |= self._compare_contents(same_version_fids)
         for fid, inode in (old_inodes | new_inodes).items():
             is_directory = stat.S_ISDIR(inode.mode)
             yield from _compare_links(old_paths.get(fid, {}), new_paths.get(fid, {}), is_directory)
             if kind := kinds.get(fid):
                 yield from (Change(kind, path, is_directory) for path in new_paths[fid].values())
+
+    def _compare_contents(self, fids: BitMap64) -> dict[int, _Kind | None]:
+        pairs = to_series(fids).to_frame().with_columns(old_fid="fid")
+        rows = compare_inodes(self._store, self._old, self._new, pairs)
+        return dict(rows.select("fid", _KIND).rows())
 
     def _compare_by_path(self, page: pl.DataFrame) -> Iterator[Change]:
         """A rename appears as a deletion and an addition."""
@@ -173,7 +186,7 @@ def _compare_links(
     yield from (Change("added", path, is_directory) for path in added[len(removed) :])
 
 
-def _compare_versions(old: Inode, new: Inode) -> Literal["modified", "attributes"] | None:
+def _compare_versions(old: Inode, new: Inode) -> _Kind | None:
     is_directory = stat.S_ISDIR(new.mode)
     get_version = operator.attrgetter(
         "size", "mtime_ns" if old.is_excluded or new.is_excluded else "data_version"

@@ -34,7 +34,7 @@ DirectoryEntry = tuple[str, dict[str, int], int]  # Name, attributes, and the ne
 
 
 @contextmanager
-def _translate_errors() -> Iterator[None]:
+def translate_errors() -> Iterator[None]:
     """Pending or damaged content must read as an I/O error, never as absent or as zeros."""
     try:
         yield
@@ -90,7 +90,7 @@ class FileSystem(abc.ABC):
     def statfs(self, path: str) -> dict[str, int]:
         return {"f_namemax": _MAX_NAME_BYTES}
 
-    @_translate_errors()
+    @translate_errors()
     def getattr(self, path: str, fh: int | None = None) -> dict[str, int]:
         inode = self._resolve_path(path).get_inode()
         unenforced = inode.decode_xattrs()
@@ -111,15 +111,15 @@ class FileSystem(abc.ABC):
             "st_ctime": inode.ctime_ns,
         }
 
-    @_translate_errors()
+    @translate_errors()
     def readlink(self, path: str) -> str:
         return os.fsdecode(self._resolve_path(path).get_inode().symlink_target or b"")
 
-    @_translate_errors()
+    @translate_errors()
     def listxattr(self, path: str) -> list[str]:
         return list(map(os.fsdecode, self._resolve_path(path).get_inode().decode_xattrs()))
 
-    @_translate_errors()
+    @translate_errors()
     def getxattr(self, path: str, name: str, position: int = 0) -> bytes:
         value = self._resolve_path(path).get_inode().decode_xattrs().get(os.fsencode(name))
         if value is None:
@@ -138,12 +138,12 @@ class FileSystem(abc.ABC):
         del self._listings[fh]
         return 0
 
-    @_translate_errors()
+    @translate_errors()
     def open(self, path: str, flags: int) -> int:
         self._resolve_readable_file(path)  # The kernel sends no `read` for an empty file.
         return 0
 
-    @_translate_errors()
+    @translate_errors()
     def read(self, path: str, size: int, offset: int, fh: int) -> bytes:
         inode = self._resolve_readable_file(path)
         end = min(offset + size, inode.size)
@@ -192,7 +192,7 @@ class FileSystem(abc.ABC):
             raise OmittedError(f"the listing of {escape_text(path)} is {Omission.DAMAGED}")
 
     def _list_directory(self, path: str) -> Iterator[DirectoryEntry]:
-        with _translate_errors():
+        with translate_errors():
             dots = {".": path, "..": os.path.dirname(path)}
             for offset, (name, dot_path) in enumerate(dots.items(), 1):
                 number = self._get_inode_number(dot_path, self._resolve_path(dot_path).fid)

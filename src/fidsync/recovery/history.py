@@ -3,6 +3,7 @@
 import bisect
 import functools
 import itertools
+import stat
 from collections.abc import Iterator
 from typing import NamedTuple, TypeVar
 
@@ -72,8 +73,7 @@ def _is_continued(repository: Repository, manifest: Manifest, old: Version, new:
         repository.open_view(manifest, point.point_id)
         for point in (old.last_point, new.first_point)
     )
-    pair = pl.DataFrame({"old_fid": old.inode.fid, "fid": new.inode.fid}).cast(pl.UInt64)
-    rows = compare_inodes(repository.store, old_view, view, pair)
+    rows = _compare_files(repository, old_view, view, old.inode, new.inode)
     is_equal = rows["has_same_data"].all() and rows["has_same_attributes"].all()
     return is_equal and old.inode.mtime_ns == new.inode.mtime_ns
 
@@ -107,7 +107,41 @@ def _read_epoch_versions(
         versions.append(Version(equal_points[0], equal_points[-1], *state))
     for _, equal in itertools.groupby(versions, lambda item: (item.inode, item.is_damaged)):
         parts = list(equal)
-        yield parts[0]._replace(last_point=parts[-1].last_point)
+        version = parts[0]._replace(last_point=parts[-1].last_point)
+        yield from _split_at_repairs(repository, view, version, points)
+
+
+def _split_at_repairs(
+    repository: Repository, view: View, version: Version, points: list[Point]
+) -> Iterator[Version]:
+    """A resync can repair the data of a file. It then writes an equal row for the inode."""
+    first, last, inode, is_lost = version
+    if inode and stat.S_ISREG(inode.mode) and not is_lost and not view.manifest.damage:
+        row_ids = view.list_versions(INODES, (inode.fid,))["point_id"]
+        points = [
+            p for p in points if first.point_id < p.point_id < last.point_id and p.is_complete
+        ]
+        points = [first, *points, last]
+
+        def has_other_data(point: Point) -> bool:
+            old, new = (repository.open_view(view.manifest, p.point_id) for p in (points[0], point))
+            return not _compare_files(repository, old, new, inode, inode)["has_same_data"].all()
+
+        while row_ids.is_between(points[0].point_id + 1, last.point_id).any() and has_other_data(
+            last
+        ):
+            count = bisect.bisect_left(points, True, 1, key=has_other_data)
+            yield version._replace(first_point=points[0], last_point=points[count - 1])
+            del points[:count]
+        first = points[0]
+    yield version._replace(first_point=first)
+
+
+def _compare_files(
+    repository: Repository, old_view: View, view: View, old: Inode, new: Inode
+) -> pl.DataFrame:
+    pair = pl.DataFrame({"old_fid": old.fid, "fid": new.fid}).cast(pl.UInt64)
+    return compare_inodes(repository.store, old_view, view, pair)
 
 
 def _trim_inexact_points(finder: ExactPointFinder, path: bytes, points: list[Point]) -> list[Point]:

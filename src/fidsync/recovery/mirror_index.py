@@ -14,7 +14,7 @@ from fidsync.recovery.destination.index import (
     open_index,
     read_saved_state,
 )
-from fidsync.recovery.destination.staging import lock_private_directory
+from fidsync.recovery.destination.staging import lock_private_directory, open_private_directory
 from fidsync.recovery.destination.update import (
     Destination,
     open_root,
@@ -41,11 +41,32 @@ def lock_index(index_path: Path, destination_path: Path, *, waits: bool) -> Iter
         open_hosts_parent(index_path) as location,
         lock_private_directory(*location, destination_path, waits=waits) as directory,
     ):
-        for path in (index_path, Path(f"{index_path}-journal")):
-            with suppress(FileNotFoundError):
-                if path.lstat().st_uid not in (0, os.fstat(directory).st_uid):
-                    raise DestinationError(f"other users can modify {path}; choose another --index")
+        _check_index_owner(index_path, directory)
         yield
+
+
+def check_index_access(index_path: Path) -> None:
+    """Raise `DestinationError` if `lock_index` would refuse this user."""
+    with open_hosts_parent(index_path) as (parent, name):
+        is_new = not os.path.lexists(index_path.parent / name)
+        try:
+            with open_private_directory(parent, name, creates=True) as directory:
+                _check_index_owner(index_path, directory)
+        except DestinationError as error:
+            if is_new:  # It would exclude the owner.
+                os.rmdir(name, dir_fd=parent)
+            if (uid := index_path.lstat().st_uid) in (0, os.geteuid()):
+                raise
+            raise DestinationError(
+                f"the index {index_path} belongs to UID {uid}; run the command as that user"
+            ) from error
+
+
+def _check_index_owner(index_path: Path, private_directory: int) -> None:
+    for path in (index_path, Path(f"{index_path}-journal")):
+        with suppress(FileNotFoundError):
+            if path.lstat().st_uid not in (0, os.fstat(private_directory).st_uid):
+                raise DestinationError(f"other users can modify {path}; choose another --index")
 
 
 def check_mirror_tree(destination_path: Path, index_path: Path) -> None:

@@ -2,16 +2,19 @@
 
 import itertools
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import NamedTuple, cast
 
 import numpy as np
 import polars as pl
 
 from fidsync.changelog.fid import format_fid
-from fidsync.errors import CorruptDataError
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.repository.maintenance.reports import report_damage
 from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store
 
 _BATCH_BYTES = 32 << 20
@@ -59,8 +62,18 @@ def assemble_block(extents: Iterable[Extent]) -> bytes:
     return b"".join(parts)
 
 
+def report_to_scrub(store: Store, keys: Iterable[str]) -> None:
+    """Until the scrub has recorded a loss, retention can prune the last intact version."""
+    repository = Repository(store)
+    with suppress(FidsyncError):  # The caller reports the damage to the user.
+        if repository.chain.read_newest().format_version > 1:
+            report_damage(repository, keys, blocks=True)
+
+
 def _read_batch(store: Store, rows: pl.DataFrame) -> Iterator[Extent]:
     chunks = read_intact_chunks(store, rows)
+    if None in chunks:
+        report_to_scrub(store, set(rows["pack_key"].filter([data is None for data in chunks])))
     fids, offsets, lengths = (rows[name].to_numpy() for name in ("fid", "offset", "length"))
     is_same_file, gaps = fids[1:] == fids[:-1], offsets[1:] - (offsets + lengths)[:-1]
     for index in np.flatnonzero(is_same_file & (gaps < 0)):  # Overlapping rows have no meaning.

@@ -15,6 +15,7 @@ from pyroaring import BitMap64
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.access import Permissions, grants_more_access
+from fidsync.recovery.destination.deferred_flags import save_deferred_flags, set_deferred_flags
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     Directories,
@@ -48,6 +49,7 @@ from fidsync.recovery.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.paths import find_paths
 from fidsync.recovery.point import Entry, OmittedError, PointTree, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
+from fidsync.recovery.reader import report_to_scrub
 from fidsync.recovery.salvage import T, call_despite_losses
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.tree import Inode, Link, PathNotFoundError
@@ -113,14 +115,16 @@ class Restore:
     compares_access: bool = True  # False if the existing directories are a mirror's.
     # By source path, the points from which earlier parts of the command can have created it.
     creating_point_ids: Mapping[bytes, Sequence[int]] = dataclasses.field(default_factory=dict)
+    defers_flags: bool = False  # Later parts add entries, so the caller runs `set_flags`.
     is_root_exposed: bool = False  # The destination is a mountpoint that grants too much access.
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
-        return call_despite_losses(
-            self.repository.catalog,
-            self.manifest,
-            lambda manifest: run(dataclasses.replace(self, manifest=manifest)),
-        )
+        def run_attempt(manifest: Manifest) -> T:
+            if lost_keys := manifest.lost_keys - self.manifest.lost_keys:
+                report_to_scrub(self.repository.store, lost_keys)
+            return run(dataclasses.replace(self, manifest=manifest))
+
+        return call_despite_losses(self.repository.catalog, self.manifest, run_attempt)
 
     def fill_directory(self, path: Path) -> Report:
         """Restore into the absent or empty directory `path`."""
@@ -148,6 +152,13 @@ class Restore:
         with open_root(resolve_local_path(path), self.staging_name) as existing:
             return self._add_entries(existing, tree)
 
+    def set_flags(self, path: Path, report: Report) -> None:
+        """Finish the calls of `add_missing_entries` that had `defers_flags`."""
+        with open_root(resolve_local_path(path), self.staging_name) as existing:
+            if existing.has_staging():
+                with existing.lock_staging(waits=self.pool.is_shared) as staging_path:
+                    set_deferred_flags(existing, staging_path, report)
+
     def _add_entries(self, existing: Destination, tree: PointTree | None) -> Report:
         with existing.lock_staging(waits=self.pool.is_shared) as staging_path:
             if (staging_path / _INDEX_NAME).exists():
@@ -165,6 +176,8 @@ class Restore:
                     # Names that the interrupted run skipped or merged can have been deleted since.
                     second = self._merge_tree(destination, tree, existing, restarts=True)
                     report.add_repetition(second.report)
+                if not self.defers_flags:
+                    set_deferred_flags(existing, staging_path, report)
                 # Until here, the index binds a repeated command to this point.
                 release_point(self.repository, written.hold_label, self.warn)
                 _discard_state(destination)
@@ -238,6 +251,7 @@ class Restore:
                         posixpath.join(self.selection.root, path)
                     ),
                     required_paths=(),
+                    defers_flags=False,
                     is_root_exposed=self._is_mountpoint_exposed(directories, index, tree, link),
                 )
                 with closing_descriptor(
@@ -332,6 +346,7 @@ class Restore:
                     record_deleted_entries(index, state, destination.descriptor)
                 report = self._create_report(index, state, tree)
                 if existing:
+                    save_deferred_flags(index, destination.descriptor, destination.path.parent)
                     self._fill_mountpoints(existing, index, tree, root, report)
             if not existing:
                 destination.write_marker(encode_msgpack(_create_marker(state, report)))

@@ -7,15 +7,20 @@ on the newest one.
 import errno
 import functools
 import itertools
+import os
 import stat
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import PurePosixPath
 from typing import TypeVar
 
+import mfusepy
+
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.filesystem import FileSystem
+from fidsync.recovery.filesystem import FileSystem, translate_errors
 from fidsync.recovery.point import Entry, PointTree
+from fidsync.recovery.revocation import LaterPermissions, read_supplementary_groups
 from fidsync.recovery.salvage import SalvagingTree
 from fidsync.recovery.times import format_time
 from fidsync.recovery.tree import Inode
@@ -47,13 +52,14 @@ class _Timeline:
         self.version = _get_version(manifest)
         self.point_ids: dict[str, int] = {}
         self.time_ns = 0
-        for point in repository.catalog.list_points(manifest):
+        for point in (points := repository.catalog.list_points(manifest)):
             if point.is_complete:
                 self.time_ns = point.first_cut_time_ns
                 self.point_ids[_format_name(self.time_ns)] = point.point_id
         self.open_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: PointTree(repository.open_view(manifest, point_id))
         )
+        self.later_permissions = LaterPermissions(points, lambda id_: self.open_tree(id_).view)
         self.open_salvaging_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: SalvagingTree(repository, repository.open_view(manifest, point_id))
         )
@@ -70,6 +76,33 @@ class TimelineFileSystem(FileSystem):
             functools.partial(_Timeline, repository)
         )
         self._refresh_time = time.monotonic()
+
+    def open(self, path: str, flags: int) -> int:
+        self._check_later_permissions(path)
+        return super().open(path, flags)
+
+    def opendir(self, path: str) -> int:
+        self._check_later_permissions(path)
+        return super().opendir(path)
+
+    @translate_errors()
+    def _check_later_permissions(self, path: str) -> None:
+        """The kernel has checked the permissions that the point has."""
+        uid, gid, pid = mfusepy.fuse_get_context()
+        if uid in (0, os.geteuid()) or path == "/":  # These users can read the repository.
+            return
+        gids = {gid, *read_supplementary_groups(pid)}
+
+        def is_permitted(tree: PointTree, point_path: str) -> bool:
+            paths = [*reversed(PurePosixPath(point_path).parents), point_path]
+            entries = [self._cache.resolve_path(tree, str(prefix)) for prefix in paths]
+            inodes = [entry.get_inode() for entry in entries if entry]
+            return self._timeline.later_permissions.permits_reading(
+                tree.point.epoch, os.fsencode(point_path), inodes, uid, gids
+            )
+
+        if not self._query_point(path, is_permitted):
+            raise OSError(errno.EACCES, path)
 
     def _get_timeline(self, max_age_seconds: float = _REFRESH_SECONDS) -> _Timeline:
         def update_timeline(manifest: Manifest) -> None:

@@ -94,7 +94,9 @@ class AttributeWriter:
 
     def write_flags(self, target: int | bytes, inode: Inode) -> None:
         if properties := inode.decode_properties():
-            flags = properties.flags & self._flag_mask
+            if (flags := properties.flags & self._flag_mask) != properties.flags:
+                kind = ProblemKind.DEFERRED_FLAGS
+                self._problems.append(Problem(kind, inode.fid, b"", str(properties.flags)))
             self._try_ioctl("set the inode flags", set_flags, target, inode, flags)
 
     def _write_properties(

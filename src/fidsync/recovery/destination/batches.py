@@ -10,7 +10,7 @@ import polars as pl
 
 from fidsync.recovery.destination.directories import TargetDirectories
 from fidsync.recovery.destination.files import write_links
-from fidsync.recovery.destination.index import DestinationIndex, Origin, Problem, ProblemKind
+from fidsync.recovery.destination.index import DestinationIndex, Origin, Problem
 from fidsync.recovery.destination.result import TaskResult
 from fidsync.recovery.destination.tasks import (
     ENTRY_COST,
@@ -50,7 +50,7 @@ def write_batch(task: BatchTask) -> TaskResult:
     if result.problems:  # The index cannot name these inodes.
         links = {row[0]: Link(*row[1:3]) for row in rows}
         result.problems = [
-            Problem(kind, *links[fid] if kind == ProblemKind.ATTRIBUTE else Link(fid, name), reason)
+            Problem(kind, *Link(fid, name) if name else links[fid], reason)
             for kind, fid, name, reason in result.problems
         ]
     return result

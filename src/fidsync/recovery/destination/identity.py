@@ -24,14 +24,21 @@ def is_indexed_tree(
 ) -> bool:
     if state.inode_number != destination.inode_number:
         return False
-    if os.fstat(destination.descriptor).st_ctime_ns < state.change_time_ns:
-        return False  # An older image of the same file system.
+    if _is_older_image(destination, state):
+        return False
     if state.directory_id and state.directory_id == read_directory_id(destination.descriptor):
         return True
     # XFS and NFS derive the file system ID from a device number, which can change on reboot.
     if _has_recorded_inode(destination, index, state):
         return True
     return not state.directory_id and _matches_without_signatures(destination, index, state)
+
+
+def _is_older_image(destination: Destination, state: DestinationState) -> bool:
+    if state.checkpoint_count:
+        staged = Destination(destination.path, destination.descriptor, state.staging_name)
+        return staged.read_checkpoint_count() < state.checkpoint_count
+    return os.fstat(destination.descriptor).st_ctime_ns < state.change_time_ns
 
 
 def _has_recorded_inode(

@@ -110,6 +110,7 @@ class ProblemKind(enum.IntEnum):
     MOUNTPOINT = 5  # With --skip-existing: the directory needs a restore of its own.
     UNVERIFIED = 6  # The file's data was not compared with the version that HSM has archived.
     FALLBACK = 7  # A pending entry, of which the mirror had an older version at its release.
+    DEFERRED_FLAGS = 8  # With --skip-existing: `reason` has the flags to set after the merge.
 
 
 class Problem(NamedTuple):
@@ -164,6 +165,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     base: SubtreeVersion | None = None  # None for an empty destination.
     target: SubtreeVersion | None = None  # None unless an update is in progress.
     listing: Listing | None = None  # The steps begin when it has ended.
+    checkpoint_count: int = 0  # Of a mirror's update. Its staging directory has at least as many.
     batched_count: int = 0  # The files that were written from `batches`.
     step_index: int = 0
     resume_key: ResumeKey = FIRST_KEY  # The work of the step below this key is durable.

@@ -33,6 +33,7 @@ class Report(msgspec.Struct, kw_only=True):
     removed_entry_count: int = 0
     open_files: list[bytes] = []
     unverified_files: list[bytes] = []
+    outdated_files: list[bytes] = []  # Of --deleted-since: a later point lacks their data.
     excluded_files: list[bytes] = []  # By `fidsync exclude`.
     excluded_entry_count: int = 0  # By the path rules. A directory counts once.
     unmatched_patterns: list[bytes] = []

@@ -111,6 +111,9 @@ class UpdateRunner:
             ):
                 self._record_result(result)
                 yield task, result
+            if self._update.records_signatures:
+                self._destination.write_checkpoint_count(self._state.checkpoint_count + 1)
+                self._state.checkpoint_count += 1
             self._destination.sync_writes()
             self._index.commit_state(self._state)
             connection.execute("PRAGMA cache_spill = ON")

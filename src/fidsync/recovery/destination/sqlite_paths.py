@@ -6,8 +6,12 @@ The owner of an ancestor directory could redirect those.
 
 import _sqlite3
 import ctypes
+import os
+import stat
 from pathlib import Path
 from urllib.parse import quote
+
+from fidsync.errors import ConfigurationError
 
 _VFS_NAME = b"fidsync-verbatim"
 _FULL_PATHNAME_TYPE = ctypes.CFUNCTYPE(
@@ -33,7 +37,22 @@ class _Vfs(ctypes.Structure):
 
 def get_database_uri(path: Path) -> str:
     uri = f"file://{quote(bytes(path.absolute()))}"
-    return f"{uri}?vfs={_VFS_NAME.decode()}" if _VFS and path.is_relative_to("/proc") else uri
+    if not path.is_relative_to("/proc"):
+        return uri
+    if _VFS:
+        return f"{uri}?vfs={_VFS_NAME.decode()}"
+    for directory in path.resolve().parents:
+        status = directory.stat()
+        is_shared = status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+        if status.st_uid not in (0, os.geteuid()) or (
+            is_shared and not status.st_mode & stat.S_ISVTX
+        ):
+            raise ConfigurationError(
+                f"other users can rename the entries of {directory}, and the static SQLite of this "
+                "Python would follow them; choose another destination, or use a Python that is "
+                "linked to libsqlite3.so"
+            )
+    return uri
 
 
 def _copy_path(_vfs: int, path: bytes, output_size: int, output: int) -> int:

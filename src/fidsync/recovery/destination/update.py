@@ -18,6 +18,11 @@ from fidsync.recovery.destination.index import (
     DestinationError,
     Problem,
 )
+from fidsync.recovery.destination.marker_file import (
+    read_marker_file,
+    remove_marker_file,
+    write_marker_file,
+)
 from fidsync.recovery.destination.properties import (
     clear_flags,
 )
@@ -34,6 +39,8 @@ from fidsync.recovery.tree import Inode
 from fidsync.text import escape_text
 
 LOST_AND_FOUND = "lost+found"  # The root of a new ext4 file system has it.
+
+_CHECKPOINT_NAME = "command-checkpoints"  # In the staging directory. Its size is their count.
 
 
 class Destination:
@@ -71,21 +78,27 @@ class Destination:
             os.removexattr(self.descriptor, "system.posix_acl_default")
 
     def read_marker(self) -> bytes | None:
+        return self._read_marker_xattr() or read_marker_file(self.descriptor)
+
+    def _read_marker_xattr(self) -> bytes | None:
         with _suppress_xattr_errors():
             return os.getxattr(self.descriptor, self._marker_name)
         return None
 
     def write_marker(self, value: bytes) -> None:
-        """Store `value` in an extended attribute, if the file system permits it.
+        """Store `value` in an extended attribute, or else outside the destination.
 
         Unlike a file, an attribute can be removed without changing the modification time.
         """
         with _suppress_xattr_errors(errno.ENOSPC, errno.ERANGE, errno.E2BIG):
             os.setxattr(self.descriptor, self._marker_name, value)
         os.fsync(self.descriptor)
+        if not self._read_marker_xattr():
+            write_marker_file(self.descriptor, value)
 
     def remove_marker(self) -> None:
-        if self.read_marker():
+        remove_marker_file(self.descriptor)
+        if self._read_marker_xattr():
             make_writable(self.descriptor)
             with _suppress_xattr_errors():  # Another host can have removed it.
                 os.removexattr(self.descriptor, self._marker_name)
@@ -138,12 +151,25 @@ class Destination:
 
     def write_root_attributes(self, inode: Inode, report: Report) -> None:
         """Also removes the marker, after all other attributes are durable."""
-        if marker := self.read_marker():
+        if marker := self._read_marker_xattr():
             xattrs = inode.decode_xattrs() | {self._marker_name: marker}
             self._write_attributes(inode._replace(xattrs=encode_msgpack(xattrs)))
         for *_, reason in self._write_attributes(inode):
             report.failure_counts[reason] = report.failure_counts.get(reason, 0) + 1
             report.rejected_attributes.append(PathProblem(b".", reason))
+        remove_marker_file(self.descriptor)
+
+    def write_checkpoint_count(self, count: int) -> None:
+        """Let an image of the file system show how much of the current update it has."""
+        with self.open_private_staging() as staging_path:
+            (staging_path / _CHECKPOINT_NAME).touch(0o600)
+            os.truncate(staging_path / _CHECKPOINT_NAME, count)
+
+    def read_checkpoint_count(self) -> int:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            path = Path(self.staging_path.name, _CHECKPOINT_NAME)
+            return os.lstat(path, dir_fd=self.descriptor).st_size
+        return 0
 
     def sync_writes(self) -> None:
         """Make the writes of this host durable."""

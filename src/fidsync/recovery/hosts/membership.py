@@ -123,6 +123,14 @@ class Membership:
     def _renew_lease(self, **changes: object) -> None:
         with self._lock:
             start_time = read_clock()
+            # The clock of a suspended virtual machine can stop, so that its timer does not fire.
+            if (
+                self._watchdog
+                and self.record.renewal_count
+                and not self._read_record(self.member_id)
+            ):
+                self._watchdog.set_deadline(start_time)  # The others have repeated its tasks.
+                return
             count = self.record.renewal_count + 1
             self.record = replace(self.record, renewal_count=count, **changes)
             self.mailbox.put(f"members/{self.member_id}", encode_msgpack(self.record))

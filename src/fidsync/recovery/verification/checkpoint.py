@@ -30,6 +30,28 @@ class Comparison(msgspec.Struct):
     problems: dict[str, BitMap64] = {}
 
 
+class TreeCheck(msgspec.Struct):
+    """The position and the intermediate results of the check of one point's tree."""
+
+    point_id: int
+    first_cut_time_ns: int  # A rollback can reuse `point_id`.
+    step_index: int = 0
+    next_key: bytes = b""  # In MessagePack. Empty at the start of a step or a level.
+    inode_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    directory_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    dataless_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    named_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    parent_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    reachable_fids: BitMap64 = msgspec.field(
+        default_factory=BitMap64
+    )  # Of the levels that are listed.
+    level_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    child_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
+    # Arrow streams. The rows of each file sum to its link count minus the number of its entries.
+    link_balances: list[bytes] = []
+    problems: dict[str, BitMap64] = {}
+
+
 class Checkpoint(msgspec.Struct, kw_only=True):
     repository_id: str
     repository_url: str | None = None  # In a file, because copies share their `repository_id`.
@@ -42,6 +64,7 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     chunk_count: int = 0
     data_bytes: int = 0
     damaged_fids: dict[str, BitMap64] = {}  # By pack key.
+    tree_check: TreeCheck | None = None
     save_time: float = 0
 
 

@@ -41,7 +41,7 @@ from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.reader import read_extents
 from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
 from fidsync.recovery.verification.checkpoint import CheckpointWriter
-from fidsync.recovery.verification.structure import Problems, add_problems
+from fidsync.recovery.verification.structure import Problems, add_problems, select_included_fids
 from fidsync.recovery.workers import WorkerPool, take_until
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES, Table
 from fidsync.repository.query.damage import list_damage
@@ -56,7 +56,7 @@ from fidsync.source.interface import Snapshot, Source
 SNAPSHOT_SECONDS = 300.0
 UNREADABLE_DESCRIPTION = "unreadable at the source, so not compared"
 
-_MAX_SNAPSHOT_LOSS_COUNT = 3  # In a row.
+_MAX_SNAPSHOT_LOSS_COUNT = 3  # In a row, once the timeout has passed.
 _BATCH_INODE_COUNT = 20_000
 _EXTENT_BATCH_BYTES = 64 << 30
 # A read changes the access time without a record.
@@ -95,8 +95,12 @@ class SourceComparer:
         self._pool = pool
         self._report_progress = report_progress
 
-    def compare_backup(self, repository: Repository, hold_snapshot: HoldSnapshot) -> None:
+    def compare_backup(
+        self, repository: Repository, hold_snapshot: HoldSnapshot, timeout_seconds: float = 0
+    ) -> None:
+        """Lost snapshots are replaced until none has permitted progress for `timeout_seconds`."""
         comparison, losses = self._comparison, Counter[object]()
+        first_loss_times: dict[object, float] = {}
         while comparison.table_index < len(_TABLES):
             try:
                 with hold_snapshot() as (point_id, snapshot), repository.pin_manifest() as manifest:
@@ -108,7 +112,8 @@ class SourceComparer:
                         comparison.table_index = len(_TABLES)
             except SnapshotMissingError:  # Another sender has become the coordinator.
                 losses[position := (comparison.table_index, comparison.next_key)] += 1
-                if losses[position] > _MAX_SNAPSHOT_LOSS_COUNT:
+                deadline = first_loss_times.setdefault(position, time.monotonic()) + timeout_seconds
+                if losses[position] > _MAX_SNAPSHOT_LOSS_COUNT and time.monotonic() >= deadline:
                     raise
 
     def _compare_point(self, handle: ViewHandle, snapshot: SnapshotHandle) -> bool:
@@ -212,12 +217,10 @@ def _compare_inode_rows(task: _CompareTask) -> Problems:
     source_digests = _digest_listings(snapshot.list_directories(directory_fids)).items()
     differences["listing"] = BitMap64(fid for fid, _ in digests ^ source_digests)
 
-    files = pairs.filter(
-        is_in_bitmap(
-            to_bitmap(_select_readable_files(source_inodes)["fid"]) - get_excluded_fids(pairs)
-        )
-    )
-    differences["data"] = BitMap64()
+    readable_fids = to_bitmap(_select_readable_files(source_inodes)["fid"])
+    files = pairs.filter(is_in_bitmap(readable_fids - get_excluded_fids(pairs)))
+    dataless_fids = (readable_fids & get_excluded_fids(pairs)) - view.point.excluded_fids
+    differences["data"] = select_included_fids(view, dataless_fids)
     for holes in _list_holes(view, snapshot, files.select("fid", size="size_source")):
         data = np.frombuffer(snapshot.read_data(holes), np.uint8)
         starts = (holes["length"].cum_sum() - holes["length"]).to_numpy()

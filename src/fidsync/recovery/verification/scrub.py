@@ -52,7 +52,7 @@ class Scrubber:
     ) -> None:
         self.checkpoint = writer.checkpoint
         self._repository = repository
-        self._writer = writer
+        self.writer = writer
         self._bytes_per_second = bytes_per_second
         self._batch_bytes = min(BATCH_BYTES, int(bytes_per_second or BATCH_BYTES))
         self._report_progress = report_progress
@@ -89,7 +89,7 @@ class Scrubber:
             if runs:
                 checkpoint.damaged_object_keys |= {key.removeprefix(COPY_PREFIX) for key in errors}
                 checkpoint.last_object_key = max([checkpoint.last_object_key, *batch])
-                self._writer.save_periodically()
+                self.writer.save_periodically()
         return all_errors
 
     def check_chunks(self, runs: list[Run], view: View | None, pool: WorkerPool) -> None:
@@ -109,7 +109,7 @@ class Scrubber:
                 checkpoint.next_key = epoch, fid, offset, point_id + 1
                 checkpoint.chunk_count += batch.height
                 checkpoint.data_bytes += int(batch["length"].sum())
-                self._writer.save_periodically()
+                self.writer.save_periodically()
                 self._report_progress("Checking data", checkpoint.chunk_count, total_count)
 
     def _list_batches(

@@ -47,7 +47,7 @@ def verify_on_hosts(
             conflict_message=f"another verify uses --checkpoint {checkpoint_path}",
             warn=warn,
         ).run_on_host(worker_count)
-    if location:
+    if location and not verification.repair_error:  # A repetition then starts at the repair.
         location.delete_checkpoint()
     return verification
 

@@ -2,9 +2,8 @@
 
 import functools
 import stat
-from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, TypeVar
 
 import polars as pl
 from pyroaring import BitMap64
@@ -13,8 +12,10 @@ from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.changelog.matching import LinkedPaths
 from fidsync.changelog.ranges import END
+from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.handle import ViewHandle, open_cached_view
+from fidsync.recovery.hosts.messages import decode_frame, encode_frame
 from fidsync.recovery.partitions import ListingPartition, Partition, split_listing, split_table
 from fidsync.recovery.tree import (
     get_directory_fids,
@@ -23,6 +24,7 @@ from fidsync.recovery.tree import (
     is_invalid_inode,
     iterate_inodes,
 )
+from fidsync.recovery.verification.checkpoint import CheckpointWriter, TreeCheck
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import (
     BLOCK_BYTES,
@@ -35,8 +37,11 @@ from fidsync.repository.format.tables import (
 )
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.query.view import View
 
 TASK_ROW_COUNT = 100_000
+
+T = TypeVar("T")
 
 _FILE_TYPES = (
     stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK,
@@ -65,11 +70,123 @@ class _EntrySummary(NamedTuple):
     problems: Problems
 
 
-def check_structure(handle: ViewHandle, pool: WorkerPool) -> Problems:
-    problems = _check_tree(handle, pool)
-    for _, found in pool.run_tasks(check_extents, _split_table(handle, CHUNKS)):
-        add_problems(problems, found)
-    return problems
+def check_structure(handle: ViewHandle, pool: WorkerPool, writer: CheckpointWriter) -> Problems:
+    """Memory use is a few FID bitmaps, and one row for each file with several links."""
+    point, saved = open_cached_view(handle).point, writer.checkpoint.tree_check
+    version = point.point_id, point.first_cut_time_ns
+    if not saved or (saved.point_id, saved.first_cut_time_ns) != version:
+        saved = writer.checkpoint.tree_check = TreeCheck(*version)
+    return _TreeChecker(handle, pool, writer, saved).find_problems()
+
+
+class _TreeChecker:
+    def __init__(
+        self, handle: ViewHandle, pool: WorkerPool, writer: CheckpointWriter, state: TreeCheck
+    ) -> None:
+        self._handle = handle
+        self._view = open_cached_view(handle)
+        self._pool = pool
+        self._writer = writer
+        self._state = state
+
+    def find_problems(self) -> Problems:
+        steps = [self._read_inodes, self._read_entries, self._walk_tree, self._check_extents]
+        for step in steps[self._state.step_index :]:
+            step()
+            self._state.step_index, self._state.next_key = self._state.step_index + 1, b""
+            self._writer.save_periodically()
+        return self._derive_problems()
+
+    def _read_inodes(self) -> None:
+        state = self._state
+        for inodes in self._scan_table(summarize_inodes, INODES):
+            add_problems(state.problems, {"inode has invalid attributes": inodes.invalid_fids})
+            state.dataless_fids |= inodes.dataless_fids
+            state.inode_fids |= inodes.fids
+            state.directory_fids |= inodes.directory_fids
+            self._add_link_balances(inodes.extra_links)
+        state.level_fids = state.directory_fids & BitMap64([ROOT_FID])
+        state.named_fids, state.parent_fids = BitMap64([ROOT_FID]), BitMap64([ROOT_FID])
+
+    def _read_entries(self) -> None:
+        state = self._state
+        for entries in self._scan_table(summarize_entries, ENTRIES):
+            add_problems(state.problems, entries.problems)
+            state.parent_fids |= entries.parent_fids
+            repeated = to_series(entries.fids & state.named_fids).to_frame()
+            self._add_link_balances(repeated.with_columns(count=pl.lit(-1, pl.Int64)))
+            self._add_link_balances(entries.extra_links.with_columns(-pl.col("count")))
+            state.named_fids |= entries.fids
+
+    def _walk_tree(self) -> None:
+        state = self._state
+        while state.level_fids and self._view.point.is_complete:
+            start = self._get_start()
+            tasks = (
+                task
+                for task in split_listing(
+                    self._handle, self._view, state.level_fids, TASK_ROW_COUNT
+                )
+                if not (start and task.partition.end and task.partition.end <= start)
+            )
+            for task, fids in self._pool.run_tasks(list_children, tasks):
+                state.child_fids |= fids & state.directory_fids
+                self._save_position(task.partition)
+            state.reachable_fids |= state.level_fids
+            state.level_fids, state.child_fids = state.child_fids - state.reachable_fids, BitMap64()
+            state.next_key = b""
+            self._writer.save_periodically()
+
+    def _check_extents(self) -> None:
+        for problems in self._scan_table(check_extents, CHUNKS):
+            add_problems(self._state.problems, problems)
+
+    def _scan_table(self, function: Callable[[Partition], T], table: Table) -> Iterator[T]:
+        """The caller adds each result to the state, which is saved afterwards."""
+        tasks = split_table(self._handle, self._view, table, TASK_ROW_COUNT, self._get_start())
+        for task, result in self._pool.run_tasks(function, tasks):
+            yield result
+            self._save_position(task)
+
+    def _get_start(self) -> Key | None:
+        data = self._state.next_key
+        return (
+            decode_msgpack(data, tuple[int | bytes, ...], "key of a checkpoint") if data else None
+        )
+
+    def _save_position(self, finished: Partition) -> None:
+        if finished.end:
+            self._state.next_key = encode_msgpack(finished.end)
+            self._writer.save_periodically()
+
+    def _add_link_balances(self, rows: pl.DataFrame) -> None:
+        if len(rows) or not self._state.link_balances:
+            self._state.link_balances.append(encode_frame(rows))
+
+    def _derive_problems(self) -> Problems:
+        state, view = self._state, self._view
+        problems, named_fids = dict(state.problems), state.named_fids
+        # No rule applies to an inode without a name.
+        problems["inode has no data version, but is not excluded"] = (
+            state.dataless_fids & named_fids
+        )
+        problems["entry has no inode"] = (
+            named_fids - state.inode_fids - PendingTree(view).unread_fids
+        )
+        if view.point.is_complete:  # Otherwise a pending directory can hold further entries.
+            balances = pl.concat(map(decode_frame, state.link_balances)).group_by("fid").sum()
+            unbalanced_fids = to_bitmap(balances.filter(pl.col("count") != 0)["fid"])
+            problems["link count differs from the number of entries"] = unbalanced_fids
+            problems[ORPHAN_DESCRIPTION] = state.inode_fids - named_fids
+            unreachable_fids = state.parent_fids - state.reachable_fids
+            if any(
+                item.metadata_servers for item in view.manifest.list_rollbacks(0, view.point_id)
+            ):
+                # The shard can have lost the name of a directory that another shard still has.
+                problems[ORPHAN_DESCRIPTION] |= unreachable_fids & state.directory_fids
+                unreachable_fids -= state.directory_fids
+            problems["parent of an entry is not a reachable directory"] = unreachable_fids
+        return {description: fids for description, fids in problems.items() if fids}
 
 
 def add_problems(problems: Problems, found: Problems) -> None:
@@ -78,18 +195,23 @@ def add_problems(problems: Problems, found: Problems) -> None:
             problems.setdefault(description, BitMap64()).update(fids)
 
 
+def select_included_fids(view: View, fids: BitMap64) -> BitMap64:
+    """Return the `fids` that the path rules do not exclude."""
+    if not fids:
+        return fids
+    paths = LinkedPaths(functools.partial(read_links, view), fids)
+    return fids - paths.select_excluded(view.point.exclude_patterns)
+
+
 def summarize_inodes(task: Partition) -> _InodeSummary:
     view, inodes = open_cached_view(task.view), _read_partition(task, INODES)
     dataless_fids = get_excluded_fids(inodes.filter(pl.col("skip_reason").is_null()))
     dataless_fids -= view.point.excluded_fids | PendingTree(view).fids
-    if dataless_fids:
-        paths = LinkedPaths(functools.partial(read_links, view), dataless_fids)
-        dataless_fids -= paths.select_excluded(view.point.exclude_patterns)
     linked = inodes.filter(~has_file_type(stat.S_IFDIR) & (pl.col("link_count") != 1))
     return _InodeSummary(
         to_bitmap(inodes["fid"]),
         get_directory_fids(inodes),
-        dataless_fids,
+        select_included_fids(view, dataless_fids),
         _find_invalid_inodes(inodes),
         linked.select("fid", count=pl.col("link_count").cast(pl.Int64) - 1),
     )
@@ -113,53 +235,9 @@ def list_children(task: ListingPartition) -> BitMap64:
     return union_bitmaps(to_bitmap(entries["fid"].drop_nulls()) for entries in pages)
 
 
-def _split_table(handle: ViewHandle, table: Table) -> Iterator[Partition]:
-    return split_table(handle, open_cached_view(handle), table, TASK_ROW_COUNT)
-
-
 def _read_partition(partition: Partition, table: Table) -> pl.DataFrame:
     pages = open_cached_view(partition.view).scan_table(table, partition.start, partition.end)
     return table.concat_rows(list(pages))
-
-
-def _check_tree(handle: ViewHandle, pool: WorkerPool) -> Problems:
-    """Memory use is a few FID bitmaps, and one row for each file with several links."""
-    view = open_cached_view(handle)
-    problems: Problems = defaultdict(BitMap64)
-    pending = PendingTree(view)
-    inode_fids, directory_fids, dataless_fids = BitMap64(), BitMap64(), BitMap64()
-    # The rows of each file sum to its links in the inode table minus those in the entry table.
-    link_balances = []
-    for _, inodes in pool.run_tasks(summarize_inodes, _split_table(handle, INODES)):
-        problems["inode has invalid attributes"] |= inodes.invalid_fids
-        dataless_fids |= inodes.dataless_fids
-        inode_fids |= inodes.fids
-        directory_fids |= inodes.directory_fids
-        link_balances.append(inodes.extra_links)
-
-    named_fids, parent_fids = BitMap64([ROOT_FID]), BitMap64([ROOT_FID])
-    for _, entries in pool.run_tasks(summarize_entries, _split_table(handle, ENTRIES)):
-        add_problems(problems, entries.problems)
-        parent_fids |= entries.parent_fids
-        repeated = to_series(entries.fids & named_fids).to_frame()
-        link_balances.append(repeated.with_columns(count=pl.lit(-1, pl.Int64)))
-        link_balances.append(entries.extra_links.with_columns(-pl.col("count")))
-        named_fids |= entries.fids
-
-    balances = pl.concat(link_balances).group_by("fid").sum().filter(pl.col("count") != 0)
-    # No rule applies to an inode without a name.
-    problems["inode has no data version, but is not excluded"] = dataless_fids & named_fids
-    problems["entry has no inode"] = named_fids - inode_fids - pending.unread_fids
-    if view.point.is_complete:  # Otherwise a pending directory can hold further entries.
-        problems["link count differs from the number of entries"] = to_bitmap(balances["fid"])
-        problems[ORPHAN_DESCRIPTION] = inode_fids - named_fids
-        unreachable_fids = parent_fids - _find_reachable_directories(handle, directory_fids, pool)
-        if any(item.metadata_servers for item in view.manifest.list_rollbacks(0, view.point_id)):
-            # The shard can have lost the name of a directory that another shard still has.
-            problems[ORPHAN_DESCRIPTION] |= unreachable_fids & directory_fids
-            unreachable_fids -= directory_fids
-        problems["parent of an entry is not a reachable directory"] = unreachable_fids
-    return {description: fids for description, fids in problems.items() if fids}
 
 
 def _find_invalid_inodes(inodes: pl.DataFrame) -> BitMap64:
@@ -172,19 +250,6 @@ def _find_invalid_inodes(inodes: pl.DataFrame) -> BitMap64:
         except CorruptDataError:
             fids.add(inode.fid)
     return fids
-
-
-def _find_reachable_directories(
-    handle: ViewHandle, directory_fids: BitMap64, pool: WorkerPool
-) -> BitMap64:
-    reachable_fids, level_fids = BitMap64(), directory_fids & BitMap64([ROOT_FID])
-    while level_fids:
-        reachable_fids |= level_fids
-        tasks = split_listing(handle, open_cached_view(handle), level_fids, TASK_ROW_COUNT)
-        results = pool.run_tasks(list_children, tasks)
-        child_fids = union_bitmaps(fids & directory_fids for _, fids in results)
-        level_fids = child_fids - reachable_fids
-    return reachable_fids
 
 
 def check_extents(task: Partition) -> Problems:

@@ -74,6 +74,7 @@ class Verification(msgspec.Struct, kw_only=True):
     orphan_inode_count: int = 0
     compared_point_ids: list[int] = []  # Each inode and chunk was compared with the source in one.
     resynced_point_id: int | None = None  # It follows a resync of the inodes of `problems`.
+    repair_error: str | None = None  # Why the repair from the source did not finish.
 
     @property
     def is_intact(self) -> bool:
@@ -112,7 +113,9 @@ class Verifier:
             self._report_progress("Checking the tree", 0, None)
             problems = dict(comparison.problems)
             if is_readable:
-                problems |= check_structure(create_handle(self._repository, view), self._pool)
+                problems |= check_structure(
+                    create_handle(self._repository, view), self._pool, self._scrubber.writer
+                )
             orphan_fids = problems.pop(ORPHAN_DESCRIPTION, ())
             self.problem_fids = union_bitmaps(problems.values())
             # A resync would make these pending, although the backup has their only readable copy.
@@ -184,7 +187,9 @@ class Verifier:
             record_damaged_packs(repository, set(filter(is_readable_or_lost, pack_keys)))
 
     def _open_view(self, manifest: Manifest) -> View:
-        point_id = self._point_id
+        point_id, progress = self._point_id, self._scrubber.checkpoint.tree_check
+        if point_id is None and progress and progress.point_id in get_point_ids(manifest):
+            point_id = progress.point_id
         if point_id is None and manifest.last_point and not manifest.newest_point:
             point_id = manifest.last_point.point_id
         return self._repository.open_view(manifest, point_id)
