@@ -93,11 +93,15 @@ those of the time; [`docs/`](../docs) describes the present.
 ## Bugs
 
 - [An absent path below a listed directory was not named](absent-nested-path.md)
+- [`--accept-rollback` on an idle source never ended](acceptance-on-an-idle-source.md)
+- [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
 - [Appends hid a gradual overwrite](appends-during-mass-change.md)
+- [`status` did not name the audit](audit-in-status.md)
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
+- [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
@@ -109,31 +113,55 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
 - [`--deleted-since` restored an empty file although a point had its data](deleted-since-excluded-data.md)
+- [`--deleted-since` restored a version from before an exclusion without saying so](deleted-since-outdated-files.md)
 - [`--deleted-since` refused its own directory](deleted-since-own-directory.md)
 - [`--deleted-since` restored its own staging files](deleted-since-staging-files.md)
+- [`deregister` silently left the snapshots of a stopped server](deregister-beside-a-stopped-server.md)
 - [Any reader of a destination could block its recovery](destination-lock.md)
+- [`diff` and `history` omitted data that a resync had repaired](diff-of-repaired-data.md)
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
+- [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
+- [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
+- [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
+- [A failback passed over a later partial point in silence](failback-later-partial-point.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
+- [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
 - [One unreadable file stopped a failback](failback-unreadable-files.md)
 - [`failback --no-copy` needed a complete point](failback-without-a-complete-point.md)
+- [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
+- [The supervisor of a command could lose an interrupt](interrupt-during-restart.md)
+- [Unusual patterns matched differently than in Git](irregular-patterns.md)
+- [A restore could not resume in its last step without `user.` attributes](last-step-without-attributes.md)
+- [`mount --all` ignored a later `chmod`](later-permissions-in-old-points.md)
 - [A lock omitted the partial hold](lock-of-partial-hold.md)
+- [A resumed plan read the log of a restored shard](log-of-a-restored-shard.md)
+- [A lone receiver created a repository in its mount point](lone-receiver-without-mount.md)
 - [A lost manifest undid a promotion or a hold](lost-manifest-undid-commands.md)
+- [A lost manifest undid a publication](lost-manifest-undid-publication.md)
 - [A lost rebuilt run looked like an empty directory](lost-rebuilt-entries.md)
+- [Lost records made a written file on a stopped storage server look idle](lost-records-beside-a-stopped-server.md)
+- [`fidsync exclude` could not work on Lustre](lustre-exclude.md)
+- [A foreign directory stopped all points](lustre-foreign-directory.md)
+- [An OST that missed the first cut was streamed in full](lustre-full-stream.md)
+- [A listing that failed with a file's OST](lustre-listing-needs-an-ost.md)
+- [One request for tail hashes could read 6 GB](lustre-tail-requests.md)
+- [One migrated file failed every window](lustre-unreadable-migration.md)
 - [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
+- [`--skip-existing` and `--deleted-since` omitted the immutable and append flags](merge-locking-flags.md)
 - [A merge refused a stricter ACL](merge-with-stricter-acl.md)
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A mirror equalled a point whose ACL it lacked](mirror-rejected-attributes.md)
@@ -141,16 +169,26 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A sender that missed `resume` stopped replication](missed-resume.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [Hard links and long renames in a writable mount](overlay-limits.md)
+- [One inode above the frame limit stopped all points](oversized-inode.md)
+- [Encryption that spared a header got no hold](overwrite-after-header.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
 - [`--skip-existing` silently omitted what is below a symlink](path-below-symlink.md)
 - [A paused host repeated a finished `--skip-existing`](paused-host-repeats-merge.md)
+- [A paused failback could modify a source in use](paused-second-failback.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
 - [An old point looked new after a rollback](point-age-after-a-rollback.md)
+- [Wrong wall clocks](point-age-with-clock-set-back.md)
 - [Root's restore followed a user's symlink](private-staging.md)
+- [`promote --mirror` refused a mirror only after it had fenced the primary](promotion-of-another-users-mirror.md)
 - [A partial promotion during an audit omitted confirmed files](promotion-with-pending-root.md)
+- [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
+- [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
+- [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
+- [`restore` did not report damage to the scrub](restore-reports-damage.md)
 - [One host without its repository made a restore omit intact files](restore-with-unmounted-repository.md)
 - [A resumed `--deleted-since` restored nothing](resumed-deleted-since.md)
 - [A resumed merge silently omitted deleted directories](resumed-merge-deleted-entries.md)
@@ -164,26 +202,43 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`deregister` hid a rollback of the repository](rollback-after-deregistration.md)
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
+- [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
 - [A second mass change got no hold](second-mass-change.md)
 - [A second partial promotion deleted the output of jobs](second-promotion-keeps-job-output.md)
+- [One sender that could not reach a storage server prevented complete points](sender-without-a-storage-server.md)
+- [The comparison after a rollback skipped a retired storage server](share-of-a-retired-server.md)
+- [Appends through two hard links overwrote each other](sim-mount-appends.md)
+- [A restored shard granted the FIDs of a running client](sim-repeated-grants.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
 - [A receiver encrypted uploads with the master key of another repository](stale-master-key.md)
 - [A second failover mounted the overlay of the first](stale-overlay.md)
 - [A second promotion released the tree of the first](stale-released-mirror.md)
 - [A tail hash that outlived its data](stale-tail-hash.md)
 - [A paused restore lost its path list](standard-input-after-restart.md)
+- [A static SQLite left the index of a restore unprotected](static-sqlite.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
+- [`mirror --status` reported a point for a modified tree](status-of-a-modified-mirror.md)
+- [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
+- [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
+- [Each saved task result had a thread](threads-for-saved-results.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
+- [An unreadable inode under `paths.exclude` stays pending](unreadable-excluded-inode.md)
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
 - [A rename out of an excluded path, beside a shard restart during initial sync](unrecorded-rename-during-walk.md)
+- [Further automatic holds were in no alert](unreported-automatic-holds.md)
+- [The first overwrites could precede the held point](unsampled-first-overwrites.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
+- [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)
 - [`verify` resumed the checkpoint of another copy](verify-checkpoint-of-other-copy.md)
+- [`verify --against-source` failed when it kept losing its snapshot](verify-lost-snapshots.md)
 - [`verify` saved no progress while it read metadata](verify-metadata-progress.md)
 - [`verify` reported a read error as a loss](verify-read-errors.md)
 - [`verify --repair` did not record a damaged pack](verify-records-damaged-packs.md)
+- [`verify --repair` lost its findings if the repair timed out](verify-repair-timeout.md)
+- [`verify --against-source` accepted a skipped file that the source can read](verify-skipped-readable-file.md)
 - [One unreadable copy aborted `verify`](verify-unreadable-copy.md)
 - [One unreadable source file stopped the comparison](verify-unreadable-source-file.md)
 - [A write-back just before a storage server stopped](write-back-before-outage.md)

@@ -77,16 +77,3 @@ def test_rollback_before_a_retirement_is_detected(cluster):
     wait_until(lambda: has_name(cluster, b"new") or "rolled back" in cluster.read_log("sender0"))
     with check_promise():
         assert not has_name(cluster, b"new") or read_manifest(cluster).holds
-
-
-@mark_known_issue("a restored shard grants a FID sequence that a running client still uses")
-def test_files_created_after_a_shard_restore_have_distinct_fids(create_cluster):
-    cluster = create_cluster(shards=1, storage_nodes=1, senders=0, receivers=0)
-    restore_disk = copy_disk(cluster, "mds0")
-    with SimulatorClient(cluster.config) as old_client:
-        old_client.write_file("/lost", b"lost")
-        restore_disk()
-        with SimulatorClient(cluster.config) as client:
-            fids = [client.write_file(path, b"new") for path in ("/a", "/b")]
-        with check_promise(), contextlib.suppress(OSError):  # The old client may be refused.
-            assert old_client.write_file("/c", b"old") not in fids

@@ -1,11 +1,13 @@
 """A storage server that has lost published data is then retired or stopped."""
 
+import os
 import shutil
 
 import pytest
 
 from fidsync.cluster.topology import ClusterOptions
-from tests.regressions.test_source_rollback import accept_rollback, write_files
+from fidsync.sim.client import SimulatorClient
+from tests.regressions.test_source_rollback import write_files
 from tests.support.backup import assert_backup_equals_source, read_manifest, sync_cluster
 from tests.support.cli import run_fidsync
 from tests.support.waiting import wait_until
@@ -53,7 +55,7 @@ def test_newer_disk_ends_a_rollback_but_retirement_does_not(
 
 @pytest.fixture
 def cluster(create_cluster, tmp_path):
-    """oss1 has lost its stripes, which a cut has detected. The sender is down."""
+    """oss1 has lost its stripes, which a failback has accepted. The sender is down."""
     cluster = create_cluster(shards=1, storage_nodes=1)
     cluster.configure(ClusterOptions(storage_nodes=2))
     cluster.start()
@@ -61,7 +63,11 @@ def cluster(create_cluster, tmp_path):
     cluster.kill_node("oss1")
     shutil.copytree(data_directory, tmp_path / "empty")
     cluster.start_nodes()
-    write_files(cluster, [f"/{index}" for index in range(6)], length=5 << 19)
+    with SimulatorClient(cluster.config) as client:
+        for index in range(8):  # A retirement would replace the lost home of a striped file.
+            fid = client.write_file(f"/{index}", b"data")
+            if client.fids._servers.membership.list_stripe_servers(fid)[0] == ~0:
+                client.write_file(f"/{index}", os.urandom(5 << 19))
     for _ in range(2):
         sync_cluster(cluster)
     cluster.kill_node("oss1")
@@ -70,15 +76,17 @@ def cluster(create_cluster, tmp_path):
     cluster.start_nodes()
     wait_until(lambda: "oss1 was rolled back" in cluster.read_log("sender0"))
     cluster.kill_node("sender0")
+    cluster.run("promote", "--yes")
+    cluster.run("failback", "--no-copy")
     return cluster
 
 
-def publish_one_window(cluster, *other_names):
+def publish_one_window(cluster):
     point_id = read_manifest(cluster).last_point_id
     cluster.update_settings(
         {"replication": {"min_interval_seconds": 3600, "walk_inodes_per_window": 1}}
     )
-    cluster.start_nodes("sender0", *other_names)
+    cluster.start_nodes("sender0")
     wait_until(lambda: read_manifest(cluster).last_point_id > point_id)
     cluster.kill_node("sender0")
     cluster.update_settings({"replication": {"walk_inodes_per_window": 1000}})
@@ -86,7 +94,6 @@ def publish_one_window(cluster, *other_names):
 
 @pytest.mark.parametrize("has_comparison_begun", [False, True])
 def test_lost_stripes_of_a_retired_server_are_compared(cluster, has_comparison_begun):
-    accept_rollback(cluster)
     if has_comparison_begun:
         publish_one_window(cluster)
         assert read_manifest(cluster).position.rollback
@@ -96,7 +103,6 @@ def test_lost_stripes_of_a_retired_server_are_compared(cluster, has_comparison_b
 
 
 def test_acceptance_lasts_while_its_server_is_down(cluster):
-    accept_rollback(cluster)
     cluster.kill_node("oss1")
     publish_one_window(cluster)
     assert read_manifest(cluster).last_point.unavailable_servers == ["oss1"]

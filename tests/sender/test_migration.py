@@ -45,6 +45,9 @@ class ListingSnapshot:
         rows = [(*key, fid) for key, fid in self.entries.items() if fid in fids]
         return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
 
+    def select_unavailable(self, _fids):
+        return BitMap64()
+
     def resolve_migrations(self, fids):
         absent = {fid: 0 for fid in fids if fid not in self._fids}
         return absent | {fid: self._migrating[fid] for fid in fids if fid in self._migrating}

@@ -50,6 +50,7 @@ def write_files(simulation, block_count):
         write_blocks(simulation, index, data_seed=index, block_count=block_count)
 
 
+@pytest.mark.parametrize("simulation", [{"window_budget_seconds": 5}], indirect=True)
 def test_chunk_task_starts_before_the_last_inode_task_ends(simulation):
     write_files(simulation, block_count=1)
     with record_request_types("_execute_task") as task_types:
