@@ -22,6 +22,7 @@ from fidsync.cli.recovery_options import (
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.processes import reduce_garbage_collection
+from fidsync.recovery.destination.marker_file import get_state_directory
 from fidsync.recovery.failback.changes import OverlayChanges
 from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import DelegatingClient, read_token
@@ -37,6 +38,7 @@ from fidsync.recovery.failback.selection import check_entry_count, open_local_tr
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.writer import CheckSource, WriterClient, WriterConnection
 from fidsync.recovery.mirror import get_default_index_path
+from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import resume_mirror
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
@@ -150,6 +152,8 @@ def run_command(
                     open_local_tree(repository, manifest, directory, mirror_index_path)
                 )
             else:
+                if point_id is None and manifest.newest_point:  # Names a later partial point.
+                    PointSelector().open_view(repository, manifest, [b"/"], print_warning)
                 tree = open_point_tree(repository, manifest, point_id)
             if identity != manifest.source_identity and (fids := tree.base.point.excluded_fids):
                 print_warning(f"excluded files are empty and have mode 000 (count: {len(fids):,})")
@@ -199,10 +203,9 @@ def _release_indexes(index_path: Path, mirror_index_path: Path | None) -> None:
 
 
 def _get_index_path(directory: Path | None, manifest: Manifest, identity: str) -> Path:
-    state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
     key = f"{manifest.repository_id} {get_promotion_number(manifest)} {identity}"
     name = f"failback-{compute_checksum(key.encode())[:16]}.sqlite"
-    return (directory or state_directory / "fidsync") / name
+    return (directory or get_state_directory()) / name
 
 
 def _print_result(manifest: Manifest, identity: str, report: PassReport, as_json: bool) -> None:
