@@ -102,7 +102,7 @@ def read_properties(descriptor: int, is_directory: bool) -> Properties:
     )
     return Properties(
         read_flags(descriptor) & REPLICATED_FLAGS,
-        int(os.getxattr(descriptor, "trusted.projid")),  # On ZFS it is not listed.
+        _read_project(descriptor)[1],  # A foreign directory has no `trusted.projid`.
         decode_layout(os.getxattr(descriptor, LAYOUT_XATTR)) if has_layout else (),
         striping,
         default_striping,
@@ -117,9 +117,12 @@ def write_flags(descriptor: int, flags: int) -> None:
     fcntl.ioctl(descriptor, _FS_IOC_SETFLAGS, _FLAGS.pack(flags))
 
 
+def _read_project(descriptor: int) -> tuple[bytes, int, bytes]:
+    return _PROJECT.unpack(fcntl.ioctl(descriptor, _FS_IOC_FSGETXATTR, bytes(_PROJECT.size)))
+
+
 def write_project_id(descriptor: int, project_id: int) -> None:
-    value = fcntl.ioctl(descriptor, _FS_IOC_FSGETXATTR, bytes(_PROJECT.size))
-    prefix, current_id, suffix = _PROJECT.unpack(value)
+    prefix, current_id, suffix = _read_project(descriptor)
     if current_id != project_id:
         fcntl.ioctl(descriptor, _FS_IOC_FSSETXATTR, _PROJECT.pack(prefix, project_id, suffix))
 
