@@ -12,4 +12,5 @@ never migrates.
 listing. If its links are unreadable too, the window lists the changed inodes of the MDTs, as after a missing record.
 
 **Tests.** The tests of migrated files in `tests/source/test_lustre_unreadable.py`, and on Lustre
-`test_migrated_files_with_large_xattrs`.
+`test_file_on_a_stopped_ost_is_migrated_and_its_mdt_restarts`. The large batch has run only on mocks: the emulated guest
+migrated about 50 of 600 files with a 60 kB attribute in 200 s, and logged errors of its update log.

@@ -96,12 +96,6 @@ def encrypt_directory(path):
         os.close(descriptor)
 
 
-def create_files_with_xattr(directory, file_count, value_bytes):
-    for index in range(file_count):
-        os.mknod(path := f"{directory}/{index}")
-        os.setxattr(path, "user.large", bytes(value_bytes))
-
-
 def create_deep_symlink(path):
     """Return the inode number of a new symlink in a striped directory beyond PATH_MAX."""
     with contextlib.chdir(path):

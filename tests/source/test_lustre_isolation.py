@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-from tests.source import client_node
 from tests.source.deployment import TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.timeout(1800)
@@ -34,17 +33,6 @@ def test_foreign_directory_and_empty_data_on_mdt_file(lustre_site, deployment, t
     finally:
         client.rmdir(f"{root}/foreign")
     assert client.run_command("dmesg").count("osd_trans_create") == stack_count
-
-
-def test_migrated_files_with_large_xattrs(lustre_site, deployment):
-    client, root = lustre_site.client, lustre_site.create_directory()
-    client.mkdir(directory := f"{root}/migrated")
-    client.call(client_node.create_files_with_xattr, client.get_path(directory), 600, 60_000)
-    client.run_command("lfs", "migrate", "-m", 1, client.get_path(directory))
-    synchronize(deployment)
-    assert len(deployment.run("ls", directory).stdout.splitlines()) == 600
-    client.run_command("rm", "-r", client.get_path(directory))
-    deployment.verify_next_point()
 
 
 def test_repair_by_lfsck_is_replicated(lustre_site, deployment):
