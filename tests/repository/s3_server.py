@@ -12,12 +12,16 @@ import pytest
 from tests.support.waiting import wait_until
 
 
+def require_minio():
+    if (executable := shutil.which("minio")) is None:
+        pytest.skip("minio is not on PATH; conda-forge has it as minio-server")
+    return executable
+
+
 @contextlib.contextmanager
 def run_s3_server(directory):
     """Yield the environment variables that select the server."""
-    executable = shutil.which("minio")
-    if executable is None:
-        pytest.skip("minio is not on PATH; conda-forge has it as minio-server")
+    executable = require_minio()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     (directory / "data" / "backup").mkdir(parents=True)

@@ -45,14 +45,14 @@ def get_fid(simulation, name):
     return simulation.client.model.inodes[get_path(name)].fid
 
 
-def write_files(simulation, block_count):
-    for index in range(8):
+def write_files(simulation, block_count, file_count=8):
+    for index in range(file_count):
         write_blocks(simulation, index, data_seed=index, block_count=block_count)
 
 
-@pytest.mark.parametrize("simulation", [{"window_budget_seconds": 5}], indirect=True)
+@pytest.mark.parametrize("simulation", [{"window_budget_seconds": 10}], indirect=True)
 def test_chunk_task_starts_before_the_last_inode_task_ends(simulation):
-    write_files(simulation, block_count=1)
+    write_files(simulation, block_count=1, file_count=16)
     with record_request_types("_execute_task") as task_types:
         assert simulation.run_cycle().last_point.is_complete
     assert InodeTask in task_types[task_types.index(ChunkTask) :]

@@ -3,7 +3,7 @@
 import stat
 
 from tests.faults import workload
-from tests.faults.model import STRIPE_BYTES, Operation
+from tests.faults.model import STRIPE_BYTES, Operation, is_excluded
 
 WORKLOADS = [
     workload.DATA_ACTIONS | {"write_open_file": 2, "remove_tree": 0.5, "set_time": 1},
@@ -16,6 +16,7 @@ WORKLOADS = [
 ]
 # Many files with small changes, which overflow the budget of a window.
 BURST_ACTIONS = workload.DATA_ACTIONS | {"change_many_files": 8, "create_file": 3}
+LOG_RECORD_BYTES = 50_000
 
 
 class MemoryClient(workload.RandomClient):
@@ -46,6 +47,36 @@ class MemoryClient(workload.RandomClient):
             self.execute_operation("truncate", path, length=0)
         length, seed = self._choose_item([100, 3000, 8192, 70_000]), self.random.randrange(2)
         self.execute_operation("write", path, length=length, value=seed)
+
+    def move_excluded_directory(self, patterns):
+        """Move one out of an excluded path, or else fill a new one there for a later call."""
+        paths = [path for path in self._list_paths(stat.S_IFDIR) if is_excluded(path, patterns)]
+        if paths and self.random.random() < 0.6:
+            path = self._choose_item(paths)
+            self.execute_operation("rename", path, self._choose_free_path(outside=path))
+            return
+        parents = [path for path in self._shared_directories if is_excluded(path, patterns)]
+        path = f"{self._choose_item(parents + paths)}/{self.name}-{self.random.randrange(1000)}"
+        if path not in self.model.inodes and path.count("/") < workload.MAX_DEPTH:
+            self.create_directory(path)
+            self.create_file(f"{path}/file")
+
+    def repeat_log_writes(self):
+        """Append to, truncate or overwrite a log. Each record has one of only two contents."""
+        path = f"{self._choose_item(self._shared_directories)}/{self.name}-log"
+        if path not in self.model.inodes:
+            self.create_file(path)
+        if not stat.S_ISREG((inode := self.model.inodes[path]).mode):
+            return
+        count = min(len(inode.data) // LOG_RECORD_BYTES, 5)
+        index = self._choose_item([count, count, self.random.randint(0, count)])
+        offset, value = index * LOG_RECORD_BYTES, self.random.choice([0, 0, 1])
+        if self.random.random() < 0.25:
+            self.execute_operation("truncate", path, length=offset)
+        else:
+            self.execute_operation(
+                "write", path, offset=offset, length=LOG_RECORD_BYTES, value=value
+            )
 
     def _write_data(self, handle_id):
         if self.random.random() < 0.3:

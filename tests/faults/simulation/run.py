@@ -28,7 +28,7 @@ from tests.faults.simulation.client import BURST_ACTIONS
 from tests.faults.simulation.scheduler import (
     VirtualClock,
 )
-from tests.faults.simulation.steps import FAULTS, Simulation
+from tests.faults.simulation.steps import DIRECTED_FAULTS, FAULTS, Simulation
 from tests.faults.wrapping import patch_function
 
 WALL_CLOCK_OFFSET_NS = 1_800_000_000 * 10**9
@@ -60,6 +60,13 @@ def choose_small_tasks(seed):
         "sender_count": sender_count,
         "slot_count": TASKS_PER_SERVER * generator.randint(1, sender_count),
     }
+
+
+def choose_directed_faults(seed):
+    """Return them with path rules and a random subset of the other faults."""
+    generator = random.Random(f"{seed}/directed")
+    names = [name for name in FAULTS | DIRECTED_FAULTS if generator.random() < 0.6]
+    return list(dict.fromkeys([*names, "change_path_rules", "move_excluded_directory"]))
 
 
 def patch_for_new_threads(name, replacement):
@@ -136,14 +143,18 @@ def main():
     parser.add_argument("--count", type=int, default=1, help="of consecutive seeds")
     parser.add_argument("--steps", type=int, default=80, help="per seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="by default, a random subset")
+    parser.add_argument("--directed", action="store_true", help="add the directed faults")
     arguments = parser.parse_args()
     logging.disable()
     sys.stdout.reconfigure(line_buffering=True)
     totals = Counter()
     for seed in range(arguments.seed, arguments.seed + arguments.count):
         options = choose_small_tasks(seed) if seed % 4 else {}
+        if arguments.directed:  # Walks then last for many windows.
+            options |= {"walk_inodes_per_window": 3}
+        fault_names = choose_directed_faults(seed) if arguments.directed else arguments.faults
         violations, events = run_simulation(
-            seed, arguments.steps, totals, fault_names=arguments.faults, **options
+            seed, arguments.steps, totals, fault_names=fault_names, **options
         )
         totals += create_report(events).totals + Counter({"failed seeds": bool(violations)})
         if violations:

@@ -103,6 +103,7 @@ class MemorySource:
         self.failing_method = "read_data"  # For `unreadable_fids`. `read_data` always fails too.
         self.snapshots = {}
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
+        self.lacks_change_list = False  # At the next cut.
         self.model = Model()
         self.model.inodes["/"] = Inode(ROOT_FID, stat.S_IFDIR | 0o755)
         self._random, self._run_clients = generator, run_clients
@@ -192,7 +193,8 @@ class MemorySource:
             for fid, writes in state.writes.items()
             if any(old[fid % 2] < write[0] <= new[fid % 2] for write in writes)
         ]
-        return UnloggedChanges(BitMap64(fids), msgspec.json.encode(new))
+        is_unknown, self.lacks_change_list = self.lacks_change_list, False
+        return UnloggedChanges(None if is_unknown else BitMap64(fids), msgspec.json.encode(new))
 
     def open_snapshot(self, name, unavailable_servers=()):
         return MemorySnapshot(self, name, unavailable_servers)

@@ -55,6 +55,13 @@ FAULTS = {
     "request_resync": 0.5,
     "damage_object": 1,
 }
+# A run has these only on request, so that they do not change the runs of other seeds.
+DIRECTED_FAULTS = {
+    "move_excluded_directory": 3,
+    "start_full_comparison": 1,
+    "stop_server_after_cut": 1,
+    "repeat_log_writes": 5,
+}
 
 
 class Simulation:
@@ -77,7 +84,7 @@ class Simulation:
         self._random = generator = random.Random(seed)
         if fault_names is None:
             fault_names = [name for name in FAULTS if generator.random() < 0.5]
-        self._weights = STEPS | {name: FAULTS[name] for name in fault_names}
+        self._weights = STEPS | {name: (FAULTS | DIRECTED_FAULTS)[name] for name in fault_names}
         self._actions = generator.choice(WORKLOADS) if actions is None else actions
         if keep_all_seconds is None:
             keep_all_seconds = generator.choice([0, 0, 10])
@@ -139,6 +146,8 @@ class Simulation:
     def finish_replication(self):
         """End all faults, and require a complete point without orphaned rows."""
         self.source.unreadable_fids, self.source.unavailable_servers = set(), []
+        if "stop_server_after_cut" in self._weights:
+            self.after_barrier = self._perform_action
         self._executor.seconds_per_pack = 0.01
         if self._former_cycle:
             self._former_cycle.kill_coroutine()
@@ -282,9 +291,31 @@ class Simulation:
         for shard in self.source.shards:
             BacklogLimiter(shard, self._config.replication, True).enforce_cap()
 
-    def request_resync(self):
+    def move_excluded_directory(self):
+        if not set(SHARED_DIRECTORIES).intersection(patterns := self._config.paths.exclude):
+            self.change_path_rules({"exclude": [*patterns, SHARED_DIRECTORIES[0]]})
+        with contextlib.suppress(workload.NoCandidateError):
+            self.client.move_excluded_directory(self._config.paths.exclude)
+
+    def start_full_comparison(self):
+        """The resync permits the comparison to read the idle subtree."""
+        self.move_excluded_directory()
+        self.source.lacks_change_list = True
+        self.request_resync(workload.IDLE_DIRECTORY)
+
+    def stop_server_after_cut(self):
+        def stop_server():
+            self.source.unavailable_servers = [FAILING_SERVER]
+            self.after_barrier = self._perform_action
+
+        self.after_barrier = stop_server
+
+    def repeat_log_writes(self):
+        self.client.repeat_log_writes()
+
+    def request_resync(self, path=None):
         start_ns, source = time.monotonic_ns(), self.source
-        fid = source.model.inodes[self._random.choice(["/", workload.IDLE_DIRECTORY])].fid
+        fid = source.model.inodes[path or self._random.choice(["/", workload.IDLE_DIRECTORY])].fid
         SourceState(source, "fidsync").request_resync(fid)
         self.history.record_event(history.IdleResyncRequested(start_ns, len(source.idle_fids)))
         self._start_sync()
