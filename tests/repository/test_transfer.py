@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
-from fidsync.recovery.transfer import copy_repository
+from fidsync.recovery.transfer import _Transfer, copy_repository
 from fidsync.repository.format.catalog import set_last_point
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import CHUNKS
@@ -243,6 +243,33 @@ def test_collector_that_is_paused_during_an_update_deletes_nothing(
 
     with patch_function(_Pass, "run_steps", run_steps):
         assert not collect_garbage(outdated_copy).deleted_count
+    history.check_points(outdated_copy)
+
+
+@pytest.mark.parametrize("write_index", range(3))
+def test_paused_copy_does_not_block_later_updates(history, repository, outdated_copy, write_index):
+    def write_marker(original, *arguments):
+        if next(indexes) == write_index:
+            history.publish_windows(1)
+            assert copy_to(repository, url).is_complete
+        original(*arguments)
+
+    url, indexes = outdated_copy.store.url, itertools.count()
+    with (
+        patch_function(_Transfer, "_write_marker", write_marker),
+        contextlib.suppress(FidsyncError),
+    ):
+        copy_to(repository, url)
+    assert copy_to(repository, url).is_complete
+    history.check_points(outdated_copy)
+
+
+def test_copy_with_the_marker_of_an_earlier_release_is_updated(history, repository, outdated_copy):
+    store = outdated_copy.store
+    [key] = store.list_keys("copy/")
+    store.put("copy.json", store.get(key))
+    store.delete(key)
+    assert copy_to(repository, store.url).is_complete
     history.check_points(outdated_copy)
 
 

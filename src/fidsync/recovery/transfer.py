@@ -16,14 +16,14 @@ import msgspec
 from msgspec.structs import replace
 
 from fidsync.encoding import decode_json, encode_json
-from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.transfer_keys import list_key_objects, may_replace_keys
 from fidsync.recovery.verification.checkpoint import VERIFY_PREFIX
 from fidsync.repository.copy_fence import COPY_MARKER_KEY, suspend_collection
 from fidsync.repository.format.catalog import PointMissingError, get_point_ids
-from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.manifest import Manifest, parse_sequence
 from fidsync.repository.format.runs import Run, read_pack_usage
 from fidsync.repository.locks import get_lock_end
 from fidsync.repository.maintenance.collector import Collector
@@ -52,7 +52,15 @@ from fidsync.repository.store.reserve import RESERVE_PREFIX
 from fidsync.scheduler.runner import run_tasks
 from fidsync.sender.progress import describe_missing_commit, get_progress
 
-_LOCAL_PREFIXES = (COPY_MARKER_KEY, PIN_PREFIX, RESERVE_PREFIX, PROBE_KEY, VERIFY_PREFIX)
+_MARKER_PREFIX = "copy/"  # Of its versions. Earlier releases overwrite `COPY_MARKER_KEY`.
+_LOCAL_PREFIXES = (
+    COPY_MARKER_KEY,
+    _MARKER_PREFIX,
+    PIN_PREFIX,
+    RESERVE_PREFIX,
+    PROBE_KEY,
+    VERIFY_PREFIX,
+)
 _CHECKED_BATCH_BYTES = 16 << 20  # For each thread.
 
 TaskT = TypeVar("TaskT")
@@ -73,7 +81,7 @@ class _Marker(msgspec.Struct, frozen=True):
     repository_id: str
     sequence: int  # Of the newest source manifest that a copy may have committed, or -1.
     write_id: str = ""  # Reveals two URLs of one location, such as two mounts.
-    state_digests: list[str] = []  # Of the manifests before and after that commit.
+    state_digests: list[str] = []  # Of each manifest that a copy found or may commit.
     damaged_objects: list[str] = []  # The committed manifest lacks them already.
     copied_slots: list[set[str]] = []  # See `may_replace_keys`.
 
@@ -124,6 +132,7 @@ class _Transfer:
         self._source_backend = open_backend(source.store.url)
         self._backend = open_backend(destination.store.url)
         self._marker = _Marker(manifest.repository_id, -1)
+        self._marker_key = COPY_MARKER_KEY
         self._metadata_keys: set[str] = set()
         self._pack_runs: list[Run] = []
         self._threads = _Threads(thread_count)
@@ -138,10 +147,9 @@ class _Transfer:
         if second_url.startswith(first_url):
             raise ConfigurationError(f"destination {backend.url} overlaps the repository")
         backend.initialize()
+        self._marker_key = key = max(backend.list_keys(_MARKER_PREFIX), default=COPY_MARKER_KEY)
         try:
-            self._marker = decode_json(
-                backend.get(COPY_MARKER_KEY), _Marker, f"object {COPY_MARKER_KEY}"
-            )
+            self._marker = decode_json(backend.get(key), _Marker, f"object {key}")
         except ObjectMissingError:
             if any(not key.startswith(_LOCAL_PREFIXES) for key in backend.scan_keys("")):
                 raise ConfigurationError(f"destination {backend.url} is not empty") from None
@@ -153,7 +161,7 @@ class _Transfer:
         with suspend_collection(self._destination.store):
             self._write_marker(self._marker)
             with contextlib.suppress(ObjectMissingError):
-                if source.get(COPY_MARKER_KEY) == backend.get(COPY_MARKER_KEY):
+                if source.get(self._marker_key) == backend.get(self._marker_key):
                     raise ConfigurationError(f"destination {backend.url} is the repository itself")
             yield
 
@@ -185,7 +193,9 @@ class _Transfer:
             self._update_keys()
             for key in self._source_backend.list_keys(COUNTERS_KEY):  # No manifest refers to them.
                 self._copy_object(key)
+            # An overlapping copy can still commit the manifest of a digest that it has added.
             digests = [_digest_state(item) for item in (base, manifest) if item]
+            digests = list(dict.fromkeys(self._marker.state_digests + digests))
             self._write_marker(
                 replace(self._marker, sequence=manifest.sequence, state_digests=digests)
             )
@@ -201,7 +211,9 @@ class _Transfer:
         chain.append_state(manifest, sequence + 1)
         self._write_marker(
             replace(
-                self._marker, state_digests=digests[-1:], damaged_objects=report.damaged_objects
+                self._marker,
+                state_digests=[_digest_state(manifest)],
+                damaged_objects=report.damaged_objects,
             )
         )
         self._replace_deleted_objects()
@@ -280,8 +292,15 @@ class _Transfer:
             self.copy_objects()
 
     def _write_marker(self, marker: _Marker) -> None:
+        """Add the successor of the version that this copy read, so that it undoes no other's."""
+        backend, version = self._backend, (parse_sequence(self._marker_key) or 0) + 1
         self._marker = replace(marker, write_id=secrets.token_hex(16))
-        self._backend.put(COPY_MARKER_KEY, encode_json(self._marker))
+        self._marker_key = key = f"{_MARKER_PREFIX}{version:012d}.json"
+        is_created = backend.create(key, encode_json(self._marker))
+        keys = backend.list_keys(_MARKER_PREFIX)
+        if not is_created or keys[-1:] != [key]:  # A paused copy can recreate a deleted version.
+            raise FidsyncError(f"another `fidsync copy` has started to update {backend.url}")
+        backend.delete_objects([COPY_MARKER_KEY, *keys[:-1]])
 
     def _copy_metadata(self, item: tuple[str, str]) -> bool:
         """Return False if neither location has an intact copy of this key and checksum."""
