@@ -1,10 +1,11 @@
+import os
 import random
 import shutil
 import socket
 import ssl
 import struct
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -175,6 +176,47 @@ def test_replaced_certificates_are_used_without_a_restart(tmp_path):
         client.call(Ping())
         with pytest.raises(UnreachableError):  # It trusts the server, but has the old certificate.
             create_client(server.port, replace(old, ca_file=new.ca_file)).call(Ping())
+
+
+@pytest.mark.parametrize("replaced_side", ["client", "server"])
+def test_open_connection_ends_with_the_trust_in_its_authority(tmp_path, replaced_side):
+    def is_refused():
+        with suppress(UnreachableError):
+            client.call(Ping())
+            return False
+        return True
+
+    for name in ("client", "new"):
+        create_certificates(tmp_path / name)
+    shutil.copytree(tmp_path / "client", tmp_path / "server")
+    with closing(
+        Server("127.0.0.1:0", get_tls_config(tmp_path / "server", "primary"), {})
+    ) as server:
+        client = create_client(server.port, get_tls_config(tmp_path / "client", "primary"))
+        client.call(Ping())
+        shutil.copy(tmp_path / "new/ca.crt", tmp_path / replaced_side)
+        wait_until(is_refused, 20)
+        assert is_refused()
+
+
+def test_no_session_can_be_resumed_without_a_certificate_check(server, tls):
+    client = create_client(server.port, tls)
+    client.call(Ping())
+    [(connection, _)] = client._idle_connections
+    assert not connection.session.has_ticket
+
+
+def test_call_survives_a_change_of_the_authorities(tmp_path):
+    def change_authorities(_request):
+        os.utime(tls.ca_file)
+        wait_until(lambda: not any(server._connections.values()))
+
+    create_certificates(tmp_path)
+    tls = get_tls_config(tmp_path, "primary")
+    with closing(Server("127.0.0.1:0", tls, {Ping: change_authorities})) as server:
+        client = create_client(server.port, tls)
+        for _ in range(2):
+            assert client.call(Ping()) is None
 
 
 def test_pool_fails_over_and_readmits_server(server, tls):

@@ -105,8 +105,11 @@ class Client:
                 connection, release_time = self._idle_connections.pop()
             except IndexError:
                 return self._open_connection()
+            is_recent = time.monotonic() - release_time < _MAX_IDLE_SECONDS
+            context = create_tls_context(self._tls, is_server=False)
+            is_verified = cast(ssl.SSLSocket, connection).context is context
             # An idle connection is readable only if the server has closed it.
-            if time.monotonic() - release_time < _MAX_IDLE_SECONDS and not is_readable(connection):
+            if is_recent and is_verified and not is_readable(connection):
                 return connection
             connection.close()
 

@@ -231,6 +231,7 @@ def _load_tls_context(tls: TlsConfig, is_server: bool) -> ssl.SSLContext:
     context.set_alpn_protocols([PROTOCOL_NAME])
     if is_server:
         context.sni_callback = select_context  # Also called without a server name.
+        context.num_tickets = 0  # A resumed session skips the check of the certificate.
     try:
         context.load_verify_locations(tls.ca_file)
         context.load_cert_chain(tls.certificate_file, tls.key_file)
