@@ -212,7 +212,13 @@ def create_error_reply(status, code):
 
 @pytest.mark.parametrize(
     ("status", "code"),
-    [(400, "RequestTimeout"), (409, "OperationAborted"), (500, "InternalError"), (503, "SlowDown")],
+    [
+        (400, "RequestTimeout"),
+        (404, "NoRoute"),
+        (409, "OperationAborted"),
+        (500, "InternalError"),
+        (503, "SlowDown"),
+    ],
 )
 def test_every_s3_operation_outlasts_a_transient_error(s3_url, proxy, status, code):
     def fail_once(operation, *arguments):
@@ -285,6 +291,16 @@ def test_s3_transfer_that_progresses_has_no_timeout(s3_url, proxy, monkeypatch):
     proxy.send_body = send_slowly
     assert store.get("small") == bytes(15)
     assert len(proxy.requests) == 3
+
+
+def test_reply_404_of_a_gateway_is_not_a_missing_object(s3_url, proxy, monkeypatch):
+    monkeypatch.setattr(s3, "_RETRY_SECONDS", 0.1)
+    (store := open_store(s3_url)).put("key", b"data")
+    proxy.override_reply = lambda _request: (404, {}, b"404 page not found")
+    for read_object in (store.get, store.require_object, store.list_keys):
+        with pytest.raises(StoreError, match="404") as raised:
+            read_object("key")
+        assert raised.type is StoreError
 
 
 def test_missing_bucket_is_not_a_missing_object(s3_url):

@@ -218,7 +218,8 @@ class S3Store(Store):
                 try:
                     with telemetry.measure("store_request", operation), telemetry.measure("store"):
                         return request()
-                except (AlreadyExistsError, GenericError) as error:  # The first is status 409.
+                # The first is status 409, and the last 404.
+                except (AlreadyExistsError, GenericError, FileNotFoundError) as error:
                     deadline = deadline or time.monotonic() + _RETRY_SECONDS
                     if time.monotonic() >= deadline or not _is_transient(str(error)):
                         raise
@@ -231,7 +232,7 @@ class S3Store(Store):
             yield
         except (BaseError, OSError, ValueError) as error:
             cause = re.sub(r"\s+", " ", str(error).partition("Debug source")[0]).strip()
-            is_missing = isinstance(error, FileNotFoundError) and "NoSuchBucket" not in cause
+            is_missing = isinstance(error, FileNotFoundError) and "NoSuchKey" in cause
             error_class = ObjectMissingError if is_missing else StoreError
             raise error_class(
                 f"cannot {operation} {key} in repository {self.url}: {cause}"
@@ -243,5 +244,7 @@ def _is_transient(message: str) -> bool:
     if _TRANSIENT_CODE_PATTERN.search(message):
         return True
     if status := _STATUS_PATTERN.search(message):
+        if status[1] == "404":  # Without a code of S3, it can come from a gateway without a route.
+            return "NoSuch" not in message
         return status[1] in _TRANSIENT_STATUSES
     return "DeleteFailed" not in message
