@@ -11,11 +11,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from fidsync.repository.format.tables import INODES
 from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import nfs
 from fidsync.repository.store.base import ObjectMissingError, StoreError
-from tests.repository.model import KEEP_NOTHING, Window, create_maintenance
+from tests.repository.model import KEEP_NOTHING, Window, create_maintenance, list_runs
 from tests.repository.test_maintenance import run_receivers
 from tests.support.waiting import wait_until
 
@@ -91,9 +92,25 @@ def test_pruning_works_after_another_program_fills_an_empty_volume(tmp_path):
         assert len(list(path.rglob("*.pack"))) == 1
 
 
-def test_receivers_free_a_full_repository(tmp_path, monkeypatch):
+def test_pruning_works_if_a_full_repository_has_only_metadata(tmp_path):
+    with mount_small_volume(path := tmp_path / "volume", size="8g") as repository:
+        for _ in range(2):
+            window = Window(repository)
+            for fid in range(1, 601):
+                window.add_row(INODES, (fid,), xattrs=os.urandom(1000), deleted=False)
+            window.publish()
+        maintenance = create_maintenance(repository)
+        maintenance.maintain_space()
+        subprocess.run(["mount", "-o", "remount,size=16m", path], check=True)
+        fill_free_space(path)
+        prune_points(repository, KEEP_NOTHING)
+        maintenance.reclaim_space()
+        assert sum(run.row_count for run in list_runs(repository)) == 600
+
+
+def test_receivers_free_a_full_repository_before_the_next_rotation(tmp_path, monkeypatch):
     monkeypatch.setattr("fidsync.repository.maintenance.runner.POLL_INTERVAL_SECONDS", 0.05)
-    monkeypatch.setattr("fidsync.repository.maintenance.levels.MIN_RECLAIM_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("fidsync.repository.maintenance.levels.MIN_RECLAIM_INTERVAL_SECONDS", 1e6)
     with mount_small_volume(tmp_path / "volume") as repository:
         fill_repository(repository)
         with run_receivers(repository.store.url, [0], 1, lambda _: None):

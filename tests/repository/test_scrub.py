@@ -20,8 +20,10 @@ from fidsync.repository.format import catalog
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES
-from fidsync.repository.maintenance import scrub
+from fidsync.repository.maintenance import runner, scrub
 from fidsync.repository.maintenance import scrub as scrub_module
+from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.reports import REPORT_PREFIX
 from fidsync.repository.query import damage as queries
 from fidsync.repository.repository import Repository
@@ -36,6 +38,7 @@ from tests.repository.model import (
     read_state,
     read_table,
 )
+from tests.repository.test_maintenance import run_receivers
 from tests.support.waiting import wait_until
 
 
@@ -396,6 +399,23 @@ def test_older_points_are_repaired_from_the_data_that_was_sent_again(repository)
         rows = read_table(view, CHUNKS)
     actual = dict(zip(rows["fid", "offset"].rows(), read_intact_chunks(store, rows), strict=True))
     assert actual == expected | {(fids["lost"], 0): None}
+
+
+def test_claim_of_a_paused_receiver_only_delays_a_repair(repository, monkeypatch):
+    monkeypatch.setattr(runner, "POLL_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(runner, "CLAIM_TIMEOUT_SECONDS", 2)
+    (window := Window(repository)).set_chunk(1, 0, b"data")
+    [run] = window.publish(is_held=True).inline_runs
+    repository.store.delete_objects(list_pack_keys(repository.store))
+    [damage] = run_scrub(repository).damage
+    (window := Window(repository)).set_chunk(1, 0, b"data")
+    window.publish(rebuild_cursors={damage.object_key: None})
+    assert CompactionJob.claim(repository, lambda *_: Merge([run], run.level), node_index=1)
+
+    with run_receivers(repository.store.url, [0], 2, lambda _: None):
+        wait_until(lambda: not repository.read_manifest().damage)
+    with repository.open_point(1) as view:
+        assert read_state(repository, view).chunks == {(1, 0): b"data"}
 
 
 def test_pass_is_rate_limited_and_shared_but_a_report_is_examined_at_once(repository, monkeypatch):

@@ -9,6 +9,7 @@ import functools
 import logging
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Set
 
 import polars as pl
@@ -81,6 +82,7 @@ class Maintenance:
         self._collected_sequence: int | None = None
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
+        self._full_manifest: Manifest | None = None  # From a failed upload to the next publication.
         self._detector_failure_count = 0
         self._has_recorded_retention = self._has_valid_settings = False
         self._start_sequence = repository.chain.last_read_sequence
@@ -90,7 +92,9 @@ class Maintenance:
         """Run the most urgent compaction. Return False if none is needed.
 
         The points that were pruned up to the manifest `pruned` are reclaimed without a rate limit.
+        So are all pruned points while the repository is full.
         """
+        pruned = pruned or self._full_manifest
         request = MergeRequest(
             node_index=self._node_index,
             level_0_only=level_0_only,
@@ -147,14 +151,25 @@ class Maintenance:
     def maintain_space(self) -> None:
         """Collect garbage, and keep the reserve of a directory repository."""
         store, sequence = self._repository.store, self._repository.chain.last_read_sequence
+        newest = self._repository.chain.read_recent(POLL_INTERVAL_SECONDS)
+        is_still_full = self._full_manifest and self._full_manifest.position == newest.position
+        self._full_manifest = newest if is_still_full or store.list_keys(FULL_MARKER_KEY) else None
         stats = self.collect_garbage(is_idle=sequence == self._collected_sequence)
         self._collected_sequence = sequence
         if stats.ledger:
-            store.reserve_space(sum(segment.live_bytes for segment in stats.ledger.state.segments))
+            live_bytes = sum(segment.live_bytes for segment in stats.ledger.state.segments)
+            store.reserve_space(live_bytes, self._measure_largest_table(newest))
             # If the same bytes are still held after a fence, a reader holds them.
             held_bytes = sum(segment.held_bytes for segment in stats.ledger.state.segments)
             if held_bytes != self._fenced_held_bytes and (not held_bytes or self._fence_if_full()):
                 self._fenced_held_bytes = held_bytes
+
+    def _measure_largest_table(self, manifest: Manifest) -> int:
+        byte_counts = Counter[str]()
+        with contextlib.suppress(*LOSS_ERRORS):  # Its pages may have been collected.
+            for run in self._repository.catalog.list_runs(manifest):
+                byte_counts[run.table] += run.size
+        return max(byte_counts.values(), default=0)
 
     def apply_retention(self, configured: RetentionConfig) -> None:
         """Prune by the recorded policy, which `configured` can only extend.

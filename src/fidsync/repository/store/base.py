@@ -114,8 +114,11 @@ class Store(abc.ABC):
         """Make the next read of `key` reach the storage. Return False if every read does."""
         return False
 
-    def reserve_space(self, stored_bytes: int) -> None:  # noqa: B027
-        """Set space aside for pruning a repository of `stored_bytes`, if the storage can fill."""
+    def reserve_space(self, stored_bytes: int, table_bytes: int) -> None:  # noqa: B027
+        """Set space aside for pruning, if the storage can fill.
+
+        `stored_bytes` is the size of the file data, and `table_bytes` that of the largest table.
+        """
 
     def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         """Return the keys of the complete objects that start with `prefix`, sorted."""

@@ -141,12 +141,12 @@ class DirectoryStore(Store):
         with ThreadPoolExecutor(_DELETE_THREAD_COUNT) as executor:
             list(executor.map(self.delete, keys))
 
-    def reserve_space(self, stored_bytes: int) -> None:
+    def reserve_space(self, stored_bytes: int, table_bytes: int) -> None:
         with (
             contextlib.suppress(reserve.StoreFullError),
             self._translate_errors("write", reserve.RESERVE_PREFIX),
         ):
-            self._reserve.extend_files(stored_bytes)
+            self._reserve.extend_files(stored_bytes, table_bytes)
 
     def _get_path(self, key: str) -> Path:
         return self._root / validate_key(key)

@@ -115,8 +115,8 @@ class EncryptedStore(Store):
     def discard_cached(self, key: str) -> bool:
         return self._store.discard_cached(key)
 
-    def reserve_space(self, stored_bytes: int) -> None:
-        self._store.reserve_space(stored_bytes)
+    def reserve_space(self, stored_bytes: int, table_bytes: int) -> None:
+        self._store.reserve_space(stored_bytes, table_bytes)
 
     def _create_cipher(self, master_key: bytes, key: str, salt: bytes) -> AESGCM:
         # An operator can replace a damaged object with its second copy.

@@ -53,11 +53,13 @@ class Reserve:
                 if error.errno not in NO_SPACE_ERRNOS or not self._delete_file(kept_file_count):
                     raise
 
-    def extend_files(self, stored_bytes: int) -> None:
+    def extend_files(self, stored_bytes: int, table_bytes: int) -> None:
         """Keep a part of the reserve at all times: another program can fill the disk at once."""
         total_bytes, _, free_bytes = shutil.disk_usage(self._root)
+        # A merge writes two copies of at most one table, into three quarters of the reserve.
+        required_bytes = max(stored_bytes // 256, 3 * table_bytes)
         # With a power of 2, the files are rewritten only when the repository has doubled.
-        reserve_bytes = max((1 << stored_bytes.bit_length()) // 256, _MIN_RESERVE_BYTES)
+        reserve_bytes = max(1 << required_bytes.bit_length(), _MIN_RESERVE_BYTES)
         reserve_bytes = min(reserve_bytes, _get_full_size(total_bytes))
         if free_bytes > 2 * reserve_bytes:  # Otherwise a commit may be using this space.
             self._create_files(self._keys, reserve_bytes)
