@@ -10,7 +10,7 @@ from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping
 from fidsync.sim import transport
-from fidsync.sim.messages import ClearRecords, ReadData
+from fidsync.sim.messages import ClearRecords, ProbeDisk, ReadData
 from tests.sim.file_system import CONSUMER, read_records, take_cut
 
 
@@ -31,6 +31,20 @@ def test_no_reply_reveals_a_change_before_its_sync(create_file_system, monkeypat
         assert not wait(futures, timeout=0.5).done
         sync_allowed.set()
     assert futures[1].result().current_index == len(read_records(shard)) == 1
+
+
+def test_probe_of_an_idle_server_waits_for_its_disk(create_file_system, monkeypatch):
+    config = create_file_system(shards=1, storage_nodes=1).config
+    client = Client(config.source.storage_servers[0].address, config.primary_tls)
+    client.call(ProbeDisk())
+    sync_allowed = threading.Event()
+    monkeypatch.setattr(os, "fdatasync", lambda _: sync_allowed.wait(60))
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(client.call, ProbeDisk())
+        has_replied = bool(wait([future], timeout=0.5).done)
+        sync_allowed.set()
+    future.result()
+    assert not has_replied
 
 
 def test_heartbeats_outlast_the_client_timeout(create_file_system, monkeypatch):

@@ -81,7 +81,7 @@ class CheckGeneration(Request[bool]):
 
 
 class ProbeDisk(CrossSiteRequest[None]):
-    """Returns once the server's earlier changes are durable."""
+    """Returns once a new write, and so the server's earlier changes, are durable."""
 
 
 class ChangedFids(msgspec.Struct):

@@ -62,7 +62,7 @@ class Service(abc.ABC):
             messages.DrainServer: lambda _: self.peers.report_state(MemberState.DRAINING),
             messages.CheckEmpty: lambda _: self._wait_until_empty(),
             messages.RetireServer: self._retire_server,
-            messages.ProbeDisk: lambda _: self.database.commit(),
+            messages.ProbeDisk: lambda _: self._probe_disk(),
             messages.GetStats: lambda _: self.get_stats(),
         }
 
@@ -145,6 +145,10 @@ class Service(abc.ABC):
                 await self.execute_modifications(batch, outcomes)
         results = iter(await self.execute_queries(queries) if queries else [])
         return [next(results) if outcome is None else outcome for outcome in outcomes]
+
+    async def _probe_disk(self) -> None:
+        self.database.increment_counter("probe_count")  # An empty commit does not use the disk.
+        await self.database.commit()
 
     async def _retire_server(self, _request: messages.RetireServer) -> None:
         await self._wait_until_empty()
