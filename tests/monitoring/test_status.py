@@ -1,9 +1,19 @@
+import contextlib
 import threading
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fidsync.config import Config, ReplicationConfig, SimulatorConfig, SimulatorNodeConfig
+from fidsync import telemetry
+from fidsync.config import (
+    Config,
+    NodeConfig,
+    PathsConfig,
+    ReplicationConfig,
+    SimulatorConfig,
+    SimulatorNodeConfig,
+)
 from fidsync.errors import UnreachableError
 from fidsync.monitoring import observer
 from fidsync.monitoring.backup import BackupStatus
@@ -13,7 +23,9 @@ from fidsync.monitoring.pending import PendingStatus
 from fidsync.monitoring.report import format_status
 from fidsync.monitoring.service import ChangeDetector
 from fidsync.monitoring.status import evaluate_status
+from fidsync.rpc.server import Server
 from fidsync.sender.backlog.summaries import IndexRange
+from fidsync.sender.messages import GetSenderStatus, SenderStatus
 from fidsync.sender.progress import RepositoryProgress
 from fidsync.sender.state import Controls, Publication, RecordLoss, WalkProgress
 from fidsync.source.interface import Consumer, LogState
@@ -129,6 +141,39 @@ def test_state_and_alerts(changes, expected_state, expected_alerts):
     assert status.state == expected_state
     assert [alert.name for alert in status.alerts] == expected_alerts.split()
     assert all(alert.message in format_status(status) for alert in status.alerts)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_keys"),
+    [
+        ({}, []),
+        ({"paths": PathsConfig(exclude=["*.nc"])}, ["paths.exclude"]),
+        (
+            {"replication": ReplicationConfig(clear_above_cap=False)},
+            ["replication.clear_above_cap"],
+        ),
+    ],
+)
+def test_senders_with_different_settings_are_an_error(tls, changes, expected_keys):
+    def start_sender(name, **settings):
+        settings = {"paths": PathsConfig(), "replication": ReplicationConfig()} | settings
+        status = SenderStatus(False, [], 0, None, telemetry.summarize_load(), **settings)
+        server = Server("127.0.0.1:0", tls, {GetSenderStatus: lambda _: status})
+        stack.callback(server.close)
+        return NodeConfig(name, f"127.0.0.1:{server.port}")
+
+    with contextlib.ExitStack() as stack:
+        source = mock.Mock(shards=[])
+        stack.enter_context(mock.patch.object(observer, "open_source", return_value=source))
+        stack.enter_context(mock.patch.object(observer, "_query_state", return_value=None))
+        senders = [start_sender("sender0"), start_sender("sender1", **changes)]
+        config = replace(CONFIG, senders=senders, primary_tls=tls)
+        observation = observer.Observer(config, 1, senders[0]).observe_sites()
+    alerts = [
+        item for item in evaluate_status(observation, config).alerts if item.name == "node_error"
+    ]
+    assert len(alerts) == len(expected_keys)
+    assert all(key in alerts[0].message for key in expected_keys)
 
 
 def test_backlog_follows_added_and_retired_shards():

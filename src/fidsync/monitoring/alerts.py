@@ -1,5 +1,6 @@
 """The conditions that need an operator's attention, each with its cause. No I/O."""
 
+import itertools
 from collections.abc import Iterator
 
 from rich import filesize
@@ -50,6 +51,7 @@ def list_alerts(
         *_check_source(observation),
         *(_check_backup(observation.backup) if observation.backup else ()),
         *_check_nodes(observation),
+        *_check_sender_settings(observation),
         *_check_certificates(observation),
     ]
 
@@ -248,3 +250,15 @@ def _check_nodes(observation: Observation) -> Iterator[Alert]:
         if not node.is_coordinator:
             name = AlertName.NODE_ERROR if node.is_reachable else AlertName.NODE_UNREACHABLE
             yield from (Alert(name, f"{node.name}: {error}") for error in node.errors)
+
+
+def _check_sender_settings(observation: Observation) -> Iterator[Alert]:
+    """Any sender can become the coordinator, whose settings then apply."""
+    pairs = itertools.pairwise(observation.sender_settings.items())
+    for (first_name, first), (second_name, second) in pairs:
+        if keys := [key for key in first if first[key] != second[key]]:
+            yield Alert(
+                AlertName.NODE_ERROR,
+                f"{first_name} and {second_name} differ in {', '.join(keys)}; "
+                "restart all senders with the same configuration",
+            )

@@ -62,6 +62,7 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     last_known_age_seconds: float | None = None  # Of the newest point that any poll has seen.
     certificate_seconds_left: dict[str, float] = {}  # By site.
     loads: dict[str, Load] = {}  # By node name.
+    sender_settings: dict[str, dict[str, object]] = {}  # By node name and key.
 
     @property
     def publication(self) -> Publication | None:
@@ -87,6 +88,7 @@ class _NodeReply(NamedTuple):
     backup: BackupStatus | None = None
     reply_time: float = 0.0
     load: Load | None = None
+    settings: dict[str, object] | None = None
 
 
 class Probe(Generic[T]):
@@ -191,6 +193,7 @@ class Observer:
             last_known_age_seconds=last_backup.point_age_seconds if last_backup else None,
             certificate_seconds_left=self._check_certificates(),
             loads=_collect_loads(replies),
+            sender_settings={item.node.name: item.settings for item in replies if item.settings},
         )
 
     def list_pending_subtrees(self, observation: Observation) -> list[Subtree] | None:
@@ -260,7 +263,12 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
         activity=status.activity,
         sent_bytes=status.sent_bytes,
     )
-    return _NodeReply(node, load=status.load)
+    settings = {
+        f"{section_name}.{key}": value
+        for section_name, section in (("paths", status.paths), ("replication", status.replication))
+        for key, value in msgspec.structs.asdict(section).items()
+    }
+    return _NodeReply(node, load=status.load, settings=settings)
 
 
 def _query_receiver(
