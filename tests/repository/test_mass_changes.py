@@ -430,3 +430,16 @@ def test_loss_of_the_newest_manifest_undoes_no_automatic_hold(repository):
     key = get_manifest_key(repository.read_manifest().sequence)
     repository.store.delete_objects([key, get_copy_key(key)])
     assert len(tree.apply_retention()) == 1
+
+
+def test_job_that_keeps_rewriting_its_files_leaves_holds_for_other_changes(repository, monkeypatch):
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 2)
+    tree = Tree(repository, other_entry_count=0)
+    job_files, files = (tree.create_files(path, 320, NOW_NS) for path in (b"/job", b"/project"))
+    first_id = tree.publish()
+    for _ in range(2):
+        clean_id = tree.publish(Tree.overwrite_file, job_files)
+        tree.apply_retention()
+    tree.publish(Tree.overwrite_file, files)
+    tree.apply_retention()
+    assert set(repository.read_manifest().holds.values()) == {first_id, clean_id}

@@ -49,12 +49,16 @@ def hold_before_mass_change(
     """
     changes = list_unacknowledged_changes(manifest)
     point = catalog.find_point(manifest, change.clean_point_id)
-    manifest, label = add_automatic_hold(manifest, catalog.scan_points(manifest), point.point_id)
-    for point_id in filter(get_point_ids(manifest).__contains__, other_point_ids):
-        manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), point_id)
+    # A job that keeps rewriting its files must leave holds for changes of other subtrees.
+    is_repeated = any(item.path == change.path and _is_continued(item, change) for item in changes)
+    if not is_repeated or len(list_automatic_labels(manifest)) < MAX_AUTOMATIC_HOLD_COUNT // 2:
+        manifest, label = add_automatic_hold(
+            manifest, catalog.scan_points(manifest), point.point_id
+        )
+        for point_id in filter(get_point_ids(manifest).__contains__, other_point_ids):
+            manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), point_id)
     for index, earlier in enumerate(changes):
-        is_nested = posixpath.commonpath([earlier.path, change.path]) in (earlier.path, change.path)
-        if is_nested and earlier.clean_point_id <= change.clean_point_id <= earlier.point_id:
+        if _is_continued(earlier, change):
             changes[index] = replace(
                 max(earlier, change, key=lambda item: item.deleted_count + item.overwritten_count),
                 hold_label=earlier.hold_label,
@@ -64,6 +68,11 @@ def hold_before_mass_change(
             return replace(manifest, mass_changes=changes)
     changes[MAX_MASS_CHANGE_COUNT - 1 :] = [replace(change, hold_label=label)]
     return replace(manifest, mass_changes=changes)
+
+
+def _is_continued(earlier: MassChange, change: MassChange) -> bool:
+    is_nested = posixpath.commonpath([earlier.path, change.path]) in (earlier.path, change.path)
+    return is_nested and earlier.clean_point_id <= change.clean_point_id <= earlier.point_id
 
 
 def list_unacknowledged_changes(manifest: Manifest) -> list[MassChange]:
