@@ -26,6 +26,7 @@ def test_overwrite_in_small_batches_holds_the_clean_point(repository, has_pauses
     clean_id = tree.publish()
     for start in range(0, 1000, 200):
         tree.publish(Tree.overwrite_file, files[start : start + 200])
+        detect_mass_changes(repository)
         tree.advance_clock(4000 * has_pauses)
         tree.publish()
         detect_mass_changes(repository)

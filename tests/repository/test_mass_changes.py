@@ -394,12 +394,12 @@ def test_overwrite_of_most_bytes_after_a_header_is_a_mass_change(repository, sta
 def test_old_isolated_loss_does_not_move_the_held_point(repository):
     tree = Tree(repository)
     files = create_project(tree)
-    tree.publish(Tree.overwrite_file, files[:20])
+    tree.publish(Tree.overwrite_file, files[:60])
     detect_mass_changes(repository)
     tree.advance_clock(1300)
-    clean_id = tree.publish()
+    clean_id = [tree.publish() for _ in range(9)][-1]  # The last 8 windows count at any age.
     detect_mass_changes(repository)
-    tree.publish(Tree.overwrite_file, files[20:])
+    tree.publish(Tree.overwrite_file, files[60:])
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
     assert list(repository.read_manifest().holds.values()) == [clean_id]
 
