@@ -5,12 +5,13 @@ import shutil
 
 import pytest
 
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.errors import FidsyncError
+from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.factory import open_source
 from tests.known_issues.support import check_promise, mark_known_issue
-from tests.known_issues.test_senders import has_name
 from tests.support.backup import MANUAL_CUTS, read_manifest, sync_cluster
 from tests.support.waiting import wait_until
 
@@ -34,6 +35,17 @@ def copy_disk(cluster, name):
         cluster.start_nodes(name)
 
     return restore_disk
+
+
+def has_name(cluster, name):
+    """Whether the root directory has `name` in the last point, complete or partial."""
+    repository = Repository.open(cluster.config.repository)
+    _, fid = repository.chain.apply_to_newest(
+        lambda manifest: repository.open_view(manifest, manifest.last_point_id).lookup_entry(
+            ROOT_FID, name
+        )
+    )
+    return bool(fid)
 
 
 def count_source_bytes(cluster):
