@@ -1,5 +1,6 @@
 """Inodes that a real Lustre file system cannot read, list or log stop no point."""
 
+import contextlib
 import os
 
 import pytest
@@ -38,13 +39,14 @@ def test_foreign_directory_and_empty_data_on_mdt_file(lustre_site, deployment, t
 def test_repair_by_lfsck_is_replicated(lustre_site, deployment):
     client, root = lustre_site.client, lustre_site.create_directory()
     client.write_file(path := f"{root}/file", b"content")
+    client.link(path, f"{root}/link")
     with client.inject_failure(OBD_FAIL_LFSCK_NO_NAMEENTRY):
         client.unlink(path)
     deployment.verify_next_point()
     options = ["-M", f"{lustre_site.config.source.file_system}-MDT0000", "-t", "namespace"]
     client.run_command("lctl", "lfsck_start", *options, "--all", "--reset")
     client.run_command("lctl", "lfsck_query", *options, "--wait")
-    assert client.call(os.listdir, client.get_path(root)) == ["file"]
+    assert sorted(client.call(os.listdir, client.get_path(root))) == ["file", "link"]
     deployment.verify_next_point()
 
 
@@ -70,8 +72,11 @@ def test_file_with_a_lost_object_can_be_excluded(lustre_site, deployment):
     client.run_command("lfs", "setstripe", "-i", 0, "-c", 1, client.get_path(root))
     client.write_file(f"{root}/readable", b"content")
     with client.inject_failure(OBD_FAIL_LFSCK_MULTIPLE_REF):
-        for name in ("owner", "lost"):
-            client.write_file(f"{root}/{name}", b"")
+        client.write_file(f"{root}/owner", b"")
+        with contextlib.suppress(
+            OSError
+        ):  # The file is created, but the client refuses its object.
+            client.write_file(f"{root}/lost", b"")
     client.unlink(f"{root}/owner")
     try:
         synchronize(deployment, "--path", f"{root}/readable")

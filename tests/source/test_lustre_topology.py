@@ -1,5 +1,6 @@
 """Servers of a real Lustre file system restart, and are added."""
 
+import contextlib
 import os
 
 import pytest
@@ -59,7 +60,16 @@ def test_added_ost_is_replicated(lustre_site, deployment):
     client, root = lustre_site.client, lustre_site.create_directory()
     index = client.run_command("lfs", "osts", client.get_path("/")).count("_UUID")
     add_target(lustre_site, "ost", index)
-    client.run_command("lfs", "setstripe", "-o", index, client.get_path(f"{root}/file"))
+
+    def create_file():
+        """The MDT refuses the index until it has connected to the OST, whatever the client has."""
+        with contextlib.suppress(OSError):
+            client.unlink(f"{root}/file")  # A refused layout leaves an empty file.
+        with contextlib.suppress(OSError):
+            client.run_command("lfs", "setstripe", "-o", index, client.get_path(f"{root}/file"))
+            return True
+
+    wait_until(create_file, 200, interval_seconds=1)
     descriptor = client.open(f"{root}/file", os.O_WRONLY | os.O_SYNC)
     for _ in range(2):
         client.call(os.write, descriptor, b"a write without a record")
