@@ -106,6 +106,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A command's commit set the repository clock back](clock-after-command.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
+- [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy discarded commits of its destination](copy-and-concurrent-commits.md)
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
@@ -120,6 +121,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Any reader of a destination could block its recovery](destination-lock.md)
 - [`diff` and `history` omitted data that a resync had repaired](diff-of-repaired-data.md)
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
+- [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
@@ -141,11 +143,16 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
+- [A gateway's 404 counted as a lost object](gateway-404.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
+- [A deleted file stayed in the backup after the loss of its entry](inode-of-a-lost-entry.md)
 - [The supervisor of a command could lose an interrupt](interrupt-during-restart.md)
 - [Unusual patterns matched differently than in Git](irregular-patterns.md)
+- [One job took all automatic holds](job-exhausted-automatic-holds.md)
 - [A restore could not resume in its last step without `user.` attributes](last-step-without-attributes.md)
 - [`mount --all` ignored a later `chmod`](later-permissions-in-old-points.md)
+- [Limits of the backup site that have no fix](limits-of-the-backup-site.md)
+- [Limits that follow from the source and the link](limits-of-the-primary-site.md)
 - [A lock omitted the partial hold](lock-of-partial-hold.md)
 - [A resumed plan read the log of a restored shard](log-of-a-restored-shard.md)
 - [A lone receiver created a repository in its mount point](lone-receiver-without-mount.md)
@@ -169,6 +176,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A sender that missed `resume` stopped replication](missed-resume.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
@@ -180,14 +188,17 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An old point looked new after a rollback](point-age-after-a-rollback.md)
 - [Wrong wall clocks](point-age-with-clock-set-back.md)
 - [Root's restore followed a user's symlink](private-staging.md)
+- [A storage server with a slow disk stopped all points](probe-of-a-slow-disk.md)
 - [`promote --mirror` refused a mirror only after it had fenced the primary](promotion-of-another-users-mirror.md)
 - [A partial promotion during an audit omitted confirmed files](promotion-with-pending-root.md)
+- [A full repository waited for the next rotation](rate-limit-on-a-full-disk.md)
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
+- [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
 - [One host without its repository made a restore omit intact files](restore-with-unmounted-repository.md)
 - [A resumed `--deleted-since` restored nothing](resumed-deleted-since.md)
@@ -241,4 +252,5 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`verify --against-source` accepted a skipped file that the source can read](verify-skipped-readable-file.md)
 - [One unreadable copy aborted `verify`](verify-unreadable-copy.md)
 - [One unreadable source file stopped the comparison](verify-unreadable-source-file.md)
+- [Windows took minutes after the link slowed down under the lab workload](windows-on-a-slowed-link.md)
 - [A write-back just before a storage server stopped](write-back-before-outage.md)

@@ -228,6 +228,24 @@ def test_lost_entry_of_a_deleted_file_leaves_no_parents_row(simulation):
         assert view.read_rows(PARENTS, BitMap64(fids))["fid"].to_list() == fids[:1]
 
 
+def test_lost_entry_of_a_file_that_was_deleted_without_a_record_leaves_no_inode(simulation):
+    simulation.finish_replication()
+    write_blocks(simulation, "deleted", data_seed=1, block_count=1)
+    fid, manifest = get_fid(simulation, "deleted"), simulation.run_cycle()
+    for _ in range(2):  # The first windows recheck the file.
+        simulation.run_cycle()
+    repository = simulation.open_repository()
+    for run in repository.catalog.list_runs(manifest):
+        if run.table == "entries" and run.min_point_id == manifest.last_point_id:
+            simulation.damager.destroy_object(run.object_key, has_idle_files=False)
+    simulation.client.execute_operation("unlink", get_path("deleted"))
+    for shard in simulation.source.shards:
+        shard.deregister_consumer("fidsync")
+    simulation.finish_replication()
+    with repository.open_point() as view:
+        assert view.read_inodes(BitMap64([fid])).is_empty()
+
+
 def test_new_job_finds_its_ranges_without_a_scan(simulation):
     simulation.finish_replication()
     open_job(simulation, "checkpoint")

@@ -47,6 +47,14 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
         orphan_base_point_id = base.orphan_base_point_id
     if base and base.walk and base.walk.missing_fids and _may_lack_deletions(base, plan):
         start_fid = 0
+    # A lost entry can have been all that led to an inode whose deletion has no record.
+    is_comparing = (
+        plan.lists_changed_inodes
+        or plan.starts_full_walk
+        or (base and base.walk and base.walk.start_point_id)
+    )
+    if is_comparing and any(damage.table == ENTRIES.name for damage in state.damage):
+        start_fid = orphan_base_point_id = 0
     if start_fid is not None:
         orphans = OrphanInodes(orphan_base_point_id)
         page = steps.executor.call(SelectInodes(steps.plan_id, orphans, start_fid))
