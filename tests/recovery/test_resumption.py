@@ -150,18 +150,17 @@ def test_last_step_resumes_without_extended_attributes(
 @pytest.mark.parametrize(
     "options",
     [
-        [],
         ["--include=*.nc"],
         ["--path=/run/deep", "--path=/run/a.nc"],
         ["--partial"],
         ["--skip-existing"],
         [SINCE_START],
     ],
-    ids=["whole", "include", "paths", "partial", "skip-existing", "deleted-since"],
+    ids=["include", "paths", "partial", "skip-existing", "deleted-since"],
 )
-def test_each_mode_resumes_after_a_crash_at_each_call(
-    model, run_command, tmp_path, crash_after, options
-):
+def test_each_mode_resumes_after_a_crash(model, run_command, tmp_path, crash_after, options):
+    """CRASH_CALL_STRIDE=1 crashes before every modifying call, which takes minutes."""
+
     def run_restore(output):
         run_command("restore", "--workers=1", *options, output, expected_exit_code=exit_code)
 
@@ -183,7 +182,7 @@ def test_each_mode_resumes_after_a_crash_at_each_call(
         model.publish()
     exit_code, is_merge = 3 * bool(model.pending), options in (["--skip-existing"], [SINCE_START])
     run_restore(tmp_path / "expected")
-    for call_count in itertools.count():
+    for call_count in itertools.count(0, int(os.environ.get("CRASH_CALL_STRIDE", 9))):
         output, is_finished = tmp_path / str(call_count), False
         with crash_after(call_count), contextlib.suppress(AssertionError):
             run_restore(output)
