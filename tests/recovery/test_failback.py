@@ -38,6 +38,7 @@ from fidsync.sender.state import Controls
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import Rename, Write
 from fidsync.source.simulator.writer import SimulatorExecutor
+from tests.recovery.model import corrupt_packs
 from tests.support.failback import check_failback, start_writer
 from tests.support.trees import (
     assert_restored_tree_equal,
@@ -511,3 +512,26 @@ def test_pass_continues_without_the_snapshot_of_the_previous_one(empty_cluster, 
         client.unlink("/file")
     assert "without being listed" in empty_cluster.run("failback", "--from", live).stderr
     assert_trees_equal(read_source_tree(empty_cluster.config), live)
+
+
+def test_file_that_the_backup_has_lost_is_moved_aside(create_cluster, tmp_path):
+    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
+    contents = {name: random.Random(name).randbytes(100) for name in ("absent", "older", "intact")}
+    with SimulatorClient(cluster.config) as client:
+        for name, data in contents.items():
+            client.write_file(name, data)
+            request_sync(cluster.config, 120)
+        for name in ("sender0", "receiver0"):
+            cluster.kill_node(name)
+        Repository.open(cluster.config.repository).promote_backup()
+        for name in ("absent", "older"):
+            corrupt_packs(Path(cluster.config.repository), contents[name])
+        live.mkdir()
+        (live / "older").write_bytes(b"older version")
+        changes = run_failback(cluster, "--from", live, "--allow-smaller")["unreplicated_changes"]
+        assert [(c["change"], c["path"]) for c in changes] == [
+            ("damaged", "/absent"),
+            ("damaged", "/older"),
+        ]
+        for name in ("absent", "older"):
+            assert client.read_file(f"/fidsync-unreplicated-1/files/{name}") == contents[name]

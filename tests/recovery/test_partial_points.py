@@ -247,3 +247,17 @@ def test_failback_leaves_a_new_file_of_a_stopped_storage_server(create_cluster, 
     cluster.start_nodes()
     assert cluster.run_json("failback", "--from", mirror)["unreplicated_changes"] == []
     assert_trees_equal(read_source_tree(cluster.config), expected)
+
+
+def test_restore_of_a_point_with_unchecked_servers_is_no_success(model, run_command, tmp_path):
+    model.add_file("file", b"data")
+    model.publish()
+    model.pending[model.add_file("large", b"data")] = 1
+    model.publish()
+    model.repository.chain.commit(
+        lambda manifest: replace(
+            manifest, last_point=replace(manifest.last_point, unchecked_servers=["oss1"])
+        )
+    )
+    arguments = "restore", "--partial", "--path=/file", "--workers=1", tmp_path / "output"
+    assert "oss1 can be outdated" in run_command(*arguments, expected_exit_code=3).stderr

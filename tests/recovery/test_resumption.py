@@ -193,3 +193,14 @@ def test_each_mode_resumes_after_a_crash(model, run_command, tmp_path, crash_aft
             run_restore(output)
         assert read_result(output) == read_result(tmp_path / "expected"), call_count
     assert call_count > 10
+
+
+def test_paused_merge_continues_after_another_restore(
+    model, run_restore, interrupt_restore, output, monkeypatch
+):
+    output.mkdir()
+    interrupt_restore(Restore, "add_missing_entries", "--skip-existing")
+    run_restore("--skip-existing", "--include=a")
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, 1))
+    run_restore("--skip-existing")
+    assert sorted(os.listdir(output)) == ["a", "b", "deep"]

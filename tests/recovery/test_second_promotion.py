@@ -1,15 +1,18 @@
 """A mirror through a promotion, a failback and another promotion."""
 
+import json
 import os
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fidsync.errors import ConfigurationError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import Mirror, get_default_index_path
 from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_mirror import resume_mirror
+from fidsync.recovery.shared_mirror import SharedMirror, resume_mirror
+from tests.recovery.model import corrupt_packs
 from tests.recovery.test_mirror import update_mirror
 from tests.support.trees import assert_trees_equal, read_tree
 
@@ -120,3 +123,31 @@ def test_overlay_of_an_earlier_failover_needs_its_point_id(model, tmp_path):
     with pytest.raises(ConfigurationError, match="before the last failback"):
         select_point_id()
     assert select_point_id(point_id) == point_id
+
+
+def test_promotion_names_a_damaged_file(model, run_command, tmp_path):
+    model.publish()
+    run_command("mirror", "--once", "--workers=1", standby := tmp_path / "standby")
+    model.add_file("file", data := model.random.randbytes(100))
+    model.publish()
+    corrupt_packs(tmp_path / "repository", data)
+    for _ in range(2):
+        arguments = "promote", "--yes", "--json", "--workers=1", "--mirror", standby
+        report = json.loads(run_command(*arguments, expected_exit_code=3).stdout)
+        assert [item["path"] for item in report["lost_files"]] == ["file"]
+
+
+def test_failback_ends_the_request_of_an_interrupted_promotion(model, run_command, tmp_path):
+    model.publish()
+    run_command("mirror", "--once", "--workers=1", standby := tmp_path / "standby")
+    with (
+        mock.patch.object(SharedMirror, "run_on_hosts", side_effect=FidsyncError("interrupted")),
+        pytest.raises(FidsyncError, match="interrupted"),
+    ):
+        run_command("promote", "--yes", "--workers=1", "--mirror", standby)
+    with pytest.raises(FidsyncError, match="is releasing"):
+        run_command("mirror", "--once", "--workers=1", standby)
+    (successor := model.begin_epoch()).add_file("later")
+    successor.publish()
+    run_command("mirror", "--once", "--workers=1", standby)
+    assert (standby / "later").exists()

@@ -28,7 +28,7 @@ def test_restore_names_unverified_copies_and_writes_their_data(model, run_comman
     for path in ("run/single", "linked"):
         set_skip_reason(model, path, SkipReason.UNVERIFIED)
     model.publish()
-    result = run_command("restore", "--json", tmp_path / "output")
+    result = run_command("restore", "--json", tmp_path / "output", expected_exit_code=3)
     assert json.loads(result.stdout)["unverified_files"] == ["linked", "run/link", "run/single"]
     assert WARNING in result.stderr and "run/single" in result.stderr
     assert_trees_equal(tmp_path / "output", model.describe_tree())

@@ -17,7 +17,7 @@ from fidsync.cli.recovery_options import (
     show_progress,
 )
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.destination.report import PendingFile
+from fidsync.recovery.destination.report import PathProblem, PendingFile
 from fidsync.recovery.failback.promotion import promote_backup
 from fidsync.recovery.fallbacks import Fallbacks, find_partial_point_id
 from fidsync.recovery.mirror import (
@@ -28,7 +28,11 @@ from fidsync.recovery.mirror_index import (
     check_mirror_tree,
     read_mirror_state,
 )
-from fidsync.recovery.mirror_release import end_outdated_release, has_unreplicated_output
+from fidsync.recovery.mirror_release import (
+    end_outdated_release,
+    has_unreplicated_output,
+    list_missing_content,
+)
 from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time
 from fidsync.repository.repository import Repository
@@ -103,20 +107,24 @@ def run_command(
         lines.append(f"Its last {kind}, {point.point_id} from {cut_time}, is held as {label}.")
     result["mirror_point_id"] = None
     pending_files: list[PendingFile] = []
+    lost_files: list[PathProblem] = []
     if mirror_path and index_path:
         point_id, pending_files = _release_mirror(
             repository, mirror_path, index_path, worker_count, allows_pending
         )
         result["mirror_point_id"] = point_id
+        lost_files = list_missing_content(index_path, repository.read_manifest())
         lines.append(f"Jobs can use {mirror_path}, which has point {point_id}.")
     if as_json:
-        print_json(result | {"pending_files": pending_files})
+        print_json(result | {"pending_files": pending_files, "lost_files": lost_files})
     else:
         for file in pending_files:
             outcome = f"as in point {file.exact_point_id}" if file.exact_point_id else "omitted"
             print_line(f"pending, so {outcome}: {os.fsdecode(file.path)}")
+        for problem in lost_files:
+            print_line(f"{problem.reason}: {os.fsdecode(problem.path)}")
         print_line(" ".join(lines))
-    if pending_files:
+    if pending_files or lost_files:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 

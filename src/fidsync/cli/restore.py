@@ -26,7 +26,7 @@ from fidsync.cli.recovery_options import (
     warn_of_paths,
 )
 from fidsync.errors import ConfigurationError
-from fidsync.patterns import compile_patterns
+from fidsync.patterns import validate_patterns
 from fidsync.recovery.deleted import find_point_range, read_last_root, restore_deleted_files
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.restore import Restore
@@ -88,7 +88,7 @@ def run_command(
     3 if any content or attribute is missing, or if an --include matches nothing.
     """
     paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
-    compile_patterns(patterns := patterns or [])
+    validate_patterns(patterns := patterns or [])
     if list_path and deletion_time is not None:
         raise ConfigurationError("--files-from and --deleted-since cannot be combined")
     if len(paths) == 1 and not list_path:

@@ -8,15 +8,18 @@ from fidsync.recovery.destination.drift import (
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationState,
+    ProblemKind,
     Release,
     open_index,
 )
+from fidsync.recovery.destination.report import PathProblem
 from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
     open_root,
     resolve_local_path,
 )
 from fidsync.recovery.mirror_index import check_mirror_tree, read_mirror_state
+from fidsync.recovery.point import Omission
 from fidsync.recovery.tree import Link
 from fidsync.repository.format.manifest import Manifest
 
@@ -44,6 +47,21 @@ def end_outdated_release(destination_path: Path, index_path: Path, manifest: Man
             )
         state.is_released = False
         index.commit_state(state)
+
+
+def list_missing_content(index_path: Path, manifest: Manifest) -> list[PathProblem]:
+    """Return what a released mirror lacks, apart from the invalid entries of the source."""
+    state, newest = read_mirror_state(index_path), manifest.newest_point
+    with open_index(index_path) as index:
+        problems = sorted(
+            PathProblem(index.get_path(link), reason)
+            for kind in (ProblemKind.LOST, ProblemKind.INCOMPLETE)
+            for link, reason in index.list_problems(kind)
+            if reason not in (Omission.SECOND_LINK, Omission.NO_INODE)
+        )
+    if state.base and newest and state.base.point_id < newest.point_id:
+        problems.insert(0, PathProblem(b".", f"lacks the changes of point {newest.point_id}"))
+    return problems
 
 
 def _get_release(state: DestinationState) -> Release:

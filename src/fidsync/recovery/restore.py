@@ -538,6 +538,7 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
         point_id=point.point_id,
         is_complete=point.is_complete,
         unavailable_servers=point.unavailable_servers,
+        unchecked_servers=point.unchecked_servers,
         written_entry_count=marker.entry_count,
         open_files=list_paths(point.open_fids),
         excluded_files=list_paths(point.excluded_fids) if marker.has_excluded_files else [],

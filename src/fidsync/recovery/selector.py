@@ -66,7 +66,12 @@ class PointSelector(NamedTuple):
                         else "no complete point precedes it"
                     )
                 )
-        if point.unavailable_servers:
+        if point.unchecked_servers:
+            warn(
+                f"in point {point.point_id}, any file with data on the storage servers "
+                f"{', '.join(point.unchecked_servers)} can be outdated, because records were lost"
+            )
+        elif point.unavailable_servers:
             warn(
                 f"point {point.point_id} omits the storage servers "
                 f"{', '.join(point.unavailable_servers)}; files with data on them are as of the "

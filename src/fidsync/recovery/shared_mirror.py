@@ -70,7 +70,14 @@ class SharedMirror:
                 )
 
     def is_release_requested(self) -> bool:
-        return _get_request_path(self.index_path).exists()
+        """A failback ends the request of an interrupted promotion."""
+        try:
+            data = _get_request_path(self.index_path).read_bytes()
+        except FileNotFoundError:
+            return False
+        manifest = self.repository.read_manifest()
+        # Earlier releases wrote an empty file.
+        return data == b"%d" % manifest.failback_count if data else manifest.promoted
 
 
 def release_mirror(
@@ -116,7 +123,7 @@ def release_mirror(
     has_no_complete_point = not manifest.newest_point
     release = Release(manifest.last_point_id, manifest.failback_count)
     while not (state := read_mirror_state(index_path)).is_released:
-        write_file_atomically(_get_request_path(index_path), b"")
+        write_file_atomically(_get_request_path(index_path), b"%d" % release.failback_count)
         with suppress(OtherCommandError):  # The running mirror first finishes its update.
             shared.run_on_hosts("release", finish_mirror, bool)
             if fallbacks:

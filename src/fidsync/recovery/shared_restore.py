@@ -11,16 +11,18 @@ from pathlib import Path
 import msgspec
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
+from fidsync.recovery.destination.deferred_flags import FLAGS_FILE_NAME
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.destination.sharing import update_on_hosts
 from fidsync.recovery.destination.update import Destination, open_root, resolve_local_path
-from fidsync.recovery.hosts.command import OutcomeT, digest_command
+from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
 from fidsync.recovery.hosts.mailbox import MailboxRemovedError
 from fidsync.recovery.restore import NOT_EMPTY_REMEDY, Restore, WrittenTree, can_restore_into
 from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.tree import Inode
+from fidsync.recovery.tree import Inode, PathNotFoundError
 from fidsync.recovery.workers import WorkerPool
 from fidsync.watchdog import get_watchdog
 
@@ -126,12 +128,20 @@ class SharedRestore:
             try:
                 check_unfinished(existing.staging_path)
                 with existing.open_private_staging() as staging_path:
+                    is_first_attempt = not (staging_path / running_name).exists()
                     mark_running()
-                    merge = self._run_on_hosts(
-                        existing, staging_path, description, add_entries, _Merge
-                    )
-                    for path in staging_path.glob(f"{_STATE_PREFIX}*"):
-                        path.unlink(missing_ok=True)
+                    try:
+                        merge = self._run_on_hosts(
+                            existing, staging_path, description, add_entries, _Merge
+                        )
+                    except (ConfigurationError, OtherCommandError, PathNotFoundError):
+                        if is_first_attempt:  # Every host of this command is refused.
+                            (staging_path / running_name).unlink(missing_ok=True)
+                        raise
+                    # A paused command with other arguments still needs its files.
+                    for prefix in (_NEW_ROOT_NAME, FLAGS_FILE_NAME, state_name):
+                        for path in staging_path.glob(f"{prefix}*"):
+                            path.unlink(missing_ok=True)
                 if merge.root:
                     existing.make_modifiable()
             except MailboxRemovedError:

@@ -16,7 +16,7 @@ from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_short_path
 
-_FILE_NAME = "command-flags"
+FLAGS_FILE_NAME = "command-flags"
 
 
 class _Item(NamedTuple):
@@ -35,7 +35,7 @@ def save_deferred_flags(index: DestinationIndex, staged_root: int, staging_path:
                 items.append(_Item(path, os.lstat(short_path).st_ino, int(flags)))
     if items:
         data = encode_msgpack(sorted({*_read_items(staging_path), *items}))
-        write_file_atomically(staging_path / _FILE_NAME, data)
+        write_file_atomically(staging_path / FLAGS_FILE_NAME, data)
 
 
 def set_deferred_flags(existing: Destination, staging_path: Path, report: Report) -> None:
@@ -56,10 +56,12 @@ def set_deferred_flags(existing: Destination, staging_path: Path, report: Report
             report.failure_counts[reason] = report.failure_counts.get(reason, 0) + 1
             report.rejected_attributes.append(PathProblem(path, reason))
     existing.sync_writes()
-    (staging_path / _FILE_NAME).unlink()
+    (staging_path / FLAGS_FILE_NAME).unlink()
 
 
 def _read_items(staging_path: Path) -> list[_Item]:
     with suppress(FileNotFoundError):
-        return decode_msgpack((staging_path / _FILE_NAME).read_bytes(), list[_Item], _FILE_NAME)
+        return decode_msgpack(
+            (staging_path / FLAGS_FILE_NAME).read_bytes(), list[_Item], FLAGS_FILE_NAME
+        )
     return []

@@ -29,6 +29,7 @@ class Report(msgspec.Struct, kw_only=True):
     point_id: int
     is_complete: bool = True  # Of the point.
     unavailable_servers: list[str] = []
+    unchecked_servers: list[str] = []  # Any file with data on them can be outdated.
     written_entry_count: int = 0
     removed_entry_count: int = 0
     open_files: list[bytes] = []
@@ -51,7 +52,13 @@ class Report(msgspec.Struct, kw_only=True):
     def has_problems(self) -> bool:
         has_refusal = not all(map(is_expected_refusal, self.failure_counts))
         return has_refusal or any(
-            [self.omitted_count, self.excluded_files, self.unmatched_patterns]
+            [
+                self.omitted_count,
+                self.excluded_files,
+                self.unmatched_patterns,
+                self.unverified_files,
+                self.unchecked_servers,
+            ]
         )
 
     def add_report(self, other: "Report", directory: bytes = b"") -> None:
@@ -66,6 +73,7 @@ class Report(msgspec.Struct, kw_only=True):
         self.unmatched_patterns = [
             pattern for pattern in self.unmatched_patterns if pattern in other.unmatched_patterns
         ]
+        self.unchecked_servers = sorted({*self.unchecked_servers, *other.unchecked_servers})
         self.open_files += map(join_path, other.open_files)
         self.unverified_files += map(join_path, other.unverified_files)
         self.excluded_files += map(join_path, other.excluded_files)
@@ -109,6 +117,7 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
         point_id=point.point_id,
         is_complete=point.is_complete,
         unavailable_servers=point.unavailable_servers,
+        unchecked_servers=point.unchecked_servers,
         written_entry_count=state.batched_count
         + count_rows("pending")
         - count_rows(f"pending WHERE (parent_fid, name) IN ({lost_links})"),

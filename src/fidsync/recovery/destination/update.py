@@ -34,6 +34,7 @@ from fidsync.recovery.destination.staging import (
     lock_private_directory,
     open_private_directory,
 )
+from fidsync.recovery.durability import commit_targets
 from fidsync.recovery.syscalls import sync_file_system
 from fidsync.recovery.tree import Inode
 from fidsync.text import escape_text
@@ -174,6 +175,7 @@ class Destination:
     def sync_writes(self) -> None:
         """Make the writes of this host durable."""
         sync_file_system(self.descriptor)
+        commit_targets(self.descriptor)
 
     def _write_attributes(self, inode: Inode) -> list[Problem]:
         problems: list[Problem] = []

@@ -128,6 +128,7 @@ class NamespacePass:
                 and (not old or fid in modified_fids or not has_attributes(old, node.inode))
             )
         self._staging.remove_tree(
+            self._tree.store,
             self._state,
             self._claimed_fids,
             self._renamed_links,
@@ -221,6 +222,14 @@ class NamespacePass:
         ]
         other_fids = BitMap64(fid for fids in candidates for fid in fids) - BitMap64(inodes)
         inodes |= self._read_reachable_inodes(other_fids)
+        patched_inodes = (
+            old
+            for entry, fids in zip(entries, candidates, strict=True)
+            if (node := entry.node) and not node.omission
+            for old in filter(None, map(inodes.get, fids))
+            if old.size != node.inode.size or not is_same_time(old.mtime_ns, node.inode.mtime_ns)
+        )
+        self._state.check_base_data(self._tree.store, patched_inodes)
         replaceable_fids = self._state.select_replaceable(inodes)
         replaceable_fids |= self._claimed_fids & BitMap64(inodes)
         free_fids = replaceable_fids | shared_fids

@@ -239,7 +239,7 @@ class Failback:
         if not (state.base or self._is_marked()) and state.list_directories(BitMap64([ROOT_FID])):
             raise FailbackError(
                 "the source is not empty, and is not the one that the tree was replicated from; "
-                "format it, or pass --no-copy to replicate it as it is"
+                "format it, or copy the tree to it with rsync as in the runbook, and pass --no-copy"
             )
         self._connection.call(SetMarker(self._marker_key, is_present=True))
         self._remove_attempts()

@@ -19,13 +19,17 @@ from fidsync.changelog.columns import (
 from fidsync.changelog.matching import LinkedPaths
 from fidsync.recovery.failback.index import Copy, CopyIndex
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
+from fidsync.recovery.reader import read_extents, read_file_rows
 from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.store.base import Store
 from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import SkipReason, Source
 
 BATCH_INODE_COUNT = 20_000
+
+_CHECKED_BATCH_BYTES = 64 << 30  # Their chunk rows are in memory.
 
 Listings = defaultdict[int, dict[bytes, int]]  # Parent FID to name to FID.
 
@@ -58,6 +62,7 @@ class SourceState:
         self.moved_links: set[tuple[int, bytes]] = set()  # Moved aside since the snapshot.
         self.released_fids = BitMap64()  # Among the inodes that were read. They cannot be hashed.
         self.unreadable_fids = BitMap64()  # Hashing failed, so they are replaced by new inodes.
+        self.damaged_fids = BitMap64()  # The backup has lost some of their data.
         self._archived_fids = BitMap64()  # The subset whose archived version the base has.
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()
@@ -123,8 +128,25 @@ class SourceState:
                 _is_intact_copy(copy, inode)
                 if (copy := self._index.get_copy(fid))
                 else self._has_base_content(inode, base_inodes.get(fid))
+                and fid not in self.damaged_fids
             )
         )
+
+    def check_base_data(self, store: Store, inodes: Iterable[Inode]) -> None:
+        """Read the backup's copy of files that the pass is about to overwrite or delete."""
+        fids = BitMap64(
+            inode.fid
+            for inode in inodes
+            if stat.S_ISREG(inode.mode) and not self._index.get_copy(inode.fid)
+        )
+        if not self.base or not fids:
+            return
+        view = self.base.view
+        files = view.read_inodes(fids).filter(has_file_type(stat.S_IFREG))
+        batch_index = pl.col("size").cum_sum() // _CHECKED_BATCH_BYTES
+        for batch in files.with_columns(batch_index=batch_index).partition_by("batch_index"):
+            extents = read_extents(store, read_file_rows(view, batch))
+            self.damaged_fids |= BitMap64(extent.fid for extent in extents if extent.data is None)
 
     def record_creations(self) -> None:
         """Add the inodes to the index that an interrupted pass has created."""

@@ -16,6 +16,7 @@ from fidsync.recovery.failback.unreplicated import (
     create_private_attributes,
 )
 from fidsync.recovery.failback.writer import WriterClient
+from fidsync.repository.store.base import Store
 from fidsync.source.interface import Source
 from fidsync.source.operations import Create, Remove, Rename, SetAttributes
 
@@ -59,6 +60,7 @@ class StagingDirectory:
 
     def remove_tree(
         self,
+        store: Store,
         state: SourceState,
         claimed_fids: BitMap64,
         renamed_links: set[tuple[int, bytes]],
@@ -78,6 +80,7 @@ class StagingDirectory:
         while batch := stack[-BATCH_INODE_COUNT:]:
             del stack[-len(batch) :]
             inodes = state.read_inodes(BitMap64(fid for _, _, fid, _ in batch))
+            state.check_base_data(store, (inodes[fid] for fid in inodes if fid not in claimed_fids))
             replaceable_fids = state.select_replaceable(inodes)
             directory_paths, removals, moved_entries = {}, [], []
             levels.append([])

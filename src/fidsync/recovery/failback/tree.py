@@ -67,7 +67,7 @@ class BackupTree:
         self.base = PointTree(view)
         self.changes = changes
         self._has_properties = bool(read_inode(view, ROOT_FID).decode_properties())
-        self._store = store
+        self.store = store
         self._root = root
         self.key = f"{view.point_id} {changes.root_key if changes else None}"
 
@@ -146,7 +146,7 @@ class BackupTree:
         ranges = [(node.inode.fid, 0, node.inode.size) for node in nodes if node.local_path is None]
         rows = self.base.view.read_chunks(pl.DataFrame(ranges, RANGE_SCHEMA, orient="row"))
         unread_fids = set(rows["fid"].unique())
-        files = itertools.groupby(read_extents(self._store, rows), lambda extent: extent.fid)
+        files = itertools.groupby(read_extents(self.store, rows), lambda extent: extent.fid)
         for node in nodes:
             if node.local_path is not None:
                 yield from self._read_local_file(node.local_path, node)

@@ -32,6 +32,7 @@ from fidsync.source.operations import Attributes, Create, Rename, SetAttributes
 class Change(enum.StrEnum):
     CREATED = "created"  # Moved aside.
     MODIFIED = "modified"  # Moved aside.
+    DAMAGED = "damaged"  # Moved aside, because the backup has lost its data.
     ATTRIBUTES = "attributes"  # Reverted. The list has the attributes that the source had.
     RENAMED = "renamed"  # The new name or link of a replicated inode. Reverted.
     REMOVED = "removed"  # Reverted.
@@ -184,11 +185,14 @@ class UnreplicatedDirectory:
             BitMap64(entry.inode.fid for entry in entries)
         )
         stored_fids = omitted_fids | BitMap64(base_inodes)
+
+        def get_change(fid: int) -> Change:
+            if fid in self._state.damaged_fids:
+                return Change.DAMAGED
+            return Change.MODIFIED if fid in stored_fids else Change.CREATED
+
         self._index.commit_differences(
-            _describe_change(
-                path, Change.MODIFIED if inode.fid in stored_fids else Change.CREATED, inode
-            )
-            for _, _, path, inode in entries
+            _describe_change(path, get_change(inode.fid), inode) for _, _, path, inode in entries
         )
         prefix = b"/%s/files" % self.name
         files = [entry for entry in entries if not stat.S_ISDIR(entry.inode.mode)]
