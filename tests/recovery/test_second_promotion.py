@@ -78,7 +78,7 @@ def test_point_from_before_the_failback_is_not_applied(model, mirror, promote_mi
     model.publish()
     with monkeypatch.context() as patch:  # As if that point were damaged until the failback.
         patch.setattr(Mirror, "is_current", lambda _mirror: True)
-        promote_mirror()
+        assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
     (mirror / "result").write_bytes(b"output")
     end_failback(model, mirror)
     update_mirror(model, mirror)
