@@ -394,12 +394,12 @@ def test_overwrite_of_most_bytes_after_a_header_is_a_mass_change(repository, sta
 def test_old_isolated_loss_does_not_move_the_held_point(repository):
     tree = Tree(repository)
     files = create_project(tree)
-    tree.publish(Tree.overwrite_file, files[:20])
+    tree.publish(Tree.overwrite_file, files[:60])
     detect_mass_changes(repository)
     tree.advance_clock(1300)
-    clean_id = tree.publish()
+    clean_id = [tree.publish() for _ in range(9)][-1]  # The last 8 windows count at any age.
     detect_mass_changes(repository)
-    tree.publish(Tree.overwrite_file, files[20:])
+    tree.publish(Tree.overwrite_file, files[60:])
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
     assert list(repository.read_manifest().holds.values()) == [clean_id]
 
@@ -430,3 +430,16 @@ def test_loss_of_the_newest_manifest_undoes_no_automatic_hold(repository):
     key = get_manifest_key(repository.read_manifest().sequence)
     repository.store.delete_objects([key, get_copy_key(key)])
     assert len(tree.apply_retention()) == 1
+
+
+def test_job_that_keeps_rewriting_its_files_leaves_holds_for_other_changes(repository, monkeypatch):
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 2)
+    tree = Tree(repository, other_entry_count=0)
+    job_files, files = (tree.create_files(path, 320, NOW_NS) for path in (b"/job", b"/project"))
+    first_id = tree.publish()
+    for _ in range(2):
+        clean_id = tree.publish(Tree.overwrite_file, job_files)
+        tree.apply_retention()
+    tree.publish(Tree.overwrite_file, files)
+    tree.apply_retention()
+    assert set(repository.read_manifest().holds.values()) == {first_id, clean_id}
