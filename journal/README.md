@@ -134,6 +134,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
+- [A failback deleted the only intact copy of a file that the backup had lost](failback-of-damaged-files.md)
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
@@ -183,6 +184,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
 - [`--skip-existing` silently omitted what is below a symlink](path-below-symlink.md)
 - [A paused host repeated a finished `--skip-existing`](paused-host-repeats-merge.md)
+- [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
 - [An old point looked new after a rollback](point-age-after-a-rollback.md)
@@ -190,6 +192,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Root's restore followed a user's symlink](private-staging.md)
 - [A storage server with a slow disk stopped all points](probe-of-a-slow-disk.md)
 - [`promote --mirror` refused a mirror only after it had fenced the primary](promotion-of-another-users-mirror.md)
+- [`promote --mirror` exited with 0 although it had omitted damaged files](promotion-with-lost-files.md)
 - [A partial promotion during an audit omitted confirmed files](promotion-with-pending-root.md)
 - [A full repository waited for the next rotation](rate-limit-on-a-full-disk.md)
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
@@ -224,6 +227,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
 - [A receiver encrypted uploads with the master key of another repository](stale-master-key.md)
 - [A second failover mounted the overlay of the first](stale-overlay.md)
+- [An interrupted promotion stopped the mirror for ever](stale-release-request.md)
 - [A second promotion released the tree of the first](stale-released-mirror.md)
 - [A tail hash that outlived its data](stale-tail-hash.md)
 - [A paused restore lost its path list](standard-input-after-restart.md)
