@@ -9,6 +9,9 @@
 **Fix.** If a listing fails and the directory's layout is foreign, it has no entries; Lustre refuses to create any. The
 same layout was also parsed as a striping and as a migration flag, from bytes that the user chooses. It no longer is.
 
+That fix passed on mocks, but on Lustre the directory stayed pending: it has no attribute `trusted.projid`. The project ID
+now comes from `FS_IOC_FSGETXATTR`.
+
 **What remains.** A directory whose entries are damaged still fails each window that must list it. To make it pending,
 a list task would have to withdraw the rows that it has written for that directory, and the walk would have to keep it
 across windows. That was not attempted. `test_points_continue_beside_an_unlistable_directory` shows it.

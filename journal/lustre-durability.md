@@ -1,0 +1,25 @@
+# `syncfs` committed nothing on Lustre
+
+**Found by** a model tester that read the restore against Lustre's source.
+
+**Symptom.** If a client and a server lose power within the server's commit interval, a restore or a mirror has recorded
+files as durable that are empty, outdated or absent.
+
+**Cause.** Lustre has no `sync_fs` operation. `syncfs` sends cached pages, and the servers commit them later.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| `fsync` on every file | Not built. Each waits for a transaction group, and renames and deletions need their directories too. |
+| Wait until the client has no request left to replay | Not possible. `last_replay` of an import looks like the newest such request, but changes only during recovery. |
+| After `syncfs`, `fsync` one new file on each target | Chosen. A target commits in order. The files are volatile, so they change no directory and leave nothing after a crash. |
+
+One file striped over all OSTs would obey `max_stripecount` and an inherited pool, so each OST gets its own.
+
+**Cost.** Each checkpoint of a restore or a mirror, and each batch of a failback, creates one file per target and waits
+for one commit. That was not measured on real hardware.
+
+**What remains.** An OST that has stopped accepting new objects since it was written is not committed.
+
+**Test.** `test_every_target_of_lustre_is_committed`, on a mock.
