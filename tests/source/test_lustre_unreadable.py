@@ -149,6 +149,7 @@ def test_migrated_file_with_unreadable_links_makes_the_window_list_the_changes(
 ):
     inode_path.touch()
     mock_xattr(monkeypatch, "trusted.link", b"malformed")
+    monkeypatch.setattr(llapi, "get_data_version", lambda _descriptor: 1)
     monkeypatch.setattr(LustreSnapshot, "list_changed_inodes", lambda *_: BitMap64([ROOT_FID]))
     assert ROOT_FID in migrate_files(1).directories
 
