@@ -92,9 +92,17 @@ class Deployment:
         self.site.client.run_command("lctl", "set_param", f"{parameter}=clear")
         return self.site.client.call(read_tree, path)
 
+    def restore_tree(self, *arguments):
+        """Accept no problem but that this machine's file system has no project IDs."""
+        result = self.run("restore", "--json", *arguments, expected_exit_code=None)
+        assert result.returncode in (0, 3), result.stderr
+        report = json.loads(result.stdout)
+        assert all("set the project ID" in reason for reason in report["failure_counts"]), report
+        assert result.returncode == (3 if report["failure_counts"] else 0), result.stderr
+        assert not (report["lost_files"] or report["pending_files"] or report["excluded_files"])
+
     def verify_point(self, point_id, expected):
-        destination = tempfile.mkdtemp(dir=self.directory)
-        run_fidsync("restore", "-c", self.config_path, "--point", point_id, destination)
+        self.restore_tree("--point", point_id, destination := tempfile.mkdtemp(dir=self.directory))
         assert_trees_equal(*map(remove_lustre_xattrs, (read_tree(destination), expected)))
         print(f"point {point_id}: {len(expected)} paths are equal")
         self.verified_point_ids.append(point_id)

@@ -42,7 +42,7 @@ def test_failback_to_the_former_primary(lustre_site, deployment, writer_address,
     for name in ("created", "modified"):
         client.write_file(f"{root}/{name}", b"never replicated")
 
-    deployment.run("restore", live := tmp_path / "live")
+    deployment.restore_tree(live := tmp_path / "live")
     directory = live / root[1:]
     for name in ("file", "directory"):
         (directory / "first" / name).rename(directory / "second" / name)
