@@ -9,4 +9,7 @@ and new files in the directory got no data.
 
 **Fix.** They are always compared. Walks and windows without records therefore also read the links of their inodes.
 
+**Correction.** A model tester of this fix showed that a mislinked inode then started an audit without any pattern, which made
+the root pending. The audit again needs a pattern.
+
 **Test.** `test_first_pattern_excludes_nothing_by_an_outdated_link` in `tests/regressions/test_inconsistent_source.py`.

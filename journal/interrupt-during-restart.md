@@ -8,6 +8,9 @@
 that call, and one just after `fork` went to the dead child. The hang itself did not repeat, so the first of these is an
 inference.
 
-**Fix.** The supervisor blocks SIGINT and SIGCHLD, and takes them with `sigwait`.
+**Failed attempt.** Blocking SIGINT and SIGCHLD, and taking them with `sigwait`. Two runs of the procedure `hosts` then hung,
+because a library's thread had received SIGCHLD.
 
-**Test.** `test_interrupt_during_a_restart_is_forwarded` in `tests/test_watchdog.py`.
+**Fix.** The handler only counts interrupts, and the supervisor checks them and its child ten times per second.
+
+**Tests.** `test_interrupt_during_a_restart_is_forwarded` and the next one in `tests/test_watchdog.py`.

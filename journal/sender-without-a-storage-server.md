@@ -12,4 +12,7 @@ of a backfill job.
 tasks, fails probes and yields the lease, and `status` names it. Two results in a row are needed, because a peer can be the
 first to notice a return. The windows until then are partial.
 
+**Correction.** A model tester of this fix showed that a slow disk looked like isolation: only the coordinator waits for a
+disk, so its peers reached the server. A peer now probes the disk of each server that the caller lacks.
+
 **Test.** `tests/regressions/test_isolated_sender.py`.

@@ -45,6 +45,24 @@ os.fork = fork_and_interrupt
     assert process.returncode == 7
 
 
+def test_supervisor_ends_although_another_thread_receives_sigchld():
+    program = """
+import os, threading, time
+from fidsync import watchdog
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+waitpid = os.waitpid
+def return_late(*arguments):
+    result = waitpid(*arguments)
+    time.sleep(0.5)
+    return result
+os.waitpid = return_late
+watchdog.start_supervisor()
+time.sleep(0.1)
+os._exit(7)
+"""
+    assert subprocess.run([sys.executable, "-c", program], timeout=120).returncode == 7
+
+
 def test_restarted_restore_reads_the_same_path_list():
     program = """
 import pathlib

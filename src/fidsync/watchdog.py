@@ -20,7 +20,7 @@ _COPY_INTERVAL_SECONDS = 0.25
 _MAX_REQUESTED_RESTART_COUNT = 5
 _LIBC = ctypes.CDLL("librt.so.1", use_errno=True)
 _PR_SET_PDEATHSIG = 1
-_SUPERVISOR_SIGNALS = {signal.SIGINT, signal.SIGCHLD}
+_POLL_INTERVAL_SECONDS = 0.1
 
 
 class _SignalEvent(ctypes.Structure):
@@ -101,10 +101,12 @@ def start_supervisor() -> None:
     _watchdog, supervisor_pid = Watchdog(time.time_ns(), 0), os.getpid()
     # A terminal interrupts both processes, and `kill` only this one. Either must count once.
     signal.signal(signal.SIGUSR1, signal.default_int_handler)
-    # A handler could run before `child_pid` is assigned, or only after a blocking wait has ended.
-    old_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SUPERVISOR_SIGNALS)
+    # The handler can run before `child_pid` is assigned, or only after a blocking call has ended.
+    interrupts: list[int] = []
+    signal.signal(signal.SIGINT, lambda number, _: interrupts.append(number))
+    old_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
     while child_pid := os.fork():
-        exit_code = _wait_for_child(child_pid)
+        exit_code = _wait_for_child(child_pid, interrupts)
         if exit_code == -signal.SIGKILL and _watchdog.has_expired():
             # The workers of the last child must keep its deadline.
             _watchdog = Watchdog(_watchdog.start_time_ns, _watchdog.restart_count + 1)
@@ -119,11 +121,14 @@ def start_supervisor() -> None:
         os._exit(1)
 
 
-def _wait_for_child(child_pid: int) -> int:
+def _wait_for_child(child_pid: int, interrupts: list[int]) -> int:
     """Forward each interrupt to the child, and return its exit code."""
     while not (result := os.waitpid(child_pid, os.WNOHANG))[0]:
-        if signal.sigwait(_SUPERVISOR_SIGNALS) == signal.SIGINT:
+        if interrupts:
+            interrupts.pop()
             os.kill(child_pid, signal.SIGUSR1)
+        # A library's thread can receive the signal instead.
+        signal.sigtimedwait([signal.SIGCHLD], _POLL_INTERVAL_SECONDS)
     return os.waitstatus_to_exitcode(result[1])
 
 

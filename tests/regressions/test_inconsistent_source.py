@@ -100,6 +100,7 @@ def test_first_pattern_excludes_nothing_by_an_outdated_link(create_cluster, tmp_
     with lose_unpublished_changes(cluster) as client:
         client.rename("/scratch/run", "/results/run")
     sync_cluster(cluster)
+    assert '"is_recovery_point": false' not in cluster.read_log("sender0")  # No audit has run.
     cluster.kill_node("sender0")
     cluster.update_settings({"paths": {"exclude": ["/scratch"]}})
     cluster.start_nodes()

@@ -5,7 +5,9 @@ from dataclasses import replace
 
 import pytest
 
+from fidsync.rpc.client import Client
 from fidsync.sender.client import request_sync
+from fidsync.sender.messages import ListDownServers
 from fidsync.sim.client import SimulatorClient
 from tests.faults.trial import RECOVERY_TIMEOUT_SECONDS, Trial, create_small_options
 from tests.support.waiting import wait_until
@@ -39,3 +41,16 @@ def test_points_are_complete_while_one_sender_lacks_a_server(tmp_path, is_coordi
             lambda: "cannot reach" not in str(cluster.get_status()), RECOVERY_TIMEOUT_SECONDS
         )
         assert not trial.find_violations()
+
+
+def test_peer_probes_the_disk_of_a_suspect_server(tmp_path):
+    """Otherwise a slow disk, which only the coordinator waits for, would look like isolation."""
+    with Trial(tmp_path, create_small_options(1)) as trial:
+        cluster = trial.cluster
+        cluster.start_nodes("link", "receiver0")
+        cluster.run("pause")
+        cluster.start_nodes()
+        peer = Client(trial.config.senders[0].address, trial.config.primary_tls)
+        assert peer.call(ListDownServers(["oss0"])) == []
+        cluster.update_states(["oss0"], is_disk_hung=True)
+        wait_until(lambda: peer.call(ListDownServers(["oss0"])) == ["oss0"])

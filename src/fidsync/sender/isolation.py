@@ -39,7 +39,8 @@ class IsolationDetector:
         down_names = set(self._source.list_down_servers())
         for peer_name, client in self._peers.items() if down_names else ():
             with contextlib.suppress(FidsyncError):
-                peer_names = set(client.call(ListDownServers(), _PEER_DEADLINE_SECONDS))
+                request = ListDownServers(sorted(down_names))
+                peer_names = set(client.call(request, _PEER_DEADLINE_SECONDS))
                 if peer_names < down_names:
                     names = ", ".join(sorted(down_names - peer_names))
                     return f"{self._node_name} cannot reach {names}, although {peer_name} can"

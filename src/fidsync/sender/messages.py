@@ -37,6 +37,8 @@ class ProbeSites(Request[None]):
 class ListDownServers(Request[list[str]]):
     """Like `ProbeSites`, but return the storage servers that this sender cannot reach."""
 
+    suspect_names: list[str]  # Those that the caller cannot reach.
+
 
 class SuspectReceiver(Request[None]):
     """A receiver has delayed the caller. Otherwise each sender would wait for it in turn."""

@@ -100,7 +100,7 @@ class Sender:
             **dict.fromkeys(TASK_HANDLERS, self._execute_task),
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.ProbeSites: lambda _: self._probe_sites(),
-            messages.ListDownServers: lambda _: self._list_down_servers(),
+            messages.ListDownServers: self._list_down_servers,
             messages.SuspectReceiver: self._suspect_receiver,
             messages.ApplyControls: lambda _: self._apply_controls(),
             messages.HoldPoint: self._hold_point,
@@ -257,9 +257,9 @@ class Sender:
         self._source.check_servers()
         self._source.list_snapshots()
 
-    def _list_down_servers(self) -> list[str]:
+    def _list_down_servers(self, request: messages.ListDownServers) -> list[str]:
         self._probe_sites()
-        return self._source.list_down_servers()
+        return self._source.list_down_servers(request.suspect_names)
 
     def _load_controls(self) -> None:
         with self._controls_lock:  # Otherwise an older read could overwrite a newer one.

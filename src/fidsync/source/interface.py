@@ -206,10 +206,10 @@ class Source(Protocol):
     def check_servers(self) -> None:
         """Raise `UnknownServerError` unless the configuration has the file system's servers."""
 
-    def list_down_servers(self) -> list[str]:
+    def list_down_servers(self, suspect_names: Collection[str] = ()) -> list[str]:
         """Return the storage servers that this process cannot reach, as `Barrier` names them.
 
-        The result depends on no snapshot, and can be some seconds old.
+        The result depends on no snapshot, and can be some seconds old except for `suspect_names`.
         """
 
     def list_retired_servers(self) -> list[str]:

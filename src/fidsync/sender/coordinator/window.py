@@ -77,7 +77,9 @@ def replicate_window(
     suspect_fids = _select_link_suspects(plan, changes, metadata)
     old_mislinked_fids = base.mislinked_fids if base else BitMap64()
     mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, walk, suspect_fids)
-    next_audited_fid = 0 if mislinked_fids - old_mislinked_fids else changes.audit.next_fid
+    has_patterns = plan.exclude_patterns or changes.included.point_patterns
+    needs_audit = has_patterns and mislinked_fids - old_mislinked_fids
+    next_audited_fid = 0 if needs_audit else changes.audit.next_fid
     # The audit starts after a full walk, whose pending directories keep points partial until then.
     is_auditing = next_audited_fid is not None and not walk.start_point_id
     unlisted_fids = walk.missing_fids | BitMap64([ROOT_FID] if rollback or is_auditing else [])

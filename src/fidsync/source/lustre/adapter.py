@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from pyroaring import BitMap64
 
@@ -140,8 +140,9 @@ class LustreSource:
     def check_servers(self) -> None:
         self._router.list_targets()
 
-    def list_down_servers(self) -> list[str]:
-        if time.monotonic() > self._ping_time + _PING_INTERVAL_SECONDS:
+    def list_down_servers(self, suspect_names: Collection[str] = ()) -> list[str]:
+        is_outdated = time.monotonic() > self._ping_time + _PING_INTERVAL_SECONDS
+        if is_outdated or not set(suspect_names) <= set(self._down_targets):
             targets = [name for name in self._router.list_targets() if name.startswith("OST")]
             self._down_targets = self._router.list_unreachable_targets(targets)
             self._ping_time = time.monotonic()

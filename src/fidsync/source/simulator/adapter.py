@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import cast
 
 from pyroaring import BitMap64
@@ -95,7 +95,8 @@ class SimulatorSource:
             if server_id not in self._servers.clients
         ]
 
-    def list_down_servers(self) -> list[str]:
+    def list_down_servers(self, suspect_names: Collection[str] = ()) -> list[str]:
+        self._servers.probe_disks(suspect_names)
         return self._servers.list_down_names()
 
     def get_identity(self) -> str:

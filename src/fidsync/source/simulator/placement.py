@@ -72,7 +72,8 @@ class SnapshotPlacement:
         self, fids: Integers, stripe_indexes: Integers, names: Collection[str]
     ) -> NDArray[np.bool_]:
         rows = self._find_rotations(fids)
-        return self._match_rotations(names)[rows, stripe_indexes % self._stripe_counts[rows]]
+        columns = stripe_indexes % self._stripe_counts[rows]
+        return np.asarray(self._match_rotations(names)[rows, columns], np.bool_)
 
     def _match_rotations(self, names: Collection[str]) -> NDArray[np.bool_]:
         server_ids = [key for key, name in self._servers.names.items() if name in names]

@@ -83,6 +83,12 @@ class Servers(Connections):
         with self._condition:
             return sorted(self.storage_names[server] for server in self._down_servers)
 
+    def probe_disks(self, names: Collection[str]) -> None:
+        """Mark those of these storage servers as down that could not take part in a cut."""
+        names = set(names).difference(self.list_down_names())
+        servers = [server for server, name in self.storage_names.items() if name in names]
+        self._try_calls([(s, messages.ProbeDisk()) for s in servers], self._deadline_seconds)
+
     def wait_for_restarts(self) -> None:
         """Wait until every storage server is up, or has been down for the restart timeout."""
         with self._condition:
