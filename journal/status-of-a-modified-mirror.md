@@ -8,7 +8,7 @@
 commit. A difference gives exit code 3, and leaves `INDEX.hosts/repair`, which makes the next update compare and repair the
 tree. Comparing in every update was rejected, because a promotion would then scan the tree.
 
-**Cost.** One `lstat` per entry. An update during the comparison gives exit code 3. The closing line of `mirror --once`
+**Cost.** One `lstat` per entry. The comparison waits up to a minute for each update. The closing line of `mirror --once`
 still comes from the index alone.
 
 **Test.** `test_status_finds_a_modification_and_the_next_update_repairs_it` in `tests/recovery/test_mirror.py`.

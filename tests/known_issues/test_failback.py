@@ -32,3 +32,11 @@ def test_change_after_an_interrupted_pass_is_listed(cluster, source, live):
     changes = run_failback(cluster, "--from", live)["unreplicated_changes"]
     with check_promise():
         assert "/run/file" in [change["path"] for change in changes]
+
+
+@mark_known_issue("a new source that has published no point counts as foreign")
+def test_second_failback_to_a_new_source(cluster, source, model, live):
+    run_failback(cluster, "--from", live)
+    model.repository.promote_backup()
+    with check_promise(FidsyncError, "the source is not empty"):
+        assert run_failback(cluster, "--from", live)["is_complete"]

@@ -207,7 +207,7 @@ def test_later_passes_visit_only_changed_subtrees(empty_cluster, tmp_path):
     inode_numbers = {call.args[1].st_ino for call in read_inode.call_args_list}
     assert (live / "job/run").stat().st_ino in inode_numbers
     assert (live / "idle/run").stat().st_ino not in inode_numbers
-    assert_trees_equal(read_source_tree(empty_cluster.config), live)
+    check_failback(empty_cluster.config, read_tree(live), [])
 
 
 @pytest.mark.parametrize("parent_directory", [None, "/dev/shm"], ids=["disk", "tmpfs"])
@@ -288,8 +288,9 @@ def test_repository_that_was_rolled_back_into_the_failover_is_refused(
 @pytest.mark.parametrize(
     ("failback_count", "message"), [(0, ": it ends at point"), (1, " into a failover")]
 )
+@pytest.mark.parametrize("is_promoted_again", [False, True])
 def test_repository_that_lacks_published_points_is_refused_until_that_is_accepted(
-    empty_cluster, model, failback_count, message
+    empty_cluster, model, failback_count, message, is_promoted_again
 ):
     state, url = summarize_manifest(model.repository.read_manifest()), model.repository.store.url
     if failback_count:
@@ -308,7 +309,18 @@ def test_repository_that_lacks_published_points_is_refused_until_that_is_accepte
     with pytest.raises(FidsyncError, match=f"rolled back{message}"):
         run_failback(empty_cluster)
     run_in_process(empty_cluster, "resync", "/", "--accept-rollback")
-    assert run_failback(empty_cluster)["is_complete"]
+    if is_promoted_again:  # As a copy from before the promotion.
+        repository = Repository.open(url)
+        repository.chain.commit(lambda old: msgspec.structs.replace(old, promoted=False))
+        repository.promote_backup()
+    elif failback_count:
+        with pytest.raises(FidsyncError, match="rolled back into a failover"):
+            run_failback(empty_cluster)
+    options = ["--no-copy"] if failback_count and not is_promoted_again else []
+    if options:
+        with SimulatorClient(empty_cluster.config) as client:
+            client.mkdir("/run")  # `--no-copy` requires one of the point's names.
+    assert run_failback(empty_cluster, *options)["is_complete"]
 
 
 def test_only_a_mirror_of_the_whole_tree_is_accepted(empty_cluster, model, run_command, tmp_path):

@@ -1,15 +1,18 @@
 import errno
 import os
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
+from fidsync.recovery import mirror_comparison
 from fidsync.recovery.destination import content, runner
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import (
+    Mirror,
     compare_mirror,
     get_default_index_path,
     open_mirror,
@@ -395,3 +398,23 @@ def test_status_finds_a_modification_and_the_next_update_repairs_it(
     update_mirror(model, mirror)
     assert_trees_equal(mirror, model.describe_tree())
     run_command("mirror", "--status", mirror)
+
+
+def test_comparison_waits_for_a_running_update(model, tmp_path, monkeypatch):
+    def start_update(index, root):
+        with (
+            mock.patch.object(Mirror, "_run_update", side_effect=InterruptedError),
+            pytest.raises(InterruptedError),
+        ):
+            update_mirror(model, mirror)
+        return mirror_comparison.find_differing_directories(index, root)
+
+    model.add_file("first")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    model.add_file("second")
+    point_id = model.publish()
+    clock = mock.Mock(monotonic=lambda: 0, sleep=lambda _: update_mirror(model, mirror))
+    monkeypatch.setattr(mirror_comparison, "time", clock)
+    monkeypatch.setattr("fidsync.recovery.mirror.find_differing_directories", start_update)
+    assert compare_mirror(mirror, get_default_index_path(mirror)).point_id == point_id

@@ -13,20 +13,25 @@ from fidsync.recovery.destination.index import DestinationIndex, compute_signatu
 from fidsync.recovery.destination.update import LOST_AND_FOUND
 
 _TRANSACTION_SECONDS = 1.0  # A running mirror cannot commit during a transaction.
+_UPDATE_TIMEOUT_SECONDS = 60.0
+_POLL_INTERVAL_SECONDS = 0.02
 _NEXT_DIRECTORY = "SELECT fid FROM unchanged WHERE fid > ? AND is_directory ORDER BY fid LIMIT 1"
 
 
 def find_differing_directories(index: DestinationIndex, root: int) -> BitMap64 | None:
     """Return the directories with a modified, missing or additional entry.
 
-    Return None if an update is in progress, or begins meanwhile.
+    It waits for each update of a running mirror, and returns None if one does not end in time.
     """
     connection, differing_fids, last_fid = index.connection, BitMap64(), 0
-    while True:
+    idle_time = time.monotonic()
+    while time.monotonic() - idle_time < _UPDATE_TIMEOUT_SECONDS:
         with connection:
             connection.execute("BEGIN")
             if not (state := index.read_state()) or state.target or not state.base:
-                return None
+                connection.rollback()
+                time.sleep(_POLL_INTERVAL_SECONDS)
+                continue
             root_fid, deadline = state.base.root_fid, time.monotonic() + _TRANSACTION_SECONDS
             with closing(Directories(index, root_fid, root)) as directories:
                 while row := connection.execute(_NEXT_DIRECTORY, [last_fid]).fetchall():
@@ -39,6 +44,8 @@ def find_differing_directories(index: DestinationIndex, root: int) -> BitMap64 |
                     if _has_difference(index, directories, root_fid, LOST_AND_FOUND.encode()):
                         differing_fids.add(root_fid)
                     return differing_fids
+        idle_time = time.monotonic()
+    return None
 
 
 def request_repair(index_path: Path) -> None:

@@ -1,5 +1,6 @@
 """How a failback changes the manifest: the former primary resumes, or a new epoch begins."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fidsync.repository.format.catalog import Catalog
@@ -24,6 +25,7 @@ def accept_source(
         return replace(
             manifest,
             promoted=False,
+            promotion_id=UNSET,
             resumption_count=manifest.resumption_count + 1,
             accepts_rollback=True,
         )
@@ -36,6 +38,7 @@ def accept_source(
         source_identity=source_identity,
         consumer=consumer,
         promoted=False,
+        promotion_id=UNSET,
         position=None,
         entry_count=0,
         pending=PendingState(),

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import secrets
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from typing import Self
@@ -141,7 +142,13 @@ class Repository:
 
     def promote_backup(self) -> Manifest:
         """Fence the source, so that it cannot publish until a failback. Idempotent."""
-        return self._commit_twice(lambda manifest: replace(close_writers(manifest), promoted=True))
+        new_id = secrets.token_hex(8)
+
+        def promote_manifest(manifest: Manifest) -> Manifest:
+            promotion_id = manifest.promotion_id if manifest.promoted else new_id
+            return replace(close_writers(manifest), promoted=True, promotion_id=promotion_id)
+
+        return self._commit_twice(promote_manifest)
 
     def begin_epoch(
         self, source_identity: str, consumer: str, point_id: int | None = None

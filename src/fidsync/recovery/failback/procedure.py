@@ -80,9 +80,12 @@ class Failback:
         self._number = get_promotion_number(manifest)
         self._staging_name = b".fidsync-failback-%d" % self._number
         self._marker_key = f"{manifest.repository_id}/{self._number}"
-        # The number of a promotion repeats after an accepted rollback, but its last cut does not.
+        # The number of a promotion repeats after an accepted rollback. Earlier releases gave it no
+        # ID, so its last cut stands for one.
         cut_time_ns = manifest.last_point.cut_time_ns if manifest.last_point else 0
-        self._completion_key = f"{self._marker_key}-completed-{cut_time_ns}"
+        self._completion_key = (
+            f"{self._marker_key}-completed-{manifest.promotion_id or cut_time_ns}"
+        )
 
     def check_filled(self) -> None:
         """Refuse a source that evidently does not hold the data of the repository."""
@@ -221,7 +224,7 @@ class Failback:
             and publication.failback_count > progress.failback_count
         )
         is_completed = self._state_store.get(MARKER_PREFIX + self._completion_key) is not None
-        if is_completed and not is_accepted:
+        if is_completed and (self._manifest.promotion_id or not is_accepted):
             return UNDONE_FAILBACK_MESSAGE
         return describe_rollback(progress, publication, controls)
 

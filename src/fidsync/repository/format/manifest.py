@@ -131,6 +131,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     source_identity: str | None = None  # None until the first plan.
     consumer: str | None = None
     promoted: bool = False
+    promotion_id: str | msgspec.UnsetType = msgspec.UNSET  # Only while `promoted`. It is random.
     origin_point_id: int | None = None  # The point of an earlier epoch that filled the source.
     preload_identity: str | None = None  # The source that a failback is preloading data for.
     resumption_count: int = 0  # Of failbacks to the former primary, which keep the epoch.
