@@ -1,6 +1,6 @@
 import pytest
 
-from fidsync.config import find_node, load_config
+from fidsync.config import MonitoringConfig, find_node, load_config
 from fidsync.deployment.template import render_config
 from fidsync.errors import ConfigurationError
 
@@ -65,3 +65,10 @@ def test_errors_name_the_cause(tmp_path, old, new, expected_message):
 def test_an_unknown_node_name_lists_the_configured_ones(tmp_path):
     with pytest.raises(ConfigurationError, match=r"'receiver0'.*sender0, sender1"):
         find_node(load_text(tmp_path, TEXT).senders, "receiver0")
+
+
+def test_webhook_url_with_credentials_is_refused():
+    assert MonitoringConfig(webhook_url="https://hooks.example.org/to/@operators").webhook_url
+    with pytest.raises(ConfigurationError, match="webhook_url") as raised:
+        MonitoringConfig(webhook_url="https://user:secret@hooks.example.org/")
+    assert "secret" not in str(raised.value)

@@ -148,6 +148,10 @@ class MonitoringConfig(Section, frozen=True):
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
     webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
 
+    def __post_init__(self) -> None:
+        if re.match(r"https?://[^/?#]*@", self.webhook_url or ""):
+            raise ConfigurationError("webhook_url must not contain a user name or a password")
+
 
 class Config(Section, frozen=True):
     repository: str
