@@ -93,6 +93,7 @@ those of the time; [`docs/`](../docs) describes the present.
 ## Bugs
 
 - [An absent path below a listed directory was not named](absent-nested-path.md)
+- [An accepted rollback let a failback revert a primary in use](acceptance-of-an-ended-failover.md)
 - [`--accept-rollback` on an idle source never ended](acceptance-on-an-idle-source.md)
 - [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
@@ -130,6 +131,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
+- [A failback to a new source is refused before that has published](failback-during-the-first-sync.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
@@ -161,10 +163,17 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A lost manifest undid a publication](lost-manifest-undid-publication.md)
 - [A lost rebuilt run looked like an empty directory](lost-rebuilt-entries.md)
 - [Lost records made a written file on a stopped storage server look idle](lost-records-beside-a-stopped-server.md)
+- [Reading an empty Data-on-MDT file dumped a kernel stack](lustre-data-on-mdt-version.md)
+- [`syncfs` committed nothing on Lustre](lustre-durability.md)
+- [A restore dropped erasure coding](lustre-erasure-coding.md)
 - [`fidsync exclude` could not work on Lustre](lustre-exclude.md)
+- [A failback lost the FID of a symlink, and of a long path](lustre-failback-fids.md)
 - [A foreign directory stopped all points](lustre-foreign-directory.md)
 - [An OST that missed the first cut was streamed in full](lustre-full-stream.md)
+- [Limits that only Lustre can remove](lustre-inherent-limits.md)
+- [Points lacked the repairs of LFSCK](lustre-lfsck.md)
 - [A listing that failed with a file's OST](lustre-listing-needs-an-ost.md)
+- [Points lacked SELinux labels](lustre-security-labels.md)
 - [One request for tail hashes could read 6 GB](lustre-tail-requests.md)
 - [One migrated file failed every window](lustre-unreadable-migration.md)
 - [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
@@ -256,5 +265,6 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`verify --against-source` accepted a skipped file that the source can read](verify-skipped-readable-file.md)
 - [One unreadable copy aborted `verify`](verify-unreadable-copy.md)
 - [One unreadable source file stopped the comparison](verify-unreadable-source-file.md)
+- [A webhook URL with a password never delivered](webhook-credentials.md)
 - [Windows took minutes after the link slowed down under the lab workload](windows-on-a-slowed-link.md)
 - [A write-back just before a storage server stopped](write-back-before-outage.md)
