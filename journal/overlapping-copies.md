@@ -16,6 +16,9 @@ The marker has numbered versions, written with create-if-absent. A pass that has
 write. The digests of unfinished passes stay until one finishes, because an overtaken pass can still commit.
 Reading the marker again before each write was rejected: a pause can fall between the two.
 
+A model tester of this fix showed that a pass also added a version when it started. If each pass started before the previous
+one ended, none committed. A pass now writes only to claim an empty location, and reads the marker again before its commit.
+
 ## Cost and limit
 
 One listing and one deletion for each write. An earlier release refuses a destination that this one has updated.

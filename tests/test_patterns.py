@@ -97,6 +97,14 @@ def test_unusual_pattern_matches_as_in_git_or_is_refused(list_git_matches):
     assert accepted_count > 150
 
 
+@pytest.mark.parametrize("pattern", ["[a-zA-Z0-9_-]", "[0-9.-]", "[a-z0-9-_]", "[a-c-e]", "[0-9-]"])
+def test_common_set_with_a_hyphen_matches_as_in_git(list_git_matches, pattern):
+    validate_patterns([pattern])
+    paths, matcher = [bytes([byte]) for byte in b"adeZ5_-:@"], compile_patterns([pattern])
+    matches = {path for path in paths if matcher.matches_path([path], False)}
+    assert matches == list_git_matches([pattern], paths)
+
+
 @pytest.mark.parametrize("pattern", ["d/***/a", "***/a", "[a", "a\\", "a\\\\ ", "[!z-a]", "[a/]"])
 def test_pattern_that_differs_from_git_is_refused_only_as_a_setting(pattern):
     for key in ("exclude", "priority"):

@@ -26,9 +26,10 @@ _CHARACTER_CLASS = (
 _SET_CHARACTER = rb"(?:\\.|(?!\[:)[^\\\]-])"
 # A character class, one character, or a range with its two bounds as groups.
 _SET_ITEM = re.compile(rb"%b|(%b)-(%b)|%b" % (_CHARACTER_CLASS, *[_SET_CHARACTER] * 3), re.DOTALL)
+# Python 3.11 fails on a capturing group within a possessive repetition. A `-` can follow a range.
+_SET_ITEMS = rb"(?:%b|%b-%b(?:-(?!-))?|%b)*+" % (_CHARACTER_CLASS, *[_SET_CHARACTER] * 3)
 _TOKEN = re.compile(
-    rb"\\.|[^\\\[]|\[[!^]?+(?!\](?:-[^\]]|\Z))[\]-]?+(?P<items>(?:%b)*+)-?\]" % _SET_ITEM.pattern,
-    re.DOTALL,
+    rb"\\.|[^\\\[]|\[[!^]?+(?!\](?:-[^\]]|\Z))[\]-]?+(?P<items>%b)-?\]" % _SET_ITEMS, re.DOTALL
 )
 
 

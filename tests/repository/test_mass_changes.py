@@ -404,12 +404,14 @@ def test_old_isolated_loss_does_not_move_the_held_point(repository):
     assert list(repository.read_manifest().holds.values()) == [clean_id]
 
 
-@pytest.mark.parametrize("cause", ["appends", "large subtree"])
+@pytest.mark.parametrize("cause", ["appends", "appends to new files", "large subtree"])
 def test_first_overwrite_that_no_sample_has_follows_a_held_point(repository, monkeypatch, cause):
     tree = Tree(repository)
+    if cause == "appends to new files":
+        tree.publish()
     files = sorted(create_project(tree, 2000), key=lambda file: hash_fid(file.fid))
     clean_id = tree.publish()
-    if cause == "appends":
+    if cause.startswith("appends"):
         for file in files[:100]:
             tree.append_to_file(file)
     else:
@@ -420,7 +422,7 @@ def test_first_overwrite_that_no_sample_has_follows_a_held_point(repository, mon
     detect_mass_changes(repository)
     tree.publish(Tree.overwrite_file, files[100:-1])
     assert tree.apply_retention()
-    assert min(repository.read_manifest().holds.values()) <= clean_id
+    assert min(repository.read_manifest().holds.values()) == clean_id
 
 
 def test_loss_of_the_newest_manifest_undoes_no_automatic_hold(repository):

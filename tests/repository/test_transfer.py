@@ -264,6 +264,17 @@ def test_paused_copy_does_not_block_later_updates(history, repository, outdated_
     history.check_points(outdated_copy)
 
 
+def test_pass_commits_although_a_later_one_has_started(history, repository, outdated_copy):
+    def start_later_pass(original, transfer):
+        later = _Transfer(repository, outdated_copy, repository.read_manifest(), 1, lambda *_: None)
+        with later.claim_destination():
+            original(transfer)
+
+    with patch_function(_Transfer, "copy_objects", start_later_pass):
+        assert copy_to(repository, outdated_copy.store.url).is_complete
+    history.check_points(outdated_copy)
+
+
 def test_copy_with_the_marker_of_an_earlier_release_is_updated(history, repository, outdated_copy):
     store = outdated_copy.store
     [key] = store.list_keys("copy/")

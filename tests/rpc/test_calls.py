@@ -1,4 +1,3 @@
-import os
 import random
 import shutil
 import socket
@@ -206,17 +205,30 @@ def test_no_session_can_be_resumed_without_a_certificate_check(server, tls):
     assert not connection.session.has_ticket
 
 
-def test_call_survives_a_change_of_the_authorities(tmp_path):
+def test_calls_survive_changes_of_the_server_files(tmp_path):
     def change_authorities(_request):
-        os.utime(tls.ca_file)
-        wait_until(lambda: not any(server._connections.values()))
+        call_counts.append(len(call_counts))
+        with open(tls.ca_file, "a") as file:
+            file.write("\n")
 
-    create_certificates(tmp_path)
-    tls = get_tls_config(tmp_path, "primary")
+    create_certificates(tmp_path / "client")
+    shutil.copytree(tmp_path / "client", tmp_path / "server")
+    tls, call_counts = get_tls_config(tmp_path / "server", "primary"), []
     with closing(Server("127.0.0.1:0", tls, {Ping: change_authorities})) as server:
-        client = create_client(server.port, tls)
-        for _ in range(2):
+        client = create_client(server.port, get_tls_config(tmp_path / "client", "primary"))
+        for _ in range(3):
             assert client.call(Ping()) is None
+    assert call_counts == [0, 1, 2]
+
+
+def test_absent_files_do_not_revive_an_earlier_authority(tmp_path):
+    directory = tmp_path / "tls"
+    for index in range(2):
+        create_certificates(directory)
+        tls = get_tls_config(directory, "primary")
+        context = create_tls_context(tls, is_server=True)
+        directory.rename(tmp_path / str(index))
+        assert create_tls_context(tls, is_server=True) is context
 
 
 def test_pool_fails_over_and_readmits_server(server, tls):

@@ -80,7 +80,6 @@ class _Marker(msgspec.Struct, frozen=True):
 
     repository_id: str
     sequence: int  # Of the newest source manifest that a copy may have committed, or -1.
-    write_id: str = ""  # Reveals two URLs of one location, such as two mounts.
     state_digests: list[str] = []  # Of each manifest that a copy found or may commit.
     damaged_objects: list[str] = []  # The committed manifest lacks them already.
     copied_slots: list[set[str]] = []  # See `may_replace_keys`.
@@ -147,23 +146,40 @@ class _Transfer:
         if second_url.startswith(first_url):
             raise ConfigurationError(f"destination {backend.url} overlaps the repository")
         backend.initialize()
+        is_claimed = self._read_marker()
+        self._read_copied_manifest()
+        slots = self._marker.copied_slots
+        may_replace_keys(list_key_objects(source), list_key_objects(backend), slots)
+        with suspend_collection(self._destination.store):
+            if not is_claimed:  # A new version would fail a pass that is about to commit.
+                self._write_marker(self._marker)
+            self._refuse_same_location()
+            yield
+
+    def _read_marker(self) -> bool:
+        """Return False if the destination is empty, and has none."""
+        backend = self._backend
         self._marker_key = key = max(backend.list_keys(_MARKER_PREFIX), default=COPY_MARKER_KEY)
         try:
             self._marker = decode_json(backend.get(key), _Marker, f"object {key}")
         except ObjectMissingError:
             if any(not key.startswith(_LOCAL_PREFIXES) for key in backend.scan_keys("")):
                 raise ConfigurationError(f"destination {backend.url} is not empty") from None
+            return False
         if self._marker.repository_id != self._manifest.repository_id:
             raise ConfigurationError(f"destination {backend.url} is a copy of another repository")
-        self._read_copied_manifest()
-        slots = self._marker.copied_slots
-        may_replace_keys(list_key_objects(source), list_key_objects(backend), slots)
-        with suspend_collection(self._destination.store):
-            self._write_marker(self._marker)
+        return True
+
+    def _refuse_same_location(self) -> None:
+        """Two URLs can name one location, as through two mounts."""
+        backend, key = self._backend, f"{COPY_MARKER_KEY}.{secrets.token_hex(8)}"
+        backend.put(key, b"probe")
+        try:
             with contextlib.suppress(ObjectMissingError):
-                if source.get(self._marker_key) == backend.get(self._marker_key):
-                    raise ConfigurationError(f"destination {backend.url} is the repository itself")
-            yield
+                self._source_backend.get(key)
+                raise ConfigurationError(f"destination {backend.url} is the repository itself")
+        finally:
+            backend.delete(key)
 
     def copy_objects(self) -> None:
         """Make the destination's objects intact where the source allows, and report the others."""
@@ -186,6 +202,7 @@ class _Transfer:
         """New damage prevents an update, because the earlier manifest may have intact points."""
         chain, manifest, report = self._destination.chain, self._manifest, self.report
         self._replace_deleted_objects()
+        self._read_marker()  # An earlier pass can have committed meanwhile.
         while not report.is_updated:
             base = self._read_copied_manifest()
             if base and not set(report.damaged_objects) <= set(self._marker.damaged_objects):
@@ -294,7 +311,7 @@ class _Transfer:
     def _write_marker(self, marker: _Marker) -> None:
         """Add the successor of the version that this copy read, so that it undoes no other's."""
         backend, version = self._backend, (parse_sequence(self._marker_key) or 0) + 1
-        self._marker = replace(marker, write_id=secrets.token_hex(16))
+        self._marker = marker
         self._marker_key = key = f"{_MARKER_PREFIX}{version:012d}.json"
         is_created = backend.create(key, encode_json(self._marker))
         keys = backend.list_keys(_MARKER_PREFIX)

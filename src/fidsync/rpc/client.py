@@ -19,6 +19,7 @@ from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
     BackupSiteRequest,
     FrameKind,
+    OutdatedConnectionError,
     ReplyT,
     Request,
     create_tls_context,
@@ -39,7 +40,7 @@ _NO_LINGER = struct.pack("ii", 1, 0)
 
 
 class Client:
-    """Thread-safe. Connects on demand, and never sends a request twice.
+    """Thread-safe. Connects on demand, and never repeats a request that may have executed.
 
     A call fails if the server sends nothing for `timeout_seconds`, or only heartbeats for
     `deadline_seconds`, as when its storage hangs. Each expiry doubles that deadline for the type
@@ -69,7 +70,11 @@ class Client:
 
         `deadline_seconds` replaces the client's deadline with one that is never extended.
         """
-        return self.send_request(request).receive_reply(deadline_seconds)
+        while True:
+            try:
+                return self.send_request(request).receive_reply(deadline_seconds)
+            except OutdatedConnectionError:
+                self.close()
 
     def send_request(self, request: Request[ReplyT]) -> "PendingCall[ReplyT]":
         """Send without waiting, so that one thread can call many servers at once."""

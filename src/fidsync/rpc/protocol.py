@@ -14,6 +14,7 @@ import select
 import socket
 import ssl
 import struct
+import threading
 import time
 import typing
 from collections.abc import Callable, Iterator
@@ -42,6 +43,10 @@ ReplyT = TypeVar("ReplyT")
 
 class ProtocolVersionError(UnreachableError):
     """The peer runs an incompatible release. The request was not executed."""
+
+
+class OutdatedConnectionError(UnreachableError):
+    """The server's certificates have changed since the handshake. It has executed nothing."""
 
 
 class MessageTooLargeError(FidsyncError):
@@ -187,6 +192,8 @@ def require_protocol_version(connection: ssl.SSLSocket | ssl.SSLObject, peer_nam
 
 
 _valid_contexts: dict[tuple[TlsConfig, bool], ssl.SSLContext] = {}
+_loaded_versions: dict[tuple[TlsConfig, bool], object] = {}  # Of the files, even if invalid.
+_context_lock = threading.Lock()
 
 
 def create_tls_context(tls: TlsConfig, *, is_server: bool) -> ssl.SSLContext:
@@ -195,7 +202,11 @@ def create_tls_context(tls: TlsConfig, *, is_server: bool) -> ssl.SSLContext:
     A client calls this for each connection. A server context does so itself in each handshake.
     """
     versions = tuple(map(_get_file_version, msgspec.structs.astuple(tls)))
-    return _reload_tls_context(tls, is_server, versions)
+    with _context_lock:
+        if _loaded_versions.get((tls, is_server)) != versions:
+            _reload_tls_context(tls, is_server)
+            _loaded_versions[tls, is_server] = versions
+        return _valid_contexts[tls, is_server]
 
 
 def _get_file_version(path: str) -> tuple[int, ...]:
@@ -206,8 +217,7 @@ def _get_file_version(path: str) -> tuple[int, ...]:
     return status.st_ino, status.st_ctime_ns, status.st_size
 
 
-@functools.lru_cache
-def _reload_tls_context(tls: TlsConfig, is_server: bool, _versions: object) -> ssl.SSLContext:
+def _reload_tls_context(tls: TlsConfig, is_server: bool) -> None:
     try:
         _valid_contexts[tls, is_server] = _load_tls_context(tls, is_server)
     except ConfigurationError as error:
@@ -215,7 +225,6 @@ def _reload_tls_context(tls: TlsConfig, is_server: bool, _versions: object) -> s
             raise
         # The certificate and the key cannot be replaced in one step.
         logger.warning("using the previous certificate: %s", error)
-    return _valid_contexts[tls, is_server]
 
 
 def _load_tls_context(tls: TlsConfig, is_server: bool) -> ssl.SSLContext:

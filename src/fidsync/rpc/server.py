@@ -1,12 +1,10 @@
 """Server with one thread per connection."""
 
-import contextlib
 import logging
 import socket
 import ssl
 import sys
 import threading
-from collections.abc import Iterator
 
 from fidsync.config import TlsConfig, parse_address
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
@@ -16,6 +14,7 @@ from fidsync.rpc.protocol import (
     HEARTBEAT_INTERVAL_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
     FrameKind,
+    OutdatedConnectionError,
     create_tls_context,
     encode_failure,
     encode_message,
@@ -52,8 +51,6 @@ class Server:
         self._context = create_tls_context(tls, is_server=True)
         self._tls = tls
         self._router = RequestRouter(handlers)
-        self._connections: dict[ssl.SSLSocket, bool] = {}  # Whether each may send requests.
-        self._connection_lock = threading.Lock()
         self._executing_calls: dict[socket.socket, CancellationToken] = {}
         self._cancelled_handler_count = 0
         self._address = address
@@ -68,7 +65,6 @@ class Server:
         self.port: int = self._listener.getsockname()[1]
         threading.Thread(target=self._accept_connections, daemon=True).start()
         threading.Thread(target=self._send_heartbeats, daemon=True).start()
-        threading.Thread(target=self._end_outdated_connections, daemon=True).start()
 
     def close(self) -> None:
         self._closed.set()
@@ -90,16 +86,13 @@ class Server:
         try:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             plain.settimeout(INACTIVITY_TIMEOUT_SECONDS)
-            with (
-                self._context.wrap_socket(plain, server_side=True) as connection,
-                self._register_connection(connection),
-            ):
+            with self._context.wrap_socket(plain, server_side=True) as connection:
                 connection.settimeout(_IDLE_TIMEOUT_SECONDS)
                 is_from_primary = is_primary_site(connection.getpeercert())
                 history = MessageHistory()
                 while True:
                     kind, body = receive_frame(connection, sends_heartbeats=True)
-                    if self._closed.is_set() or not self._connections[connection]:
+                    if self._closed.is_set():
                         return
                     _, body = history.decompress_frame(kind, body)
                     reply = self._execute_request(connection, body, is_from_primary)
@@ -112,28 +105,6 @@ class Server:
         except OSError as error:
             logger.debug("connection closed: %s", error)
 
-    @contextlib.contextmanager
-    def _register_connection(self, connection: ssl.SSLSocket) -> Iterator[None]:
-        with self._connection_lock:
-            self._connections[connection] = True
-        try:
-            yield
-        finally:
-            with self._connection_lock:
-                del self._connections[connection]
-
-    def _end_outdated_connections(self) -> None:
-        """Make each peer pass a new handshake once the certificates or authorities change."""
-        while not self._closed.wait(HEARTBEAT_INTERVAL_SECONDS):
-            context = create_tls_context(self._tls, is_server=True)
-            with self._connection_lock:
-                for connection in [
-                    item for item in self._connections if item.context is not context
-                ]:
-                    self._connections[connection] = False
-                    with contextlib.suppress(OSError):  # A running call still gets its reply.
-                        socket.socket.shutdown(connection, socket.SHUT_RD)
-
     def _execute_request(
         self, connection: ssl.SSLSocket, body: bytearray, is_from_primary: bool
     ) -> tuple[FrameKind, bytes]:
@@ -141,6 +112,8 @@ class Server:
             token = self._executing_calls[connection] = CancellationToken()
         try:
             require_protocol_version(connection, f"the caller of {self._address}")
+            if connection.context is not create_tls_context(self._tls, is_server=True):
+                raise OutdatedConnectionError(f"{self._address} requires a new handshake")
             if self._cancelled_handler_count >= _MAX_CANCELLED_HANDLERS:
                 raise UnreachableError(
                     f"{self._address} has {self._cancelled_handler_count} cancelled requests "

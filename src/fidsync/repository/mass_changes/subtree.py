@@ -1,5 +1,6 @@
 """Measures how much of one subtree was deleted or overwritten, from a sample of bounded size."""
 
+import bisect
 import functools
 import stat
 from collections import Counter
@@ -128,9 +129,16 @@ class SubtreeComparison:
         clean = repository.open_view(manifest, clean_point_id)
         epoch, min_clock_ns = clean.point.epoch, clean.point.clock_ns - MAX_PAUSE_NS
         points = repository.catalog.list_points(manifest)
-        margin_id = next(
-            p.point_id for p in points if p.epoch == epoch and p.clock_ns >= min_clock_ns
-        )
+        point_ids = [p.point_id for p in points if p.epoch == epoch and p.clock_ns >= min_clock_ns]
+        fids = to_bitmap(clean.read_inodes(to_bitmap(self._files["fid"]))["fid"])
+
+        def has_most_files(point_id: int) -> bool:
+            view = repository.open_view(manifest, point_id)
+            return 2 * len(view.read_inodes(fids)) >= len(fids)
+
+        # A younger subtree is compared from the first point that has it.
+        end_index = point_ids.index(clean_point_id)
+        margin_id = point_ids[bisect.bisect_left(point_ids, True, 0, end_index, key=has_most_files)]
         if margin_id >= clean_point_id:
             return clean_point_id
         scope = self._scope._replace(directory_fid=directory_fid)
