@@ -11,6 +11,7 @@ from unittest import mock
 import polars as pl
 import pytest
 
+from fidsync.changelog.columns import ENTRY_SCHEMA
 from fidsync.cli import verify as cli
 from fidsync.errors import FidsyncError
 from fidsync.recovery.progress import ignore_progress
@@ -217,20 +218,23 @@ def test_comparison_outlasts_many_lost_snapshots(cluster):
     assert len(writer.checkpoint.comparison.point_ids) == 7
 
 
-def test_skipped_file_that_the_source_can_read_differs(cluster, client, monkeypatch):
+@pytest.mark.parametrize("has_name", [True, False])
+def test_skipped_file_that_the_source_can_read_differs(cluster, client, monkeypatch, has_name):
     def mark_skipped(task, original=compare._compare_inode_rows):
         is_other = pl.col("fid") != fid
         rows = task.rows.with_columns(pl.when(is_other).then("data_version"))
         return original(task._replace(rows=rows))
 
     fid = client.write_file("skipped", b"data")
+    if not has_name:
+        monkeypatch.setattr(compare, "read_links", lambda *_: ENTRY_SCHEMA.to_frame())
     monkeypatch.setattr(compare, "_compare_inode_rows", mark_skipped)
     with hold_snapshot(cluster.config, 120) as reply:
         snapshot = open_source(cluster.config).open_snapshot(reply.snapshot_name)
         problems = compare_point(
             Repository.open(cluster.config.repository), reply.point_id, snapshot
         )
-    assert fid in problems["data differs from the source"]
+    assert (fid in problems.get("data differs from the source", ())) == has_name
 
 
 def test_findings_are_printed_if_the_resync_times_out(cluster, monkeypatch, capsys):

@@ -46,6 +46,7 @@ from fidsync.recovery.workers import WorkerPool, take_until
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES, Table
 from fidsync.repository.query.damage import list_damage
 from fidsync.repository.query.damaged_chunks import split_by_length
+from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
@@ -220,6 +221,8 @@ def _compare_inode_rows(task: _CompareTask) -> Problems:
     readable_fids = to_bitmap(_select_readable_files(source_inodes)["fid"])
     files = pairs.filter(is_in_bitmap(readable_fids - get_excluded_fids(pairs)))
     dataless_fids = (readable_fids & get_excluded_fids(pairs)) - view.point.excluded_fids
+    if dataless_fids:  # No rule applies to an inode without a name.
+        dataless_fids &= to_bitmap(read_links(view, dataless_fids)["fid"])
     differences["data"] = select_included_fids(view, dataless_fids)
     for holes in _list_holes(view, snapshot, files.select("fid", size="size_source")):
         data = np.frombuffer(snapshot.read_data(holes), np.uint8)
