@@ -115,6 +115,31 @@ def test_pending_paths_keep_their_last_exact_version(model, run_command, tmp_pat
     assert_trees_equal(mirror, model.describe_tree())
 
 
+def test_unread_files_keep_their_version_after_a_rename(model, run_command, tmp_path):
+    names, mirror = ("idle", "rewritten", "renamed", "incomplete", "patched"), tmp_path / "mirror"
+    model.add_directory("run")
+    fids = {name: model.add_file(f"run/{name}", b"first") for name in names}
+    model.publish()
+    run_command("mirror", "--once", "--workers", 1, mirror)
+    model["run/rewritten"].write_chunk(0, b"second")
+    model["run/incomplete"].size, model.pending[fids["incomplete"]] = 9, 4
+    point_id, expected = model.publish(), model.describe_tree("run")
+    model.pending = dict.fromkeys([*fids.values(), model.add_file("run/new", b"pending")], 0)
+    model["run/patched"].write_chunk(0, b"third")
+    model.publish()
+    model.rename("run/renamed", "run/other")
+    model.rename("run", "moved")
+    model.publish()
+
+    point_ids = dict.fromkeys([b"moved/idle", b"moved/rewritten", b"moved/other"], point_id)
+    point_ids |= dict.fromkeys([b"moved/incomplete", b"moved/patched", b"moved/new"])
+    expected[b"other"] = expected.pop(b"renamed") | {"first_link": b"other"}
+    del expected[b"incomplete"], expected[b"patched"]
+    for _ in range(2):
+        assert promote_mirror(run_command, mirror, "--partial") == point_ids
+        assert_trees_equal(mirror / "moved", expected)
+
+
 def test_released_mirror_is_not_updated(model, run_command, tmp_path):
     publish_replacements(model, run_command, mirror := tmp_path / "mirror")
     run_command("promote", "--yes", "--workers", 1, "--mirror", mirror)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids
+from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids, to_bitmap
 from fidsync.recovery.destination.index import SubtreeVersion
 from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.destination.selection import Selection
@@ -25,7 +25,7 @@ from fidsync.recovery.tree import Link, iterate_inodes
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.tables import PENDING
+from fidsync.repository.format.tables import CHUNKS, PENDING
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
@@ -36,6 +36,7 @@ class _Version(NamedTuple):
     point_id: int  # The newest point in which the path exists and is exact.
     fid: int
     start_point_id: int  # Since this point, the inode and all below it were the same.
+    is_renamed: bool = False  # `point_id` has the inode at another path.
 
 
 def find_partial_point_id(
@@ -66,6 +67,7 @@ class Fallbacks:
         self._tree = PointTree(repository.open_view(manifest, point_id))
         self._links = self._list_pending_links()
         self._versions = self._find_versions()
+        self._versions |= self._find_renamed_versions()
 
     def select_links(self, base: SubtreeVersion) -> dict[Link, bool]:
         """Return whether a mirror of `base` has the last exact version at each pending link."""
@@ -86,7 +88,8 @@ class Fallbacks:
         """Add the versions that the mirror lacks. Idempotent."""
         paths_by_point = defaultdict(list)
         for path in self._versions.keys() - self._select_present(mirror_path):
-            paths_by_point[self._versions[path].point_id].append(path)
+            version = self._versions[path]
+            paths_by_point[self.point_id if version.is_renamed else version.point_id].append(path)
         for point_id, paths in paths_by_point.items():
             selector = PointSelector(point_id, allows_pending=True)
             selection = Selection(self._root_path, tuple(sorted(paths)))
@@ -99,6 +102,7 @@ class Fallbacks:
                 discards_other_restore=True,
                 staging_name=staging_name,
                 compares_access=False,
+                accepts_unread=point_id == self.point_id,
             ).run_despite_losses(lambda restore: restore.add_missing_entries(mirror_path))
             for problem in report.lost_files:
                 warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
@@ -166,6 +170,31 @@ class Fallbacks:
                     if count := point_ids.rank(max(start_id - 1, complete_id)):
                         paths_by_point[point_ids[count - 1]].append(path)
         return versions
+
+    def _find_renamed_versions(self) -> dict[bytes, _Version]:
+        """Return the unread files without a version whose rows are those of an exact point."""
+        view, point_ids = self._tree.view, get_point_ids(self._manifest)
+        steps = resolve_paths(view, self._links.keys() - self._versions.keys())
+        path_fids = {path: steps[path][-1].fid for path in steps}
+        rows = view.read_rows(PENDING, BitMap64(path_fids.values()))
+        fids = to_bitmap(rows["fid"]) - select_fids(rows, pl.col("length") > 0)
+        inodes = view.read_inodes(fids).filter(has_file_type(stat.S_IFREG))
+        start_ids = dict(inodes["fid", "point_id"].rows())
+        fids_by_point: defaultdict[int, BitMap64] = defaultdict(BitMap64)
+        for fid, pending_id in _read_pending_starts(view, BitMap64(start_ids)).items():
+            count = point_ids.rank(max(pending_id - 1, 0))
+            if count and point_ids[count - 1] >= start_ids[fid]:
+                fids_by_point[point_ids[count - 1]].add(fid)
+        versions = {}
+        for point_id, fids in fids_by_point.items():
+            exact_view = self._repository.open_view(self._manifest, point_id)
+            fids -= BitMap64(_read_pending_starts(exact_view, fids))
+            versions |= {fid: _Version(point_id, fid, start_ids[fid], True) for fid in fids}
+        for page in view.scan_changes(CHUNKS, min(fids_by_point)) if versions else ():
+            for fid, point_id in page.group_by("fid").agg(pl.max("point_id")).rows():
+                if fid in versions and point_id > versions[fid].point_id:
+                    del versions[fid]
+        return {path: versions[fid] for path, fid in path_fids.items() if fid in versions}
 
     def _select_present(self, mirror_path: Path) -> set[bytes]:
         paths = set()

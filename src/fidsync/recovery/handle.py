@@ -16,6 +16,7 @@ class ViewHandle(NamedTuple):
     sequence: int
     point_id: int
     lost_keys: frozenset[str] = frozenset()
+    accepts_unread: bool = False  # See `PointTree`.
 
 
 def create_handle(repository: Repository, view: View) -> ViewHandle:
@@ -38,4 +39,4 @@ def open_cached_view(handle: ViewHandle) -> View:
 
 @functools.lru_cache(maxsize=1)
 def open_cached_tree(handle: ViewHandle) -> PointTree:
-    return PointTree(open_cached_view(handle))
+    return PointTree(open_cached_view(handle), accepts_unread=handle.accepts_unread)

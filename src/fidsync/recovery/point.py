@@ -97,12 +97,17 @@ class Entry(NamedTuple):
 class PointTree:
     """Thread-safe."""
 
-    def __init__(self, view: View, *, applies_rules: bool = True) -> None:
+    def __init__(
+        self, view: View, *, applies_rules: bool = True, accepts_unread: bool = False
+    ) -> None:
+        """With `accepts_unread`, an unread inode has its stored rows, which can be outdated."""
         self.view = view
         self.point = view.point
         self.rules = PathRules.from_view(view, self.point.exclude_patterns if applies_rules else [])
         self.damage = list_damage(view)
-        self._pending = PendingTree(view)
+        pending = PendingTree(view)
+        self._pending_fids = pending.fids - pending.unread_fids if accepts_unread else pending.fids
+        self._unread_fids = BitMap64() if accepts_unread else pending.unread_fids
         self._rules_lock = threading.Lock()
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
@@ -184,9 +189,9 @@ class PointTree:
             directory_fids = next_fids
 
     def _read_inodes(self, fids: BitMap64, unconfirmed_fids: BitMap64) -> pl.DataFrame:
-        view, pending_fids = self.view, self._pending.fids & fids
+        view, pending_fids = self.view, self._pending_fids & fids
         damaged_fids = unconfirmed_fids | find_damaged_inodes(view, fids)
-        inodes = view.read_inodes(fids - damaged_fids - self._pending.unread_fids)
+        inodes = view.read_inodes(fids - damaged_fids - self._unread_fids)
         reject_invalid_inodes(inodes)
         if not self.damage and not pending_fids and inodes.height == len(fids):
             return inodes.with_columns(omission=pl.lit(None, pl.String))

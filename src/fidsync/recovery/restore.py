@@ -117,6 +117,7 @@ class Restore:
     creating_point_ids: Mapping[bytes, Sequence[int]] = dataclasses.field(default_factory=dict)
     defers_flags: bool = False  # Later parts add entries, so the caller runs `set_flags`.
     is_root_exposed: bool = False  # The destination is a mountpoint that grants too much access.
+    accepts_unread: bool = False  # See `PointTree`. The caller has checked the selected files.
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
         def run_attempt(manifest: Manifest) -> T:
@@ -277,7 +278,7 @@ class Restore:
     def _open_tree(self, selector: PointSelector) -> PointTree:
         root_path, paths, patterns, _ = self.selection
         view = selector.open_view(self.repository, self.manifest, paths or [root_path], self.warn)
-        tree = PointTree(view)
+        tree = PointTree(view, accepts_unread=self.accepts_unread)
         root, *_ = map(tree.resolve_path, [root_path, *self.required_paths])
         if root_path == b"/":
             root.get_inode()
@@ -414,6 +415,7 @@ class Restore:
         tree: PointTree,
     ) -> None:
         handle = create_handle(self.repository, tree.view)
+        handle = handle._replace(accepts_unread=self.accepts_unread)
         runner = UpdateRunner(
             destination, index, state, handle, self.pool, self.report_progress, existing=existing
         )
