@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from fidsync import watchdog
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import Mirror, get_default_index_path
@@ -151,3 +152,25 @@ def test_failback_ends_the_request_of_an_interrupted_promotion(model, run_comman
     successor.publish()
     run_command("mirror", "--once", "--workers=1", standby)
     assert (standby / "later").exists()
+
+
+def test_restarted_promotion_does_not_fence_again(model, promote_mirror):
+    promote_mirror()
+    with mock.patch.object(watchdog, "_watchdog", mock.Mock(restart_count=1)):
+        end_failback(model)
+        with pytest.raises(FidsyncError, match="not fenced again"):
+            promote_mirror()
+    assert not model.repository.read_manifest().promoted
+
+
+def test_delayed_confirmation_does_not_fence_again(model, mirror, run_command):
+    def confirm_after_failback(*_arguments, **_options):
+        model.repository.promote_backup()
+        end_failback(model)
+
+    with (
+        mock.patch("typer.confirm", confirm_after_failback),
+        pytest.raises(FidsyncError, match="not fenced again"),
+    ):
+        run_command("promote")
+    assert not model.repository.read_manifest().promoted

@@ -35,7 +35,8 @@ from fidsync.recovery.mirror_release import (
 )
 from fidsync.recovery.shared_mirror import release_mirror
 from fidsync.recovery.times import format_time
-from fidsync.repository.repository import Repository
+from fidsync.repository.repository import OutdatedPromotionError, Repository
+from fidsync.watchdog import get_watchdog
 
 _FIELD_NAMES = ("point_id", "cut_time", "hold_label")
 
@@ -83,6 +84,9 @@ def run_command(
         option = "--mirror-index" if index_path else "--partial"
         raise ConfigurationError(f"{option} requires --mirror")
     manifest = repository.read_manifest()
+    # A restart follows a lost lease, which the command takes only after it has fenced the primary.
+    if (watchdog := get_watchdog()) and watchdog.restart_count and not manifest.promoted:
+        raise OutdatedPromotionError
     if mirror_path and index_path and not manifest.promoted:  # Only a failback ends the fence.
         check_index_access(index_path)
         check_mirror_tree(mirror_path, index_path)
@@ -99,7 +103,7 @@ def run_command(
     result: dict[str, object] = dict.fromkeys(
         prefix + name for prefix in ("", "partial_") for name in _FIELD_NAMES
     )
-    for point, label in promote_backup(repository):
+    for point, label in promote_backup(repository, manifest.failback_count):
         cut_time = format_time(point.cut_time_ns)
         prefix, kind = ("", "point") if point.is_complete else ("partial_", "partial point")
         for name, value in zip(_FIELD_NAMES, (point.point_id, cut_time, label), strict=True):

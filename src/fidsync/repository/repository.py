@@ -9,7 +9,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from fidsync.errors import ConfigurationError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.repository import publication
 from fidsync.repository.automatic_holds import AUTOMATIC_LABEL_PREFIX
 from fidsync.repository.backfill import BackfillBatch, commit_batch, open_job
@@ -35,6 +35,11 @@ from fidsync.repository.query.view import View
 from fidsync.repository.store.base import ObjectMissingError, Store, open_store
 
 _CACHED_RUN_CHECK_COUNT = 4
+
+
+class OutdatedPromotionError(FidsyncError):
+    def __str__(self) -> str:
+        return "a failback has ended since this `promote` started; the primary is not fenced again"
 
 
 class Repository:
@@ -140,11 +145,16 @@ class Repository:
             rank=2,
         )
 
-    def promote_backup(self) -> Manifest:
-        """Fence the source, so that it cannot publish until a failback. Idempotent."""
+    def promote_backup(self, failback_count: int | None = None) -> Manifest:
+        """Fence the source, so that it cannot publish until a failback. Idempotent.
+
+        Refuse if the manifest no longer has `failback_count`.
+        """
         new_id = secrets.token_hex(8)
 
         def promote_manifest(manifest: Manifest) -> Manifest:
+            if failback_count not in (None, manifest.failback_count):
+                raise OutdatedPromotionError
             promotion_id = manifest.promotion_id if manifest.promoted else new_id
             return replace(close_writers(manifest), promoted=True, promotion_id=promotion_id)
 

@@ -5,9 +5,9 @@ from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
 
 
-def promote_backup(repository: Repository) -> list[tuple[Point, str]]:
+def promote_backup(repository: Repository, failback_count: int) -> list[tuple[Point, str]]:
     """Fence the primary, and hold its last points. Idempotent."""
-    return hold_last_points(repository, repository.promote_backup())
+    return hold_last_points(repository, repository.promote_backup(failback_count))
 
 
 def hold_last_points(repository: Repository, manifest: Manifest) -> list[tuple[Point, str]]:
