@@ -248,3 +248,15 @@ def test_findings_are_printed_if_the_resync_times_out(cluster, monkeypatch, caps
             as_json=True,
         )
     assert json.loads(capsys.readouterr().out)["compared_point_ids"]
+
+
+@pytest.mark.parametrize("table_index", [1, 2])
+def test_comparison_of_another_epoch_starts_again(model, table_index):
+    model.publish()
+    model.begin_epoch().publish()
+    writer = create_writer(None)
+    writer.checkpoint.comparison.table_index = table_index
+    comparer = compare.SourceComparer(writer, WorkerPool(1), ignore_progress)
+    with suppress(KeyboardInterrupt):
+        comparer.compare_backup(model.repository, mock.Mock(side_effect=KeyboardInterrupt))
+    assert writer.checkpoint.comparison.table_index == 0

@@ -23,6 +23,7 @@ _MAX_STORED_AGE_SECONDS = 3600
 class Comparison(msgspec.Struct):
     """The position of the comparison with the source."""
 
+    epoch: int = 1  # The position and the problems have the FIDs of its source.
     table_index: int = 0
     next_key: tuple[int, int] = (0, 0)  # A FID and an offset.
     row_count: int = 0

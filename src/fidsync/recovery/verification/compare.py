@@ -40,7 +40,7 @@ from fidsync.recovery.handle import (
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.reader import read_extents
 from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
-from fidsync.recovery.verification.checkpoint import CheckpointWriter
+from fidsync.recovery.verification.checkpoint import CheckpointWriter, Comparison
 from fidsync.recovery.verification.structure import Problems, add_problems, select_included_fids
 from fidsync.recovery.workers import WorkerPool, take_until
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES, Table
@@ -100,12 +100,14 @@ class SourceComparer:
         self, repository: Repository, hold_snapshot: HoldSnapshot, timeout_seconds: float = 0
     ) -> None:
         """Lost snapshots are replaced until none has permitted progress for `timeout_seconds`."""
-        comparison, losses = self._comparison, Counter[object]()
+        self._select_epoch(repository.read_manifest().epoch)
+        losses = Counter[object]()
         first_loss_times: dict[object, float] = {}
-        while comparison.table_index < len(_TABLES):
+        while (comparison := self._comparison).table_index < len(_TABLES):
             try:
                 with hold_snapshot() as (point_id, snapshot), repository.pin_manifest() as manifest:
                     view = repository.open_view(manifest, point_id)
+                    comparison = self._select_epoch(view.point.epoch)
                     comparison.point_ids.append(point_id)
                     if not self._compare_point(create_handle(repository, view), snapshot):
                         description = "metadata is damaged, so the comparison with the source ended"
@@ -116,6 +118,12 @@ class SourceComparer:
                 deadline = first_loss_times.setdefault(position, time.monotonic()) + timeout_seconds
                 if losses[position] > _MAX_SNAPSHOT_LOSS_COUNT and time.monotonic() >= deadline:
                     raise
+
+    def _select_epoch(self, epoch: int) -> Comparison:
+        """Start again after a failback to another source."""
+        if self._comparison.epoch != epoch:
+            self._comparison = self._writer.checkpoint.comparison = Comparison(epoch=epoch)
+        return self._comparison
 
     def _compare_point(self, handle: ViewHandle, snapshot: SnapshotHandle) -> bool:
         """Advance for `SNAPSHOT_SECONDS`. Return False if the point has lost rows."""
