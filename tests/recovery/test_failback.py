@@ -30,7 +30,9 @@ from fidsync.recovery.failback.inodes import InodeWriter
 from fidsync.recovery.failback.procedure import Failback
 from fidsync.recovery.failback.writer import hash_block
 from fidsync.recovery.restore import restore_point
+from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import get_copy_key
 from fidsync.sender.client import request_sync
 from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.planning import advance_publication
@@ -547,3 +549,33 @@ def test_file_that_the_backup_has_lost_is_moved_aside(create_cluster, tmp_path):
         ]
         for name in ("absent", "older"):
             assert client.read_file(f"/fidsync-unreplicated-1/files/{name}") == contents[name]
+
+
+def test_failback_from_a_point_resumes_no_mirror(empty_cluster, model, run_command, tmp_path):
+    run_command("mirror", "--once", "--workers", 1, mirror := tmp_path / "mirror")
+    run_command("promote", "--yes", "--workers", 1, "--mirror", mirror)
+    (mirror / "result").write_bytes(b"output")
+    for _ in range(2):
+        empty_cluster.run("failback", "--mirror-index", f"{mirror}.fidsync-index")
+        with pytest.raises(FidsyncError, match="would delete their files"):
+            run_command("mirror", "--once", "--workers", 1, mirror)
+
+
+def test_file_whose_chunks_run_is_lost_is_moved_aside(create_cluster, tmp_path):
+    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        for name in ("absent", "older"):
+            client.write_file(name, b"only copy")
+        request_sync(cluster.config, 120)
+        for name in ("sender0", "receiver0"):
+            cluster.kill_node(name)
+        repository = Repository.open(cluster.config.repository)
+        for run in repository.catalog.list_runs(repository.promote_backup()):
+            if run.table == CHUNKS.name:
+                for key in (run.object_key, get_copy_key(run.object_key)):
+                    repository.store.delete(key)
+        live.mkdir()
+        (live / "older").write_bytes(b"older version")
+        run_failback(cluster, "--from", live, "--allow-smaller")
+        for name in ("absent", "older"):
+            assert client.read_file(f"/fidsync-unreplicated-1/files/{name}") == b"only copy"

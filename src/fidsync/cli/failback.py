@@ -122,6 +122,9 @@ def run_command(
         identity, manifest = source.get_identity(), stack.enter_context(repository.pin_manifest())
         if directory:
             mirror_index_path = mirror_index_path or get_default_index_path(directory)
+        elif mirror_index_path and not is_filled:
+            print_warning("--mirror-index is ignored without --from or --no-copy")
+            mirror_index_path = None  # A point lacks the mirror's output.
         index_path = _get_index_path(index_directory, manifest, identity)
         if not needs_failback(manifest, identity):
             print_warning("the failback to this source is already complete; nothing was copied")

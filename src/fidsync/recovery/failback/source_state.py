@@ -24,6 +24,7 @@ from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.store.base import Store
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import SkipReason, Source
 
@@ -145,8 +146,11 @@ class SourceState:
         files = view.read_inodes(fids).filter(has_file_type(stat.S_IFREG))
         batch_index = pl.col("size").cum_sum() // _CHECKED_BATCH_BYTES
         for batch in files.with_columns(batch_index=batch_index).partition_by("batch_index"):
-            extents = read_extents(store, read_file_rows(view, batch))
-            self.damaged_fids |= BitMap64(extent.fid for extent in extents if extent.data is None)
+            try:
+                extents = read_extents(store, read_file_rows(view, batch))
+                self.damaged_fids |= BitMap64(item.fid for item in extents if item.data is None)
+            except LOSS_ERRORS:  # A `chunks` run is lost, and can have rows of any of these files.
+                self.damaged_fids |= to_bitmap(batch["fid"])
 
     def record_creations(self) -> None:
         """Add the inodes to the index that an interrupted pass has created."""
