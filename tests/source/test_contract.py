@@ -207,8 +207,10 @@ def test_snapshot_lists_entries_and_parents(site, tree):
 
 
 def test_entries_and_links_need_no_storage_server(site, tree):
-    name = site.create_snapshot()
-    snapshot = site.source.open_snapshot(name, site.list_storage_servers())
+    name, file_fids = site.create_snapshot(), BitMap64([tree.fids["file"]])
+    servers = site.list_storage_servers()
+    servers = [server for server in servers if tree.before.select_stored_fids(file_fids, [server])]
+    snapshot = site.source.open_snapshot(name, servers)
     fids = BitMap64([tree.fids["file"], tree.fids["remote"]])
     assert list(snapshot.select_unavailable(fids)) == [tree.fids["file"]]
     entry = (tree.fids["remote"], UNUSUAL_NAME, tree.fids["file"])

@@ -13,8 +13,9 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import parse_fid
 from fidsync.cli import deregister
 from fidsync.config import ReplicationConfig
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.sender.coordinator.cut import SourceController
+from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import changes, messages
 from fidsync.source.lustre.layouts import Layout
 from tests.changelog.capture import CAPTURE_DIRECTORY
@@ -296,3 +297,24 @@ def test_each_window_in_which_lfsck_may_have_run_lacks_records(lustre, tmp_path)
     assert lacks_records() and not lacks_records()
     set_state("completed", 9)
     assert lacks_records() and not lacks_records()
+
+
+def test_no_cut_is_taken_without_any_ost(lustre, captured_node):  # noqa: F811
+    mounts = captured_node.mounts
+    mounts[:] = [mount for mount in mounts if "-OST" not in mount.options.get("svname", "")]
+    with pytest.raises(UnreachableError, match="any OST"):
+        take_cut(lustre, None)
+
+
+def test_snapshot_that_omits_every_ost_is_not_mounted(start_agents, captured_node):  # noqa: F811
+    handlers = {
+        messages.ListSnapshots: lambda _: ["name"],
+        messages.HasConfiguration: lambda _: True,
+        messages.MountSnapshot: lambda _: None,
+        messages.MountClient: lambda _: None,
+    }
+    with (
+        open_source(start_agents(captured_node.handlers | handlers)) as source,
+        pytest.raises(SnapshotMissingError, match="omits every OST"),
+    ):
+        source.open_snapshot("name", OSTS).read_inodes(BitMap64([parse_fid("0x200000404:0x1:0x0")]))

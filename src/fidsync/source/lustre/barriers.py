@@ -115,6 +115,8 @@ class BarrierController:
         omitted_targets = router.list_unreachable_targets(targets)
         if missing_targets := set(omitted_targets).intersection(router.metadata_targets):
             raise UnreachableError(f"no reachable agent has mounted {min(missing_targets)}")
+        if not any(name.startswith("OST") for name in set(targets).difference(omitted_targets)):
+            raise UnreachableError("no reachable agent has mounted any OST")
         # A deactivated MDT replays nothing, so the OST's recovery then lasts until its timeout.
         now = time.monotonic()
         self._stop_times = {target: self._stop_times.get(target, now) for target in omitted_targets}

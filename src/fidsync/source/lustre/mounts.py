@@ -45,9 +45,12 @@ class SnapshotMounter:
             raise SnapshotMissingError(f"snapshot {name} does not exist on {ROOT_TARGET}")
         if not router.call_target(MGS, messages.HasConfiguration(name)):  # Lost in a crash.
             router.call_target(MGS, messages.ForkConfiguration(name))
+        targets = set(router.list_targets()).difference([ROOT_TARGET], omitted_targets)
+        # An MDT refuses clients until it has reached an OST, so their mounts would never end.
+        if not any(target.startswith("OST") for target in targets):
+            raise SnapshotMissingError(f"snapshot {name} cannot be mounted: it omits every OST")
         # This fails while another snapshot of the slot is mounted, so their targets never mix.
         self._mount_target(ROOT_TARGET, name)
-        targets = set(router.list_targets()).difference([ROOT_TARGET], omitted_targets)
         for _ in router.executor.map(lambda target: self._mount_target(target, name), targets):
             pass
 
