@@ -82,3 +82,12 @@ A repetition at 2bd7408, on a busier host, failed three tests that had passed. W
 | Overwrite of an open file | The restored mtime was 1 s older than the live one. That window also read 21 MB, against a bound of 12.6. | The test compares with the live tree, where the writer's client has its own time. For the bytes, a mirrored file may have been read in full. |
 | Holes, truncations and new layouts | `lfs mirror resync` found the file busy. | The previous test had left it open. |
 | Added OST | `lfs setstripe -o` refused the new index. | The MDT had not connected to it yet. |
+
+The tests were corrected later, from Lustre's source; none of the failures was reproduced.
+
+| Test | Cause, by reading | Correction |
+|---|---|---|
+| The mtime | `osc_io_write_start` puts the client's time into its cached attributes, which no server need have stored. Eight writes just before a full second did not show it. | While files are open, the expected mtimes are those of the snapshot. All else is still compared with the live tree. |
+| The 21 MB | Unknown. It concerns only cost. | None; the bound is unchanged. |
+| The busy file | The previous test closed its descriptors only on success. | It always closes them. |
+| The added OST | The test waited for the connections that existed, and the MDT's did not yet. | It repeats `setstripe` for up to 200 s. |

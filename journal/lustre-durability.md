@@ -22,4 +22,6 @@ for one commit. That was not measured on real hardware.
 
 **What remains.** An OST that has stopped accepting new objects since it was written is not committed.
 
-**Test.** `test_every_target_of_lustre_is_committed`, on a mock.
+**Test.** `test_every_target_of_lustre_is_committed`, on a mock. In the guest, with `zfs_txg_timeout=600`, a script wrote one
+file on each MDT and OST, called `syncfs` and `commit_targets`, wrote two more, and called only `syncfs`. After a power failure
+the first two had their data, and the others were absent.

@@ -8,7 +8,7 @@
 link a new FID. And the writer found each inode by its path, which Lustre does not report beyond `PATH_MAX`.
 
 **Fix.** The writer moves a symlink with `link` and `unlink`, which keep the FID. An interruption between them leaves a
-second name in the staging directory, which the next pass removes. An inode without a path is opened below `.lustre/fid`.
+second name in the staging directory; by reading, the next pass removes it or moves it aside. An inode without a path is opened below `.lustre/fid`.
 
 **Tests.** `tests/recovery/test_mount_executor.py`, and on Lustre `test_failback_to_the_former_primary` and
 `test_failback_writer_modifies_a_directory_beyond_path_max`.

@@ -286,7 +286,7 @@ def test_large_read_is_split_into_bounded_requests(start_agents):
 
 def test_later_page_of_a_listing_remounts_a_restarted_target(start_agents, monkeypatch):
     monkeypatch.setattr(snapshot, "_REMOUNT_INTERVAL_SECONDS", 0.05)
-    mount_events = {target: threading.Event() for target in ("MDT0000", "MDT0001")}
+    mount_events = {target: threading.Event() for target in ("MDT0000", "MDT0001", "OST0000")}
     entries = [(ROOT_FID, b"first", ROOT_FID + 1), (ROOT_FID, b"second", ROOT_FID + 2)]
 
     def continue_listing(_request):
