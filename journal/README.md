@@ -106,6 +106,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
+- [`verify --against-source` kept its position after a failback to a new source](comparison-across-epochs.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy discarded commits of its destination](copy-and-concurrent-commits.md)
@@ -142,6 +143,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
 - [One unreadable file stopped a failback](failback-unreadable-files.md)
+- [A lost `chunks` run aborted a failback](failback-with-a-lost-chunks-run.md)
 - [`failback --no-copy` needed a complete point](failback-without-a-complete-point.md)
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
@@ -176,11 +178,13 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Points lacked SELinux labels](lustre-security-labels.md)
 - [One request for tail hashes could read 6 GB](lustre-tail-requests.md)
 - [One migrated file failed every window](lustre-unreadable-migration.md)
+- [A snapshot without any OST hung the client's agent](lustre-without-any-ost.md)
 - [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
 - [`--skip-existing` and `--deleted-since` omitted the immutable and append flags](merge-locking-flags.md)
 - [A merge refused a stricter ACL](merge-with-stricter-acl.md)
 - [A mirror took another file system for its own](mirror-identity.md)
+- [A failback from a point resumed a mirror that it had not copied](mirror-index-without-a-copy.md)
 - [A mirror equalled a point whose ACL it lacked](mirror-rejected-attributes.md)
 - [Included files without data on an inconsistent source](mislinked-inodes.md)
 - [A sender that missed `resume` stopped replication](missed-resume.md)
@@ -191,6 +195,8 @@ those of the time; [`docs/`](../docs) describes the present.
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
+- [A partial promotion can omit a confirmed subdirectory (open)](partial-promotion-of-pending-directories.md)
+- [A partial promotion removed unchanged files of a renamed directory](partial-promotion-of-renamed-files.md)
 - [`--skip-existing` silently omitted what is below a symlink](path-below-symlink.md)
 - [A paused host repeated a finished `--skip-existing`](paused-host-repeats-merge.md)
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
@@ -201,6 +207,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Root's restore followed a user's symlink](private-staging.md)
 - [A storage server with a slow disk stopped all points](probe-of-a-slow-disk.md)
 - [`promote --mirror` refused a mirror only after it had fenced the primary](promotion-of-another-users-mirror.md)
+- [A paused `promote` fenced the primary again after a failback](promotion-paused-past-a-failback.md)
 - [`promote --mirror` exited with 0 although it had omitted damaged files](promotion-with-lost-files.md)
 - [A partial promotion during an audit omitted confirmed files](promotion-with-pending-root.md)
 - [A full repository waited for the next rotation](rate-limit-on-a-full-disk.md)

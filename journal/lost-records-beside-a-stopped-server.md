@@ -18,6 +18,10 @@ If the backup has more than one page of 500,000 inodes, the point names the serv
 it, but `--partial` still has every file. Files that are pending without a known change are no longer read when the server
 returns, because it then lists its own changes.
 
+**Corrections.** A model tester of this fix showed that a partial promotion [dropped such files](partial-promotion-of-renamed-files.md) if
+their directory was renamed, and that it exited with 0 for a point with unchecked servers. The 10 minutes now end at a cut, because
+the write-back can directly follow the previous one.
+
 **Cost.** In a large backup, `sync --path` waits for the whole outage if a metadata server restarts during it or just before.
 
 **Remaining.** A client can write back later than 10 minutes after its last record. Such data was not synchronized, so a

@@ -422,7 +422,7 @@ def test_first_overwrite_that_no_sample_has_follows_a_held_point(repository, mon
     detect_mass_changes(repository)
     tree.publish(Tree.overwrite_file, files[100:-1])
     assert tree.apply_retention()
-    assert min(repository.read_manifest().holds.values()) == clean_id
+    assert min(repository.read_manifest().holds.values()) == clean_id - 1  # It has the files.
 
 
 def test_loss_of_the_newest_manifest_undoes_no_automatic_hold(repository):

@@ -94,12 +94,15 @@ def test_write_back_that_follows_the_loss_of_its_record_is_pending(simulation):
     finish_outage(simulation)
 
 
-def test_old_loss_of_records_makes_no_file_pending(simulation):
+@pytest.mark.parametrize("has_later_cut", [False, True])
+def test_old_loss_of_records_counts_until_a_later_cut(simulation, has_later_cut):
     name, _ = create_old_files(simulation)
     lose_records(simulation)
     publish_points(simulation)
     simulation.clock.advance_time(86400)
-    assert is_exact_without_server(simulation, name)
+    if has_later_cut:
+        publish_points(simulation)
+    assert is_exact_without_server(simulation, name) == has_later_cut
 
 
 def test_no_path_is_exact_if_the_files_of_the_server_are_unknown(simulation):

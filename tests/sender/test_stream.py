@@ -50,6 +50,16 @@ def write_files(simulation, block_count, file_count=8):
         write_blocks(simulation, index, data_seed=index, block_count=block_count)
 
 
+def test_chunk_tasks_beside_inode_tasks_use_no_budget(simulation):
+    """The budget is less than the time of one pack."""
+    write_files(simulation, block_count=1, file_count=16)
+    with record_request_types("_execute_task") as task_types:
+        simulation.run_cycle()
+    last_index = max(index for index, item in enumerate(task_types) if item is InodeTask)
+    assert task_types[:last_index].count(ChunkTask) > 1
+
+
+# With a smaller budget, the random order of the last tasks decides whether the point is complete.
 @pytest.mark.parametrize("simulation", [{"window_budget_seconds": 10}], indirect=True)
 def test_chunk_task_starts_before_the_last_inode_task_ends(simulation):
     write_files(simulation, block_count=1, file_count=16)

@@ -61,6 +61,10 @@ def list_missing_content(index_path: Path, manifest: Manifest) -> list[PathProbl
         )
     if state.base and newest and state.base.point_id < newest.point_id:
         problems.insert(0, PathProblem(b".", f"lacks the changes of point {newest.point_id}"))
+    last = manifest.last_point
+    if last and last.unchecked_servers and state.base and state.base.point_id == last.point_id:
+        reason = f"any file on {', '.join(last.unchecked_servers)} can be outdated"
+        problems.insert(0, PathProblem(b".", reason))
     return problems
 
 

@@ -172,14 +172,11 @@ class _Transfer:
 
     def _refuse_same_location(self) -> None:
         """Two URLs can name one location, as through two mounts."""
-        backend, key = self._backend, f"{COPY_MARKER_KEY}.{secrets.token_hex(8)}"
-        backend.put(key, b"probe")
-        try:
-            with contextlib.suppress(ObjectMissingError):
-                self._source_backend.get(key)
+        backend, key, data = self._backend, f"{COPY_MARKER_KEY}.probe", secrets.token_bytes(16)
+        backend.put(key, data)
+        with contextlib.suppress(ObjectMissingError):
+            if self._source_backend.get(key) == data:
                 raise ConfigurationError(f"destination {backend.url} is the repository itself")
-        finally:
-            backend.delete(key)
 
     def copy_objects(self) -> None:
         """Make the destination's objects intact where the source allows, and report the others."""

@@ -77,7 +77,7 @@ class UnseenWrites(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     fids: BitMap64 = default_to_empty()
     previous_fids: BitMap64 = default_to_empty()  # Of the period before it.
     walk_point_id: int = 0  # Of the last window of a full walk, which writes rows of idle files.
-    loss_clock_ns: int | None = None  # Of the last window that lacked records of such writes.
+    loss_clock_ns: int | None = None  # Of the last window without records, if that is recent.
 
 
 class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

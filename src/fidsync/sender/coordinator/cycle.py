@@ -101,7 +101,7 @@ class Coordinator:
             if isinstance(error, MissingRecordsError):
                 # If another coordinator has published those records, the next base differs.
                 self._plan_errors = {plan.base_snapshot_name: error}
-            if isinstance(error, StalePlanError):
+            if isinstance(error, (SnapshotMissingError, StalePlanError)):
                 self.sync_requests.repeat_cut()
             self._failure_count += not isinstance(error, _TRANSIENT_ERRORS)
             if isinstance(error, _PLAN_ERRORS) or self._failure_count >= _MAX_PLAN_FAILURES:

@@ -51,7 +51,7 @@ def assess_outage(
         fids = fids | snapshot.select_unavailable(recent_fids)
 
     unchecked_servers = set(base.unchecked_servers).intersection(servers)
-    if names := _list_untracked_servers(steps.plan, base, state.clock_ns) - unchecked_servers:
+    if names := _list_untracked_servers(steps.plan, base) - unchecked_servers:
         # Finding their files among more than one page of inodes would amount to a rescan.
         page = steps.executor.call(SelectInodes(steps.plan_id, AllInodes(), 0))
         if page.next_fid is None:
@@ -72,18 +72,19 @@ def update_unseen_writes(
         old = replace(old, start_clock_ns=state.clock_ns, fids=BitMap64(), previous_fids=old.fids)
     if state.position and (plan.lists_changed_inodes or plan.starts_full_walk):
         old = replace(old, loss_clock_ns=state.clock_ns)
+    elif state.clock_ns - (old.loss_clock_ns or 0) > _WRITE_BACK_SECONDS * 1e9:
+        old = replace(old, loss_clock_ns=None)
     walk = state.position.walk if state.position else None
     if plan.starts_full_walk or (walk and walk.start_point_id):
         old = replace(old, walk_point_id=plan.point_id)
     return replace(old, fids=(old.fids | added_fids) - removed_fids)
 
 
-def _list_untracked_servers(plan: Plan, base: ResumePosition, clock_ns: int) -> set[str]:
+def _list_untracked_servers(plan: Plan, base: ResumePosition) -> set[str]:
     """Return the omitted servers on which any file can have a write whose records are lost."""
     servers = set(plan.cut.unavailable_servers)
     if plan.lists_changed_inodes:  # A server that the base omits can have run between the cuts.
         return servers
-    loss_clock_ns = base.unseen_writes.loss_clock_ns
-    if loss_clock_ns is not None and clock_ns - loss_clock_ns < _WRITE_BACK_SECONDS * 1e9:
+    if base.unseen_writes.loss_clock_ns is not None:
         return servers.difference(base.cut.unavailable_servers)
     return set()

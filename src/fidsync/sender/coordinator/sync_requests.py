@@ -69,7 +69,7 @@ class SyncRequests:
             entry.snapshot_name = snapshot_name
 
     def repeat_cut(self) -> None:
-        """Call if the backup has closed the open plan, as it does when it finds damage."""
+        """Call if the open plan has lost its snapshot, or the backup has closed it."""
         for entry in self._list_unanswered():
             if not entry.has_repeated_cut:
                 entry.snapshot_name, entry.has_repeated_cut = None, True
