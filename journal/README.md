@@ -103,6 +103,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
+- [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
@@ -155,6 +156,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Unusual patterns matched differently than in Git](irregular-patterns.md)
 - [One job took all automatic holds](job-exhausted-automatic-holds.md)
 - [A restore could not resume in its last step without `user.` attributes](last-step-without-attributes.md)
+- [`mount --all` denied users files that they may use](later-permissions-denied-too-much.md)
 - [`mount --all` ignored a later `chmod`](later-permissions-in-old-points.md)
 - [Limits of the backup site that have no fix](limits-of-the-backup-site.md)
 - [Limits that follow from the source and the link](limits-of-the-primary-site.md)
@@ -249,7 +251,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused restore lost its path list](standard-input-after-restart.md)
 - [A static SQLite left the index of a restore unprotected](static-sqlite.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
-- [`mirror --status` reported a point for a modified tree](status-of-a-modified-mirror.md)
+- [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)

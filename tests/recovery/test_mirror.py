@@ -1,23 +1,15 @@
 import errno
 import os
 import shutil
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
-from fidsync.recovery import mirror_comparison
 from fidsync.recovery.destination import content, runner
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import (
-    Mirror,
-    compare_mirror,
-    get_default_index_path,
-    open_mirror,
-    read_mirror_status,
-)
+from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
 from fidsync.recovery.tree import PathNotFoundError
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
 from fidsync.repository.losses import remove_lost_objects
@@ -81,8 +73,6 @@ def test_random_history_with_crashes_and_pruning(
             assert read_point_id(destination) == point_id
         if mirrored_id := read_point_id(destination):
             assert_trees_equal(destination, trees[mirrored_id])
-            status = compare_mirror(destination, get_default_index_path(destination))
-            assert status.point_id == mirrored_id
 
 
 def test_parallel_workers_apply_random_renames(model, tmp_path, small_tasks, monkeypatch):
@@ -370,51 +360,3 @@ def test_change_that_reverts_a_lost_row_of_the_base_is_applied(model, tmp_path, 
     repository.chain.commit(record_repair)
     update_mirror(model, destination)
     assert_trees_equal(destination, model.describe_tree())
-
-
-@pytest.mark.parametrize(
-    "modify_tree",
-    [
-        lambda root: (root / "run/deep/file").write_text("modified"),
-        lambda root: (root / "run/deep/file").unlink(),
-        lambda root: (root / "run/deep/foreign").touch(),
-        lambda root: (root / "run/deep").rename(root / "run/renamed"),
-        lambda root: (root / "run").chmod(0o700),
-        lambda root: root.chmod(0o700),
-    ],
-    ids=["write", "unlink", "create", "rename", "chmod", "chmod-root"],
-)
-def test_status_finds_a_modification_and_the_next_update_repairs_it(
-    model, run_command, tmp_path, modify_tree
-):
-    for path in ("run", "run/deep"):
-        model.add_directory(path)
-    model.add_file("run/deep/file", b"data")
-    model.publish()
-    update_mirror(model, mirror := tmp_path / "mirror")
-    run_command("mirror", "--status", mirror)
-    modify_tree(mirror)
-    assert "has modified" in run_command("mirror", "--status", mirror, expected_exit_code=3).stdout
-    update_mirror(model, mirror)
-    assert_trees_equal(mirror, model.describe_tree())
-    run_command("mirror", "--status", mirror)
-
-
-def test_comparison_waits_for_a_running_update(model, tmp_path, monkeypatch):
-    def start_update(index, root):
-        with (
-            mock.patch.object(Mirror, "_run_update", side_effect=InterruptedError),
-            pytest.raises(InterruptedError),
-        ):
-            update_mirror(model, mirror)
-        return mirror_comparison.find_differing_directories(index, root)
-
-    model.add_file("first")
-    model.publish()
-    update_mirror(model, mirror := tmp_path / "mirror")
-    model.add_file("second")
-    point_id = model.publish()
-    clock = mock.Mock(monotonic=lambda: 0, sleep=lambda _: update_mirror(model, mirror))
-    monkeypatch.setattr(mirror_comparison, "time", clock)
-    monkeypatch.setattr("fidsync.recovery.mirror.find_differing_directories", start_update)
-    assert compare_mirror(mirror, get_default_index_path(mirror)).point_id == point_id

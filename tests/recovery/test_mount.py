@@ -11,7 +11,7 @@ import pytest
 
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.times import format_time
-from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.repository.repository import Repository
 from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import corrupt_packs, delete_run, encode_acl
@@ -217,3 +217,27 @@ def test_later_permissions_protect_older_points(model, repository_arguments, tmp
         paths = denied_paths + permitted_paths
         assert [path for path in paths if run_as_user("cat", old / path)] == permitted_paths
         assert run_as_user("ls", old) and not run_as_user("ls", old / "private")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reads as another user")
+@pytest.mark.parametrize("is_newest_run_lost", [False, True])
+def test_user_reads_and_executes_files_of_an_older_point(
+    model, repository_arguments, tmp_path, is_newest_run_lost
+):
+    def run_as_user(program, name):
+        command = program, Path(format_time(10**18), name)
+        return subprocess.run(command, user=NOBODY_UID, group=1234, cwd=mountpoint).returncode
+
+    for name in ("program", "revoked"):
+        model.add_file(name, Path(shutil.which("true")).read_bytes(), mode=0o711)
+    model.add_file("file", b"data")
+    model.publish(10**18)
+    model["revoked"].mode &= ~0o011
+    model.publish(2 * 10**18)
+    model.add_file("new")
+    point_id = model.publish(3 * 10**18)
+    if is_newest_run_lost:
+        delete_run(model.repository, INODES, point_id)
+    with mount_point(mountpoint := tmp_path / "mount", *repository_arguments, "--all"):
+        assert [run_as_user("cat", name) for name in ("file", "program")] == [0, 1]
+        assert [run_as_user("env", name) for name in ("program", "revoked")] == [0, 126]

@@ -274,9 +274,10 @@ def test_failback_leaves_a_new_file_of_a_stopped_storage_server(create_cluster, 
     assert_trees_equal(read_source_tree(cluster.config), expected)
 
 
-def test_restore_of_a_point_with_unchecked_servers_is_no_success(model, run_command, tmp_path):
+def test_point_with_unchecked_servers_is_no_success(model, run_command, tmp_path):
     model.add_file("file", b"data")
     model.publish()
+    run_command("mirror", "--once", "--workers=1", mirror := tmp_path / "mirror")
     model.pending[model.add_file("large", b"data")] = 1
     model.publish()
     model.repository.chain.commit(
@@ -286,3 +287,5 @@ def test_restore_of_a_point_with_unchecked_servers_is_no_success(model, run_comm
     )
     arguments = "restore", "--partial", "--path=/file", "--workers=1", tmp_path / "output"
     assert "oss1 can be outdated" in run_command(*arguments, expected_exit_code=3).stderr
+    arguments = "promote", "--yes", "--partial", "--workers=1", "--mirror", mirror
+    assert "oss1 can be outdated" in run_command(*arguments, expected_exit_code=3).stdout

@@ -16,6 +16,7 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.times import to_datetime
+from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.store.base import StoreError
 from fidsync.watchdog import Watchdog
 from tests.recovery.model import create_failure
@@ -202,5 +203,29 @@ def test_paused_merge_continues_after_another_restore(
     interrupt_restore(Restore, "add_missing_entries", "--skip-existing")
     run_restore("--skip-existing", "--include=a")
     monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, 1))
+    run_restore("--skip-existing")
+    assert sorted(os.listdir(output)) == ["a", "b", "deep"]
+
+
+@pytest.mark.parametrize(("restart_count", "expected_names"), [(0, "abdeep"), (1, "adeep")])
+def test_finished_merge_supersedes_the_range_of_a_cancelled_one(
+    model, run_restore, interrupt_restore, output, monkeypatch, restart_count, expected_names
+):
+    output.mkdir()
+    model.unlink("run/a")
+    model.publish(2 * SECOND_NS)
+    interrupt_restore(restore, "merge_directory", SINCE_START)
+    run_restore("--skip-existing", "--include=deep")
+    model.unlink("run/b")
+    model.publish(3 * SECOND_NS)
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count))
+    run_restore(SINCE_START)
+    assert "".join(sorted(os.listdir(output))) == expected_names
+
+
+def test_merge_of_a_missing_point_leaves_no_staging_directory(run_restore, output):
+    output.mkdir()
+    with pytest.raises(PointMissingError):
+        run_restore("--skip-existing", "--point=999")
     run_restore("--skip-existing")
     assert sorted(os.listdir(output)) == ["a", "b", "deep"]

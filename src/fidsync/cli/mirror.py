@@ -26,7 +26,6 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.mirror import (
     DamagedPointError,
     Mirror,
-    compare_mirror,
     get_default_index_path,
     read_mirror_status,
 )
@@ -75,7 +74,7 @@ def run_command(
     """
     index_path = index_path or get_default_index_path(destination)
     if is_status:
-        _print_status(destination, index_path, as_json, compares_tree=True)
+        _print_status(destination, index_path, as_json)
         return
     if as_json and not is_once:
         raise ConfigurationError("--json requires --once or --status")
@@ -127,22 +126,13 @@ def _update_mirror(mirror: Mirror, as_json: bool) -> None:
     )
 
 
-def _print_status(
-    destination: Path, index_path: Path, as_json: bool, *, compares_tree: bool = False
-) -> None:
+def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
     status = read_mirror_status(index_path)
     check_mirror_tree(destination, index_path)
-    if compares_tree:
-        status = compare_mirror(destination, index_path)
     if as_json:
         print_json(status)
     elif status.point_id is not None:
         print_line(f"The mirror equals point {status.point_id}.")
-    elif status.modified_directory_count:
-        print_line(
-            f"The mirror had point {status.base_point_id}, but another program has modified it "
-            f"(directories: {status.modified_directory_count:,})."
-        )
     elif status.lost_file_count and status.target_point_id is None:
         print_line(
             f"The mirror lacks {status.lost_file_count:,} entries of point {status.base_point_id}."

@@ -185,7 +185,7 @@ class Fallbacks:
             count = point_ids.rank(max(pending_id - 1, 0))
             if count and point_ids[count - 1] >= start_ids[fid]:
                 fids_by_point[point_ids[count - 1]].add(fid)
-        versions = {}
+        versions: dict[int, _Version] = {}
         for point_id, fids in fids_by_point.items():
             exact_view = self._repository.open_view(self._manifest, point_id)
             fids -= BitMap64(_read_pending_starts(exact_view, fids))

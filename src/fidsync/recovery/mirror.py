@@ -7,7 +7,7 @@ import functools
 import os
 import stat
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -54,11 +54,6 @@ from fidsync.recovery.destination.update import (
 )
 from fidsync.recovery.handle import ViewHandle, create_handle
 from fidsync.recovery.holds import create_hold_label, hold_point, release_point
-from fidsync.recovery.mirror_comparison import (
-    find_differing_directories,
-    get_repair_request_path,
-    request_repair,
-)
 from fidsync.recovery.mirror_index import (
     archive_index,
     check_indexed_tree,
@@ -98,7 +93,6 @@ class MirrorStatus(msgspec.Struct, frozen=True):
     target_point_id: int | None
     lost_file_count: int  # Entries of the base point that the tree lacks.
     rejected_inode_count: int  # Inodes that lack an attribute.
-    modified_directory_count: int = 0  # In which another program has changed an entry.
 
 
 class Mirror:
@@ -119,7 +113,6 @@ class Mirror:
         self._warn = warn
         self._retries_lost_files = state.omitted_count + state.rejected_count > 0
         self._retries_rejections = True  # Only in the first update, because they rarely end.
-        self._compares_tree = False  # In the next update.
         self.partial_point_id: int | None = None  # If set, updates go to this point.
         # Returns the pending links of that point, each with whether the file that a base has there
         # stays, outside the index.
@@ -135,8 +128,6 @@ class Mirror:
         if has_unreplicated_output(state, manifest):
             return True
         if state.target or state.is_base_incomplete or self._retries_lost_files:
-            return False
-        if get_repair_request_path(self._index.path).exists():
             return False
         return bool(state.base and state.base.point_id == self._select_point_id(manifest))
 
@@ -155,9 +146,6 @@ class Mirror:
         self._check_rollback(manifest)
         newest = PointTree(self._repository.open_view(manifest, self._select_point_id(manifest)))
         self._retries_lost_files, target = False, self._state.target
-        with suppress(FileNotFoundError):  # If this update does not repair, `--status` asks again.
-            get_repair_request_path(self._index.path).unlink()
-            self._compares_tree = True
         if target and self._state.base:
             # A plan that was saved with a fixed staging name can remove an entry with that name.
             self._index.connection.execute(
@@ -241,11 +229,10 @@ class Mirror:
             state.base = target
         else:
             self._hold_point(tree, state.hold_label)
-            differing_fids = self._compare_tree()
             relocations = self._list_relocations(tree, state.base, has_same_fids=True)
             drift = self._plan_changes(tree, state.base, target, BitMap64(), relocations)
             path, root_fid = self._destination.path, state.base.root_fid
-            fids = find_modified_directories(index, path, root_fid, self._pool) | differing_fids
+            fids = find_modified_directories(index, path, root_fid, self._pool)
             if not state.staging_name:  # The fixed one may have displaced an entry.
                 fids.add(root_fid)
             if fids - drift.modified_fids:
@@ -257,12 +244,6 @@ class Mirror:
         index.commit_state(state)
         if state.base is None:
             self._claim_destination()
-
-    def _compare_tree(self) -> BitMap64:
-        """Return the directories in which a requested repair finds a difference."""
-        is_requested, self._compares_tree = self._compares_tree, False
-        fids = is_requested and find_differing_directories(self._index, self._root.descriptor)
-        return fids or BitMap64()
 
     def _claim_destination(self) -> None:
         """Of two commands that start together, the later sees the other's staging directory."""
@@ -525,19 +506,3 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     counts = state.omitted_count, state.rejected_count
     is_equal = not (state.target or state.is_base_incomplete or any(counts))
     return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts)
-
-
-def compare_mirror(destination_path: Path, index_path: Path) -> MirrorStatus:
-    """Like `read_mirror_status`, but confirm a point with one `lstat` per entry."""
-    if (status := read_mirror_status(index_path)).point_id is None:
-        return status
-    with open_root(resolve_local_path(destination_path)) as root, open_index(index_path) as index:
-        fids = find_differing_directories(index, root.descriptor)
-    status = read_mirror_status(index_path)
-    if fids and not read_mirror_state(index_path).was_released:  # Otherwise jobs may write.
-        request_repair(index_path)
-    if fids is None or fids:
-        return msgspec.structs.replace(
-            status, point_id=None, modified_directory_count=len(fids or ())
-        )
-    return status

@@ -29,13 +29,16 @@ class LaterPermissions:
         self._read_last_version = functools.lru_cache(_CACHED_INODE_COUNT)(self._read_version)
         self._read_newest_inode = functools.lru_cache(_CACHED_INODE_COUNT)(self._read_inode)
 
-    def permits_reading(
-        self, epoch: int, path: bytes, inodes: list[Inode], uid: int, gids: set[int]
+    def permits_access(
+        self, epoch: int, path: bytes, inodes: list[Inode], uid: int, gids: set[int], last_bit: int
     ) -> bool:
-        """`inodes` are those from the root to `path`, in a point of `epoch`."""
+        """`inodes` are those from the root to `path`, in a point of `epoch`.
+
+        `last_bit`, `S_IROTH` or `S_IXOTH`, is the permission that the last of them must grant.
+        """
         names = tuple(split_path(path))
         for depth, old in enumerate(inodes):
-            bit = stat.S_IROTH if depth == len(names) else stat.S_IXOTH
+            bit = last_bit if depth == len(names) else stat.S_IXOTH
             for inode in self._list_successors(epoch, names[:depth], old, uid):
                 permissions = Permissions(inode.uid, inode.gid, inode.mode, inode.decode_xattrs())
                 if not has_permission(permissions, bit, uid, gids):

@@ -24,11 +24,14 @@ from fidsync.recovery.restore import NOT_EMPTY_REMEDY, Restore, WrittenTree, can
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.tree import Inode, PathNotFoundError
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.catalog import PointMissingError
 from fidsync.watchdog import get_watchdog
 
 _STATE_PREFIX = "command-"  # Of the files in the staging directory that last as long as a command.
 _NEW_ROOT_NAME = f"{_STATE_PREFIX}new-root"  # The command has created the destination.
+_SUPERSEDED_SUFFIX = ".superseded"
 _NEW_ROOT_MODE = stat.S_ISVTX | stat.S_IRWXU  # Means the same, until that file exists.
+_REFUSAL_ERRORS = ConfigurationError, OtherCommandError, PathNotFoundError, PointMissingError
 
 
 class _Merge(msgspec.Struct):
@@ -42,6 +45,14 @@ def _is_new_root(destination: Destination) -> bool:
     return (status.st_uid, mode) == (os.geteuid(), _NEW_ROOT_MODE) and destination.is_empty(
         destination.staging_path.name
     )
+
+
+def _supersede_point_ranges(staging_path: Path) -> None:
+    """A new command that equals a cancelled one gets a new range. A paused one keeps its own."""
+    for running_path in staging_path.glob(f"{_STATE_PREFIX}*-running"):
+        path = running_path.with_name(running_path.name.removesuffix("-running"))
+        with suppress(FileNotFoundError):
+            path.replace(path.with_suffix(_SUPERSEDED_SUFFIX))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -107,6 +118,9 @@ class SharedRestore:
                 write_file_atomically(staging_path / _NEW_ROOT_NAME, b"")
             if find_point_range:
                 path = staging_path / state_name
+                if watchdog and watchdog.restart_count and not path.exists():
+                    with suppress(FileNotFoundError):
+                        path.with_suffix(_SUPERSEDED_SUFFIX).replace(path)
                 if not path.exists():
                     read_root(restore)  # A wrong selection must leave no state.
                     write_file_atomically(path, encode_msgpack(find_point_range(restore)))
@@ -134,7 +148,7 @@ class SharedRestore:
                         merge = self._run_on_hosts(
                             existing, staging_path, description, add_entries, _Merge
                         )
-                    except (ConfigurationError, OtherCommandError, PathNotFoundError):
+                    except _REFUSAL_ERRORS:
                         if is_first_attempt:  # Every host of this command is refused.
                             (staging_path / running_name).unlink(missing_ok=True)
                         raise
@@ -142,6 +156,7 @@ class SharedRestore:
                     for prefix in (_NEW_ROOT_NAME, FLAGS_FILE_NAME, state_name):
                         for path in staging_path.glob(f"{prefix}*"):
                             path.unlink(missing_ok=True)
+                    _supersede_point_ranges(staging_path)
                 if merge.root:
                     existing.make_modifiable()
             except MailboxRemovedError:

@@ -21,7 +21,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.filesystem import FileSystem, translate_errors
 from fidsync.recovery.point import Entry, PointTree
 from fidsync.recovery.revocation import LaterPermissions, read_supplementary_groups
-from fidsync.recovery.salvage import SalvagingTree
+from fidsync.recovery.salvage import SalvagingTree, call_despite_losses
 from fidsync.recovery.times import format_time
 from fidsync.recovery.tree import Inode
 from fidsync.repository.format.manifest import Manifest
@@ -33,6 +33,7 @@ LATEST_NAME = "latest"
 _REFRESH_SECONDS = 1
 _MAX_ATTEMPT_COUNT = 3
 _CACHED_TREE_COUNT = 64
+_EXECUTE_FLAG = 0o40  # `__FMODE_EXEC`. The kernel sets it for `execve`, and `open` cannot.
 _INODE_NUMBER_MULTIPLIER = 0x9E3779B97F4A7C15  # Spreads point IDs evenly over 64 bits.
 
 T = TypeVar("T")
@@ -63,6 +64,14 @@ class _Timeline:
         self.open_salvaging_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: SalvagingTree(repository, repository.open_view(manifest, point_id))
         )
+        self._repository, self._manifest, self._points = repository, manifest, points
+
+    def query_salvaged_permissions(self, query: Callable[[LaterPermissions], bool]) -> bool:
+        def run_attempt(manifest: Manifest) -> bool:
+            open_view = functools.partial(self._repository.open_view, manifest)
+            return query(LaterPermissions(self._points, open_view))
+
+        return call_despite_losses(self._repository.catalog, self._manifest, run_attempt)
 
 
 class TimelineFileSystem(FileSystem):
@@ -78,15 +87,15 @@ class TimelineFileSystem(FileSystem):
         self._refresh_time = time.monotonic()
 
     def open(self, path: str, flags: int) -> int:
-        self._check_later_permissions(path)
+        self._check_later_permissions(path, stat.S_IXOTH if flags & _EXECUTE_FLAG else stat.S_IROTH)
         return super().open(path, flags)
 
     def opendir(self, path: str) -> int:
-        self._check_later_permissions(path)
+        self._check_later_permissions(path, stat.S_IROTH)
         return super().opendir(path)
 
     @translate_errors()
-    def _check_later_permissions(self, path: str) -> None:
+    def _check_later_permissions(self, path: str, bit: int) -> None:
         """The kernel has checked the permissions that the point has."""
         uid, gid, pid = mfusepy.fuse_get_context()
         if uid in (0, os.geteuid()) or path == "/":  # These users can read the repository.
@@ -97,8 +106,15 @@ class TimelineFileSystem(FileSystem):
             paths = [*reversed(PurePosixPath(point_path).parents), point_path]
             entries = [self._cache.resolve_path(tree, str(prefix)) for prefix in paths]
             inodes = [entry.get_inode() for entry in entries if entry]
-            return self._timeline.later_permissions.permits_reading(
-                tree.point.epoch, os.fsencode(point_path), inodes, uid, gids
+            arguments = tree.point.epoch, os.fsencode(point_path), inodes, uid, gids, bit
+            timeline = self._timeline
+            try:
+                return timeline.later_permissions.permits_access(*arguments)
+            except LOSS_ERRORS:
+                if self._get_timeline(max_age_seconds=0) is not timeline:  # It can be collected.
+                    raise
+            return timeline.query_salvaged_permissions(
+                lambda permissions: permissions.permits_access(*arguments)
             )
 
         if not self._query_point(path, is_permitted):
