@@ -214,7 +214,7 @@ def test_finished_merge_supersedes_the_range_of_a_cancelled_one(
     output.mkdir()
     model.unlink("run/a")
     model.publish(2 * SECOND_NS)
-    interrupt_restore(restore, "merge_directory", SINCE_START)
+    interrupt_restore(Restore, "add_missing_entries", SINCE_START)
     run_restore("--skip-existing", "--include=deep")
     model.unlink("run/b")
     model.publish(3 * SECOND_NS)

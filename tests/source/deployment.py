@@ -1,7 +1,9 @@
 """A sender and a receiver that replicate all of a real Lustre file system."""
 
 import contextlib
+import errno
 import json
+import os
 import signal
 import tempfile
 
@@ -97,7 +99,9 @@ class Deployment:
         result = self.run("restore", "--json", *arguments, expected_exit_code=None)
         assert result.returncode in (0, 3), result.stderr
         report = json.loads(result.stdout)
-        assert all("set the project ID" in reason for reason in report["failure_counts"]), report
+        for reason in report["failure_counts"]:
+            assert "set the project ID" in reason and os.strerror(errno.EOPNOTSUPP) in reason
+        assert not (report["unverified_files"] or report["unchecked_servers"])
         assert result.returncode == (3 if report["failure_counts"] else 0), result.stderr
         assert not (report["lost_files"] or report["pending_files"] or report["excluded_files"])
 

@@ -39,16 +39,18 @@ def deployment(lustre_site, root, tmp_path_factory):
         yield deployment
 
 
-def measure_next_point(deployment, has_open_files=False):
+def measure_next_point(deployment, open_paths=()):
     """Verify the next point, and return the bytes that the servers read for it."""
     client = deployment.site.client
     with hold_snapshot(deployment.config, TIMEOUT_SECONDS) as reply:
         _, file_system = deployment.mount_snapshot(reply.snapshot_name)
         statistics = client.read_parameter(f"[om][sd]c.{file_system}-*.stats")
         expected = deployment.read_live_tree()
-        if has_open_files:  # Their writer can report an mtime that no server has stored yet.
-            for path, fields in deployment.read_snapshot_tree(reply.snapshot_name).items():
-                expected[path]["mtime_ns"] = fields["mtime_ns"]
+        snapshot_tree = deployment.read_snapshot_tree(reply.snapshot_name) if open_paths else {}
+    for path in open_paths:  # Their writer can report an mtime that no server has stored yet.
+        key = os.fsencode(path.lstrip("/"))
+        assert abs(expected[key]["mtime_ns"] - snapshot_tree[key]["mtime_ns"]) <= 2 * 10**9
+        expected[key]["mtime_ns"] = snapshot_tree[key]["mtime_ns"]
     deployment.verify_point(reply.point_id, expected)
     read_bytes = sum(map(int, re.findall(r"read_bytes .*\] \d+ \d+ (\d+)", statistics)))
     print(f"{read_bytes:,} bytes read")
@@ -69,7 +71,7 @@ def test_overwrite_of_an_open_file_reads_at_most_twice_the_changed_records(
     try:
         for descriptor in descriptors:
             client.call(os.pwrite, descriptor, b"header", 100)
-        read_bytes = measure_next_point(deployment, has_open_files=True)
+        read_bytes = measure_next_point(deployment, [f"{root}/{name}" for name in LAYOUTS])
     finally:
         for descriptor in descriptors:
             client.close_file(descriptor)
