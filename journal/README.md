@@ -136,6 +136,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback to a new source is refused before that has published](failback-during-the-first-sync.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
+- [After a pre-copy, a failback still deleted a file that the backup had lost](failback-lost-file-after-a-pre-copy.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
 - [A failback deleted the only intact copy of a file that the backup had lost](failback-of-damaged-files.md)

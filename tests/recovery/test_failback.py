@@ -551,6 +551,25 @@ def test_file_that_the_backup_has_lost_is_moved_aside(create_cluster, tmp_path):
             assert client.read_file(f"/fidsync-unreplicated-1/files/{name}") == contents[name]
 
 
+def test_lost_file_that_a_pre_copy_has_visited_is_moved_aside(create_cluster, tmp_path):
+    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
+    data = random.Random(0).randbytes(100)
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("result", data)
+        request_sync(cluster.config, 120)
+        for name in ("sender0", "receiver0"):
+            cluster.kill_node(name)
+        Repository.open(cluster.config.repository).promote_backup()
+        cluster.run("restore", "--workers=1", live)
+        corrupt_packs(Path(cluster.config.repository), data)
+        client.chmod("result", 0o640)
+        run_failback(cluster, "--from", live, "--pre-copy")
+        (live / "result").unlink()
+        changes = run_failback(cluster, "--from", live, "--allow-smaller")["unreplicated_changes"]
+        assert ("damaged", "/result") in [(c["change"], c["path"]) for c in changes]
+        assert client.read_file("/fidsync-unreplicated-1/files/result") == data
+
+
 def test_failback_from_a_point_resumes_no_mirror(empty_cluster, model, run_command, tmp_path):
     run_command("mirror", "--once", "--workers", 1, mirror := tmp_path / "mirror")
     run_command("promote", "--yes", "--workers", 1, "--mirror", mirror)

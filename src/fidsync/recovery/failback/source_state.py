@@ -125,21 +125,20 @@ class SourceState:
         return BitMap64(
             fid
             for fid, inode in inodes.items()
-            if (
+            if fid not in self.damaged_fids
+            and (
                 _is_intact_copy(copy, inode)
                 if (copy := self._index.get_copy(fid))
                 else self._has_base_content(inode, base_inodes.get(fid))
-                and fid not in self.damaged_fids
             )
         )
 
     def check_base_data(self, store: Store, inodes: Iterable[Inode]) -> None:
-        """Read the backup's copy of files that the pass is about to overwrite or delete."""
-        fids = BitMap64(
-            inode.fid
-            for inode in inodes
-            if stat.S_ISREG(inode.mode) and not self._index.get_copy(inode.fid)
-        )
+        """Read the backup's copy of files that the pass is about to overwrite or delete.
+
+        A row in the index does not exempt a file: an earlier pass may have read none of its data.
+        """
+        fids = BitMap64(inode.fid for inode in inodes if stat.S_ISREG(inode.mode))
         if not self.base or not fids:
             return
         view = self.base.view
