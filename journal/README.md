@@ -217,6 +217,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
+- [A mirror is refused once the staging directory of an interrupted update is removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)

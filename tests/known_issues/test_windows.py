@@ -1,8 +1,11 @@
 """Open bugs of windows and backfill jobs."""
 
-from tests.faults.simulation.scenarios import write_blocks
+from unittest import mock
+
+from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.test_isolation import get_fid
 from tests.known_issues.support import check_promise, parametrize_trigger
+from tests.sender import test_outages
 
 
 @parametrize_trigger("fails_stat", "unreadable attributes keep points partial despite `exclude`")
@@ -15,3 +18,27 @@ def test_unreadable_file_of_an_excluded_path_leaves_points_complete(simulation, 
     point = simulation.run_cycle().last_point
     with check_promise():
         assert point.is_complete
+
+
+@parametrize_trigger("is_late", "a write-back over 10 minutes after its record leaves no trace")
+def test_write_back_before_an_outage_is_pending(simulation, is_late):
+    name, _ = test_outages.create_old_files(simulation)
+    simulation.client.execute_operation("open", get_path(name))
+    simulation.client.execute_operation("close")
+    for _ in range(4):
+        test_outages.publish_points(simulation)
+        simulation.clock.advance_time(3600 * is_late)
+    simulation.client.execute_operation("write", get_path(name), length=100, value=5)
+    is_exact = test_outages.is_exact_without_server(simulation, name)
+    with check_promise():
+        assert not is_exact
+
+
+@parametrize_trigger("is_large", "lost records in an outage leave a large backup no exact path")
+def test_file_of_another_server_stays_exact_despite_lost_records(simulation, is_large):
+    _, other_name = test_outages.create_old_files(simulation)
+    test_outages.lose_records(simulation)
+    with mock.patch("fidsync.receiver.selection._PAGE_FID_COUNT", 1 if is_large else 1000):
+        is_exact = test_outages.is_exact_without_server(simulation, other_name)
+    with check_promise():
+        assert is_exact

@@ -83,7 +83,8 @@ def check_indexed_tree(destination: Destination, index_path: Path) -> None:
         state = index.read_state()
         if not state or not is_indexed_tree(destination, index, state):
             raise DestinationError(
-                f"{index_path} describes another directory than {destination.path}; if "
+                f"{index_path} describes another directory than {destination.path}, or a later "
+                "image of it, or an update whose staging directory was removed; if "
                 f"{index_path}.{destination.inode_number} exists, pass it with --index"
             )
 
