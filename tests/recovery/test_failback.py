@@ -41,6 +41,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import Rename, Write
 from fidsync.source.simulator.writer import SimulatorExecutor
 from tests.recovery.model import corrupt_packs
+from tests.support.cli import run_fidsync
 from tests.support.failback import check_failback, start_writer
 from tests.support.trees import (
     assert_restored_tree_equal,
@@ -551,7 +552,10 @@ def test_file_that_the_backup_has_lost_is_moved_aside(create_cluster, tmp_path):
             assert client.read_file(f"/fidsync-unreplicated-1/files/{name}") == contents[name]
 
 
-def test_lost_file_that_a_pre_copy_has_visited_is_moved_aside(create_cluster, tmp_path):
+@pytest.mark.parametrize("is_run_lost", [False, True])
+def test_lost_file_that_a_pre_copy_has_visited_is_moved_aside(
+    create_cluster, tmp_path, is_run_lost
+):
     cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
     data = random.Random(0).randbytes(100)
     with SimulatorClient(cluster.config) as client:
@@ -559,12 +563,22 @@ def test_lost_file_that_a_pre_copy_has_visited_is_moved_aside(create_cluster, tm
         request_sync(cluster.config, 120)
         for name in ("sender0", "receiver0"):
             cluster.kill_node(name)
-        Repository.open(cluster.config.repository).promote_backup()
+        (repository := Repository.open(cluster.config.repository)).promote_backup()
         cluster.run("restore", "--workers=1", live)
-        corrupt_packs(Path(cluster.config.repository), data)
+        if not is_run_lost:
+            corrupt_packs(Path(cluster.config.repository), data)
         client.chmod("result", 0o640)
         run_failback(cluster, "--from", live, "--pre-copy")
         (live / "result").unlink()
+        if is_run_lost:
+            (live / "result").write_bytes(b"replacement")
+            for run in repository.catalog.list_runs(repository.read_manifest()):
+                for key in (run.object_key, get_copy_key(run.object_key)):
+                    if run.table == "chunks":
+                        repository.store.delete(key)
+            arguments = "--repair", "--workers=1", "--repository", cluster.config.repository
+            run_fidsync("verify", *arguments, expected_exit_code=None)
+            assert repository.read_manifest().damage
         changes = run_failback(cluster, "--from", live, "--allow-smaller")["unreplicated_changes"]
         assert ("damaged", "/result") in [(c["change"], c["path"]) for c in changes]
         assert client.read_file("/fidsync-unreplicated-1/files/result") == data

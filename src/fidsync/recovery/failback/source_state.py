@@ -21,6 +21,7 @@ from fidsync.recovery.failback.index import Copy, CopyIndex
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.reader import read_extents, read_file_rows
 from fidsync.recovery.tree import Inode, iterate_inodes
+from fidsync.repository.query.damage import find_damaged_files
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.store.base import Store
@@ -142,6 +143,8 @@ class SourceState:
         if not self.base or not fids:
             return
         view = self.base.view
+        # A recorded loss leaves no rows to read, and only files without a copy are compared.
+        self.damaged_fids |= find_damaged_files(view, BitMap64(filter(self._index.get_copy, fids)))
         files = view.read_inodes(fids).filter(has_file_type(stat.S_IFREG))
         batch_index = pl.col("size").cum_sum() // _CHECKED_BATCH_BYTES
         for batch in files.with_columns(batch_index=batch_index).partition_by("batch_index"):
