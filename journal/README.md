@@ -258,6 +258,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
 - [Each saved task result had a thread](threads-for-saved-results.md)
+- [A directory with damaged entries stopped all points](unlistable-directory.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
 - [An unreadable inode under `paths.exclude` stays pending](unreadable-excluded-inode.md)

@@ -12,9 +12,7 @@ same layout was also parsed as a striping and as a migration flag, from bytes th
 That fix passed on mocks, but on Lustre the directory stayed pending: it has no attribute `trusted.projid`. The project ID
 now comes from `FS_IOC_FSGETXATTR`.
 
-**What remains.** A directory whose entries are damaged still fails each window that must list it. To make it pending,
-a list task would have to withdraw the rows that it has written for that directory, and the walk would have to keep it
-across windows. That was not attempted. `test_points_continue_beside_an_unlistable_directory` shows it.
+A directory whose entries are damaged [is pending](unlistable-directory.md).
 
 **Tests.** `test_only_a_foreign_directory_is_empty_if_its_listing_fails`, and on Lustre
 `test_foreign_directory_and_empty_data_on_mdt_file`.

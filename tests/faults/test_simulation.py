@@ -8,7 +8,7 @@ from tests.faults.simulation import planted_bugs as bugs
 from tests.faults.simulation import scenarios
 from tests.faults.simulation.client import WORKLOADS
 from tests.faults.simulation.run import create_simulation, run_simulation
-from tests.faults.simulation.steps import DIRECTED_FAULTS, FAULTS
+from tests.faults.simulation.steps import ADDED_FAULTS, DIRECTED_FAULTS, FAULTS
 
 # Each scenario with the bugs that it exposes, and the promises that those violate.
 PLANTED_BUGS = {
@@ -70,6 +70,15 @@ def run_scenario(scenario):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_random_faults_keep_the_promises(seed):
     violations, events = run_simulation(seed, 80, fault_names=list(FAULTS) if seed == 1 else None)
+    assert not violations
+    assert create_report(events).totals["points checked"] > 5
+
+
+def test_unlistable_directories_keep_the_promises():
+    fault_names = ["lose_records", "enforce_cap", "request_resync"]
+    violations, events = run_simulation(
+        1, 80, fault_names=fault_names, added_fault_names=ADDED_FAULTS
+    )
     assert not violations
     assert create_report(events).totals["points checked"] > 5
 

@@ -132,7 +132,8 @@ class Snapshot(Protocol):
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
         """Yield pages of `ENTRY_SCHEMA` rows in any order. Any other FID has no rows.
 
-        No storage server is called.
+        No storage server is called. Raises `UnreadableFileError` if the entries of a directory are
+        damaged.
         """
 
     def list_links(self, fids: BitMap64) -> pl.DataFrame:

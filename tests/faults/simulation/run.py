@@ -28,7 +28,7 @@ from tests.faults.simulation.client import BURST_ACTIONS
 from tests.faults.simulation.scheduler import (
     VirtualClock,
 )
-from tests.faults.simulation.steps import DIRECTED_FAULTS, FAULTS, Simulation
+from tests.faults.simulation.steps import ADDED_FAULTS, DIRECTED_FAULTS, FAULTS, Simulation
 from tests.faults.wrapping import patch_function
 
 WALL_CLOCK_OFFSET_NS = 1_800_000_000 * 10**9
@@ -144,6 +144,7 @@ def main():
     parser.add_argument("--steps", type=int, default=80, help="per seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="by default, a random subset")
     parser.add_argument("--directed", action="store_true", help="add the directed faults")
+    parser.add_argument("--add", nargs="+", choices=ADDED_FAULTS, default=(), help="these faults")
     arguments = parser.parse_args()
     logging.disable()
     sys.stdout.reconfigure(line_buffering=True)
@@ -152,6 +153,7 @@ def main():
         options = choose_small_tasks(seed) if seed % 4 else {}
         if arguments.directed:  # Walks then last for many windows.
             options |= {"walk_inodes_per_window": 3}
+        options |= {"added_fault_names": arguments.add}
         fault_names = choose_directed_faults(seed) if arguments.directed else arguments.faults
         violations, events = run_simulation(
             seed, arguments.steps, totals, fault_names=fault_names, **options

@@ -102,6 +102,7 @@ class MemorySource:
         self.extent_alignment = generator.choice([1, 1, 1 << 20])  # Extents can include holes.
         self.failing_method = "read_data"  # For `unreadable_fids`. `read_data` always fails too.
         self.snapshots = {}
+        self.unlistable_fids = set()
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
         self.lacks_change_list = False  # At the next cut.
         self.model = Model()
@@ -264,6 +265,8 @@ class MemorySnapshot:
         self._record_idle_reads(fids)
         if rows := [row for row in self._state.entries if row[0] in fids]:
             yield pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
+        if unlistable_fids := self._source.unlistable_fids.intersection(fids):
+            raise UnreadableFileError(f"cannot list directory {min(unlistable_fids)}")
 
     def list_links(self, fids):
         rows = [row for row in self._state.entries if row[2] in fids]

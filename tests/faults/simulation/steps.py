@@ -62,6 +62,7 @@ DIRECTED_FAULTS = {
     "stop_server_after_cut": 1,
     "repeat_log_writes": 5,
 }
+ADDED_FAULTS = {"toggle_unlistable_directories": 2}  # Likewise, for the directed runs.
 
 
 class Simulation:
@@ -75,6 +76,7 @@ class Simulation:
         keep_all_seconds=None,
         slot_count=None,
         sender_count=2,
+        added_fault_names=(),
         **settings,
     ):
         """With a `slot_count`, tasks and job commits are scheduled as on a sender."""
@@ -85,6 +87,7 @@ class Simulation:
         if fault_names is None:
             fault_names = [name for name in FAULTS if generator.random() < 0.5]
         self._weights = STEPS | {name: (FAULTS | DIRECTED_FAULTS)[name] for name in fault_names}
+        self._weights |= {name: ADDED_FAULTS[name] for name in added_fault_names}
         self._actions = generator.choice(WORKLOADS) if actions is None else actions
         if keep_all_seconds is None:
             keep_all_seconds = generator.choice([0, 0, 10])
@@ -146,6 +149,7 @@ class Simulation:
     def finish_replication(self):
         """End all faults, and require a complete point without orphaned rows."""
         self.source.unreadable_fids, self.source.unavailable_servers = set(), []
+        self.source.unlistable_fids = set()
         if "stop_server_after_cut" in self._weights:
             self.after_barrier = self._perform_action
         self._executor.seconds_per_pack = 0.01
@@ -270,6 +274,11 @@ class Simulation:
         fids = [inode.fid for inode in self.client.model.inodes.values()]
         count = 0 if self.source.unreadable_fids else min(len(fids), 3)
         self.source.unreadable_fids = set(self._random.sample(fids, count))
+
+    def toggle_unlistable_directories(self):
+        fids = [inode.fid for inode in self.client.model.inodes.values()]
+        count = 0 if self.source.unlistable_fids else len(fids) // self._random.choice([1, 2, 4])
+        self.source.unlistable_fids = set(self._random.sample(fids, count))
 
     def toggle_storage_server(self):
         source = self.source

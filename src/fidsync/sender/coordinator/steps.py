@@ -74,6 +74,7 @@ class Metadata(NamedTuple):
     dangling_entries: tuple[Entry, ...] = ()  # Some of those names.
     dangling_parent_fids: BitMap64 = BitMap64()  # The directories of all such names.
     reused_fids: BitMap64 = BitMap64()  # They were dangling in the base, and have an inode again.
+    unlistable_fids: BitMap64 = BitMap64()  # Their listing failed, so their entries are outdated.
 
     def add_inodes(self, result: InodeResult) -> "Metadata":
         return self._replace(inodes=self.inodes.merge_results([result]))
@@ -217,20 +218,24 @@ class WindowSteps:
     ) -> tuple[Metadata, BitMap64]:
         """Replace the entries of `directories`, and compare the inodes whose entries differ.
 
-        Also return the present and former children of `directories`.
+        Also return the present and former children of `directories`. An unlistable directory
+        keeps its entries.
         """
         entries, listing = self._replace_entries(directories, BitMap64())
+        unlistable_fids = listing.unlistable_fids
         changed_fids = (entries.linked_fids | entries.unlinked_fids) - metadata.inodes.fids
         compared_fids = take_spread_fids(changed_fids, max_inode_count)
         metadata = self.compare_inodes(hints, metadata, compared_fids)
         # A shard that lost its last transactions can leave names without an inode on the others.
         if dangling_fids := listing.child_fids & metadata.inodes.absent_fids:
-            entries, listing = self._replace_entries(directories, dangling_fids)
+            entries, listing = self._replace_entries(directories - unlistable_fids, dangling_fids)
+            unlistable_fids = unlistable_fids | listing.unlistable_fids
         merged_entries = metadata.entries.merge_results([entries])
-        listed = metadata.listed_directories | directories
+        listed = metadata.listed_directories | (directories - unlistable_fids)
         metadata = metadata._replace(
             entries=merged_entries,
             listed_directories=listed,
+            unlistable_fids=metadata.unlistable_fids | unlistable_fids,
             dangling_fids=metadata.dangling_fids | dangling_fids,
             dangling_entries=(*metadata.dangling_entries, *listing.dangling_entries),
             dangling_parent_fids=metadata.dangling_parent_fids | listing.dangling_parent_fids,
@@ -266,12 +271,17 @@ class WindowSteps:
     def _replace_entries(
         self, directories: BitMap64, dangling_fids: BitMap64
     ) -> tuple[ReduceResult, ListResult]:
-        list_tasks = [
-            ListTask(self.window, partition, dangling_fids)
-            for partition in self._partition_fids(directories, _DIRECTORIES_PER_TASK)
-        ]
-        listing = ListResult().merge_results(collect_results(self.executor, list_tasks))
-        tasks = self.create_reduce_tasks(listing, BitMap64(), directories)
+        unlistable_fids = BitMap64()
+        while True:
+            parts = self._partition_fids(directories - unlistable_fids, _DIRECTORIES_PER_TASK)
+            list_tasks = [ListTask(self.window, part, dangling_fids) for part in parts]
+            listing = ListResult().merge_results(collect_results(self.executor, list_tasks))
+            if not listing.unlistable_fids:
+                break
+            unlistable_fids |= listing.unlistable_fids
+        unlistable_fids -= self.plan.excluded_fids  # These are files, and have no entries.
+        listing = replace(listing, unlistable_fids=unlistable_fids)
+        tasks = self.create_reduce_tasks(listing, BitMap64(), directories - unlistable_fids)
         entries = ReduceResult(stats=listing.stats)
         entries = entries.merge_results(collect_results(self.executor, tasks))
         return entries, listing

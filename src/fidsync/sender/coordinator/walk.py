@@ -72,6 +72,20 @@ def add_subtrees(walk: Walk, fids: BitMap64, missing_fids: BitMap64) -> Walk:
     )
 
 
+def defer_directories(walk: Walk, fids: BitMap64) -> Walk:
+    """Keep `fids` pending, and ignore their records, until a later window lists them."""
+    if not fids:
+        return walk
+    return replace(
+        walk,
+        pending_directories=walk.pending_directories | fids,
+        directory_stack=list(filter(None, [fids, *(part - fids for part in walk.directory_stack)])),
+        missing_fids=walk.missing_fids | fids,
+        subtree_fids=walk.subtree_fids | fids,
+        reason=walk.reason if is_active(walk) else "a directory cannot be listed",
+    )
+
+
 def visit_inodes(walk: Walk, metadata: Metadata) -> Walk:
     """Remove what the window has compared or listed, and add the directories that this found."""
     inodes, listed = metadata.inodes, metadata.walked_directories
@@ -123,8 +137,10 @@ def advance_walk(
         metadata, children = steps.compare_directories(
             hints, metadata, directories, round_size - len(compared_fids)
         )
-        metadata = metadata._replace(walked_directories=metadata.walked_directories | directories)
-        walk = visit_inodes(_add_children(walk, directories, children, hints, metadata), metadata)
+        walked = directories - metadata.unlistable_fids
+        metadata = metadata._replace(walked_directories=metadata.walked_directories | walked)
+        walk = visit_inodes(_add_children(walk, walked, children, hints, metadata), metadata)
+        walk = defer_directories(walk, directories - walked)
         inode_budget -= max(len(metadata.inodes.fids) - copied_count, len(directories))
 
         found_bytes += _count_new_bytes(initial, metadata.inodes)
@@ -144,7 +160,7 @@ def _choose_directories(
     walk: Walk, metadata: Metadata, child_count: int, initial_size: int
 ) -> BitMap64:
     """Return directories with about `child_count` children: priority first, then depth first."""
-    candidates = walk.pending_directories - metadata.listed_directories
+    candidates = walk.pending_directories - metadata.listed_directories - metadata.unlistable_fids
     # The children of one round inherit the same sets, so its directories must agree on those.
     for preferred in (walk.priority_directories, walk.missing_fids, walk.subtree_fids):
         candidates = (candidates & preferred) or candidates

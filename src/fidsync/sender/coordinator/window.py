@@ -38,7 +38,13 @@ from fidsync.sender.coordinator.outages import Outage, assess_outage
 from fidsync.sender.coordinator.pending import create_inode_rows
 from fidsync.sender.coordinator.steps import Metadata, WindowSteps
 from fidsync.sender.coordinator.stream import SpanStream
-from fidsync.sender.coordinator.walk import add_subtrees, advance_walk, is_active, visit_inodes
+from fidsync.sender.coordinator.walk import (
+    add_subtrees,
+    advance_walk,
+    defer_directories,
+    is_active,
+    visit_inodes,
+)
 from fidsync.sender.tasks.context import read_trusted_links
 from fidsync.sender.tasks.messages import InodeResult
 from fidsync.source.interface import Snapshot, Source
@@ -74,6 +80,8 @@ def replicate_window(
     rollback = advance_comparison(rollback, changes, walk, inodes)
     if not walk.missing_fids:  # A full walk has ended, even if a `resync` continues.
         walk = replace(walk, start_point_id=None)
+    if not walk.pending_fids and walk.pending_directories <= metadata.unlistable_fids:
+        walk = replace(walk, is_requested=False)  # `sync --path` must not wait for their repair.
     suspect_fids = _select_link_suspects(plan, changes, metadata)
     old_mislinked_fids = base.mislinked_fids if base else BitMap64()
     mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, walk, suspect_fids)
@@ -83,8 +91,9 @@ def replicate_window(
     # The audit starts after a full walk, whose pending directories keep points partial until then.
     is_auditing = next_audited_fid is not None and not walk.start_point_id
     unlisted_fids = walk.missing_fids | BitMap64([ROOT_FID] if rollback or is_auditing else [])
+    unreadable_fids = inodes.unreadable_fids | metadata.unlistable_fids
     reasons = {
-        PendingReason.UNREADABLE: inodes.unreadable_fids,
+        PendingReason.UNREADABLE: unreadable_fids,
         PendingReason.UNAVAILABLE: inodes.unread_fids,
         PendingReason.UNLISTED: unlisted_fids,
     }
@@ -117,7 +126,7 @@ def replicate_window(
         walk=walk if is_active(walk) else None,
         directory_aliases=changes.migration.aliases,
         unread_fids=unread_fids,
-        unreadable_fids=inodes.unreadable_fids,
+        unreadable_fids=unreadable_fids,
         unwalked_fids=unwalked_fids,
         unverified_fids=inodes.unread_fids & changes.rebuild.fids,
         requested_fids=inodes.unread_fids & changes.rebuild.requested_fids,
@@ -206,7 +215,8 @@ def _follow_moved_directories(
     metadata: Metadata,
 ) -> tuple[Walk, Metadata]:
     """Add the subtrees that a walk would miss, and apply the path rules to moved ones."""
-    hints, dirty, walk = changes.hints, changes.dirty, changes.walk
+    hints, dirty = changes.hints, changes.dirty
+    walk = defer_directories(changes.walk, metadata.unlistable_fids)
     directories = metadata.inodes.directories - metadata.inodes.absent_fids
     renamed_fids = dirty.renamed
     old_patterns = state.position.exclude_patterns if state.position else []
@@ -267,7 +277,7 @@ def _compare_changed_directories(
         ) | changes.rebuild.fids
         directories |= inodes.directories & inodes.absent_fids & unrecorded_fids
         directories -= metadata.listed_directories | inodes.found_directories
-        directories -= walk.pending_directories & walk.missing_fids
+        directories -= (walk.pending_directories & walk.missing_fids) | metadata.unlistable_fids
         if not directories:
             return metadata
         metadata, _ = steps.compare_directories(changes.hints, metadata, directories)

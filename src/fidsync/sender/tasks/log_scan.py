@@ -12,9 +12,9 @@ from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.backlog.segments import read_segment
 from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
-from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.messages import ListResult, ListTask, ScanResult, ScanTask
-from fidsync.source.errors import SnapshotMissingError, UnknownServerError
+from fidsync.source.errors import SnapshotMissingError, UnknownServerError, UnreadableFileError
 from fidsync.source.interface import Shard
 
 ROWS_PER_SAMPLE = 2048
@@ -50,6 +50,18 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
 
 
 def list_directories(context: TaskContext, task: ListTask) -> ListResult:
+    def count_entries(fids: BitMap64) -> int:
+        return sum(map(len, context.snapshot.list_directories(fids)))
+
+    try:
+        return _write_entries(context, task)
+    except UnreadableFileError:
+        if not (unlistable_fids := read_readable_files(task.directories, count_entries)[1]):
+            raise
+        return ListResult(unlistable_fids=unlistable_fids)
+
+
+def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
     sample_keys = []
     child_fids, dangling_parent_fids = BitMap64(), BitMap64()
     dangling_entries: list[Entry] = []

@@ -41,6 +41,7 @@ class ListResult(WeightsResult, frozen=True):
     child_fids: BitMap64 = default_to_empty()
     dangling_entries: list[Entry] = []  # Some of those that were omitted.
     dangling_parent_fids: BitMap64 = default_to_empty()  # The directories of all omitted entries.
+    unlistable_fids: BitMap64 = default_to_empty()  # If there is one, the result has no entries.
 
 
 class ListTask(Request[ListResult]):
