@@ -1,4 +1,7 @@
 import os
+import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -51,3 +54,12 @@ def test_an_error_is_one_escaped_line(tmp_path):
 def test_invalid_arguments_are_refused_before_any_effect(tmp_path, arguments, expected_message):
     assert expected_message in run_fidsync(*arguments, expected_exit_code=2, cwd=tmp_path).stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_command_reports_its_exit_code_if_the_parent_ignores_sigchld():
+    result = subprocess.run(
+        [sys.executable, "-m", "fidsync", "verify", "--no-such-option"],
+        capture_output=True,
+        preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN),
+    )
+    assert result.returncode == 2, result.stderr

@@ -1,11 +1,14 @@
 import os
+import struct
 import subprocess
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.recovery.destination import attributes
 from fidsync.recovery.destination.properties import (
     POOL_MAP_VARIABLE,
     TargetCounts,
@@ -13,6 +16,7 @@ from fidsync.recovery.destination.properties import (
     open_inode,
 )
 from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.failback.local import read_local_inode
 from fidsync.source.lustre.properties import (
     APPEND_FLAG,
     IMMUTABLE_FLAG,
@@ -129,3 +133,18 @@ def test_merge_sets_the_locking_flags(model, run_command, destination, option, i
 
 def raise_error():
     raise FidsyncError("interrupted")
+
+
+@pytest.mark.parametrize("is_lustre", [False, True])
+def test_symlink_gets_its_project_on_lustre(tmp_path, is_lustre):
+    os.symlink("target", path := bytes(tmp_path / "symlink"))
+    xattrs = encode_msgpack({PROPERTIES_XATTR: encode_properties(Properties(project_id=13))})
+    inode, problems = read_local_inode(path, os.lstat(path))._replace(xattrs=xattrs), []
+    with (
+        mock.patch.object(attributes, "count_targets", return_value=is_lustre),
+        mock.patch("fcntl.ioctl", side_effect=lambda *arguments: arguments[2]) as ioctl,
+    ):
+        attributes.AttributeWriter(problems, removes_xattrs=False).write_attributes(path, inode)
+    requests = [struct.unpack_from("=II8x8s", call.args[2]) for call in ioctl.call_args_list]
+    assert requests == ([(2, 0, b"symlink\0"), (1, 13, b"symlink\0")] if is_lustre else [])
+    assert not problems

@@ -22,6 +22,9 @@ for name in plain composite mirrored striped/file defaults/file first/file; do
     echo data >> $name
 done
 ln plain link
+ln -s target symlink
+mkfifo first/fifo
+lfs project -p 13 symlink first/fifo
 chattr +i plain
 chattr +ad composite
 """
@@ -31,6 +34,7 @@ lfs project -sp 12 first/directory
 mv first/directory second/directory
 lfs setstripe -d defaults
 lfs setdirstripe -d defaults
+lfs project -p 0 symlink
 echo more >> composite
 chattr -i plain
 mv plain renamed
@@ -41,13 +45,13 @@ for name in $(find . -mindepth 1 | sort); do
     lfs project -d $name
     if [ -d $name ]; then
         lfs getdirstripe -c $name
-    else
+    elif [ -f $name ]; then
         lfs getstripe $name | grep -E 'stripe_(count|size)|lmm_pattern|e_end|mirror_count|link_id'
     fi
 done
 lfs getstripe -d -c -S defaults
 lfs getdirstripe -D -c defaults
-lsattr -d *
+lsattr -d $(find . -mindepth 1 -maxdepth 1 ! -type l | sort)
 """
 
 

@@ -3,6 +3,7 @@
 import gc
 import importlib
 import os
+import signal
 import sys
 from typing import Annotated
 
@@ -118,6 +119,8 @@ def _declare_global_options(
 
 
 def main() -> None:
+    # If the parent ignores SIGCHLD, `subprocess` reports the exit code 0 for every child.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     # Tasks already run in parallel, and the libraries' own thread pools would compete with them.
     for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
         os.environ.setdefault(variable, "1")

@@ -19,6 +19,7 @@ from fidsync.recovery.destination.index import Problem, ProblemKind
 from fidsync.recovery.destination.properties import (
     LOCKING_FLAGS,
     clear_flags,
+    count_targets,
     open_inode,
     set_flags,
     write_directory_layouts,
@@ -28,6 +29,7 @@ from fidsync.source.lustre.properties import (
     PROPERTIES_XATTR,
     Properties,
     write_project_id,
+    write_special_project_id,
 )
 
 OWNER_ACTION = "set the owner"
@@ -71,7 +73,12 @@ class AttributeWriter:
         self, target: int | bytes, inode: Inode, *, sets_flags: bool = True
     ) -> None:
         """`target` is a descriptor, or a path whose last component is not followed."""
-        if properties := inode.decode_properties():
+        properties = inode.decode_properties()
+        is_special = not (stat.S_ISREG(inode.mode) or stat.S_ISDIR(inode.mode))
+        if properties and is_special and isinstance(target, bytes):
+            self._write_special_project_id(target, inode, properties.project_id)
+            properties = None
+        elif properties:
             self._write_properties(target, inode, properties, may_be_locked=sets_flags)
         mode = 0 if inode.is_excluded else stat.S_IMODE(inode.mode)
         if stat.S_ISDIR(inode.mode) and os.geteuid() != 0:
@@ -110,6 +117,15 @@ class AttributeWriter:
         )
         if stat.S_ISDIR(inode.mode):
             self._try_ioctl("set the layout", write_directory_layouts, target, inode, properties)
+
+    def _write_special_project_id(self, path: bytes, inode: Inode, project_id: int) -> None:
+        """Only Lustre can change that of a symlink or a special file."""
+        try:
+            with open_inode(os.path.dirname(path) + b"/.") as parent:
+                if count_targets(parent):
+                    write_special_project_id(path, project_id)
+        except OSError as error:
+            self.add_refusal(inode, "set the project ID", error)
 
     def _try_ioctl(
         self,

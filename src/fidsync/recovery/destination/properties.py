@@ -100,7 +100,7 @@ def create_directory(parent: int, name: bytes, mode: int, properties: Properties
         status = load_library().llapi_dir_create(get_short_path(parent, name), mode, buffer)
     if status:
         os.mkdir(name, mode, dir_fd=parent)
-    if properties.flags & lustre.PROJECT_INHERIT_FLAG:  # Symlinks get a project in no other way.
+    if properties.flags & lustre.PROJECT_INHERIT_FLAG:  # For symlinks without properties.
         # The last step repeats this, and reports a refusal.
         with suppress(OSError), open_inode(get_short_path(parent, name)) as descriptor:
             lustre.write_project_id(descriptor, properties.project_id)

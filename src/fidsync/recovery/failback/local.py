@@ -21,6 +21,7 @@ from fidsync.source.lustre.properties import (
     encode_properties,
     is_portable_xattr,
     read_properties,
+    read_special_properties,
 )
 from fidsync.source.times import clamp_time
 
@@ -90,9 +91,10 @@ def read_local_inode(path: bytes, status: os.stat_result) -> Inode:
         xattrs = {name: xattrs[name] for name in xattrs if is_portable_xattr(os.fsdecode(name))}
         if (is_directory := stat.S_ISDIR(status.st_mode)) or stat.S_ISREG(status.st_mode):
             with open_inode(path) as descriptor:
-                xattrs[PROPERTIES_XATTR] = encode_properties(
-                    read_properties(descriptor, is_directory)
-                )
+                properties = read_properties(descriptor, is_directory)
+        else:
+            properties = read_special_properties(path)
+        xattrs[PROPERTIES_XATTR] = encode_properties(properties)
     return Inode(
         fid=status.st_ino,
         mode=status.st_mode,

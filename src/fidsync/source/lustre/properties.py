@@ -29,6 +29,8 @@ _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS = 0x80086601, 0x40086602
 _FS_IOC_FSGETXATTR, _FS_IOC_FSSETXATTR = 0x801C581F, 0x401C5820
 _FLAGS = struct.Struct("=I4x")
 _PROJECT = struct.Struct("=12sI12s")  # `fsxattr`, around `fsx_projid`.
+_LL_IOC_PROJECT, _PROJECT_SET, _PROJECT_GET = 0x411066FD, 1, 2
+_NAMED_PROJECT = struct.Struct("=II8x256s")  # `lu_project`: the operation, the ID and a name.
 
 _PLAIN_MAGIC, _POOL_MAGIC, _SPECIFIC_MAGIC = 0x0BD10BD0, 0x0BD30BD0, 0x0BD50BD0
 _COMPOSITE_MAGIC = 0x0BD60BD0
@@ -125,6 +127,26 @@ def write_project_id(descriptor: int, project_id: int) -> None:
     prefix, current_id, suffix = _read_project(descriptor)
     if current_id != project_id:
         fcntl.ioctl(descriptor, _FS_IOC_FSSETXATTR, _PROJECT.pack(prefix, project_id, suffix))
+
+
+def read_special_properties(path: bytes) -> Properties:
+    """Read a symlink or special file of Lustre, which cannot be opened for an ioctl."""
+    return Properties(project_id=_call_project_ioctl(path, _PROJECT_GET, 0))
+
+
+def write_special_project_id(path: bytes, project_id: int) -> None:
+    if read_special_properties(path).project_id != project_id:
+        _call_project_ioctl(path, _PROJECT_SET, project_id)
+
+
+def _call_project_ioctl(path: bytes, operation: int, project_id: int) -> int:
+    parent_path, name = os.path.split(path)
+    descriptor = os.open(parent_path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        request = _NAMED_PROJECT.pack(operation, project_id, name)
+        return int(_NAMED_PROJECT.unpack(fcntl.ioctl(descriptor, _LL_IOC_PROJECT, request))[1])
+    finally:
+        os.close(descriptor)
 
 
 def decode_layout(value: bytes) -> tuple[Component, ...]:

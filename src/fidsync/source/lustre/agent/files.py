@@ -25,6 +25,7 @@ from fidsync.source.lustre.properties import (
     encode_properties,
     is_portable_xattr,
     read_properties,
+    read_special_properties,
 )
 from fidsync.source.times import clamp_time
 
@@ -137,6 +138,8 @@ class MountedFiles:
             elif stat.S_ISDIR(inode.mode):
                 with self._open_file(fid, os.O_DIRECTORY) as descriptor:
                     _add_properties(xattrs, descriptor, inode)
+            else:
+                xattrs[PROPERTIES_XATTR] = encode_properties(read_special_properties(path))
             encoded_xattrs = msgspec.msgpack.encode(dict(sorted(xattrs.items())))
             return inode._replace(xattrs=encoded_xattrs if xattrs else None)
 
