@@ -152,6 +152,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Keys from the primary site were trusted](forged-pack-keys.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
+- [An ignored SIGCHLD hid the exit codes of child processes](ignored-sigchld.md)
 - [A deleted file stayed in the backup after the loss of its entry](inode-of-a-lost-entry.md)
 - [The supervisor of a command could lose an interrupt](interrupt-during-restart.md)
 - [Unusual patterns matched differently than in Git](irregular-patterns.md)

@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import END, align_ranges, clip_ranges, subtract_ranges
-from fidsync.receiver.messages import HashRanges, LookupIntactChunks, ReplaceChunks
+from fidsync.receiver.messages import HashRanges, ListEmptyRanges, LookupIntactChunks, ReplaceChunks
 from fidsync.receiver.tasks import TaskOutput, TaskResult, decode_frame, encode_frame
 from fidsync.repository.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.packs import read_intact_chunks
@@ -23,6 +23,7 @@ HASHED_RANGE_SCHEMA = pl.Schema({**RANGE_SCHEMA, "hash": pl.Binary()})
 
 _MAX_READ_AMPLIFICATION = 16  # A small overwrite in a large chunk has probably changed its bytes.
 _READ_BATCH_BYTES = 32 << 20
+_MAX_SPARSE_CHUNK_COUNT = 16_384
 
 _CHUNK_LENGTH = pl.coalesce("chunk_length", "length")
 
@@ -63,6 +64,19 @@ def lookup_intact_chunks(repository: Repository, request: LookupIntactChunks) ->
         [data is None for data in _read_chunks(repository, chunks)], dtype=pl.Boolean
     )
     return encode_frame(chunks.join(chunks.filter(is_lost), on="range_index", how="anti"))
+
+
+def list_empty_ranges(repository: Repository, request: ListEmptyRanges) -> bytes:
+    view, results = repository.open_plan_view(request.plan_id), [RANGE_SCHEMA.to_frame()]
+    for ranges in decode_frame(request.ranges).partition_by("fid"):
+        fid, chunks = ranges["fid"][0], RANGE_SCHEMA.to_frame()
+        for page in view.scan_table(CHUNKS, (fid,), (fid + 1,)):
+            chunks = pl.concat([chunks, page[RANGE_SCHEMA.names()]])
+            if len(chunks) > _MAX_SPARSE_CHUNK_COUNT:
+                break
+        else:
+            results.append(subtract_ranges(ranges, align_ranges(chunks, BLOCK_BYTES)))
+    return encode_frame(pl.concat(results))
 
 
 def replace_chunks(repository: Repository, request: ReplaceChunks) -> TaskResult:

@@ -30,6 +30,7 @@ HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.SelectInodes: select_inodes,
     messages.HashRanges: extents.hash_ranges,
     messages.LookupIntactChunks: extents.lookup_intact_chunks,
+    messages.ListEmptyRanges: extents.list_empty_ranges,
     messages.ReplaceChunks: extents.replace_chunks,
     messages.FindPredecessors: predecessors.find_predecessors,
     messages.FindOriginals: predecessors.find_originals,

@@ -195,6 +195,13 @@ class LookupIntactChunks(Request[bytes]):
     point_id: int | None
 
 
+class ListEmptyRanges(Request[bytes]):
+    """Return the parts of `ranges` in which the base has no data. A dense file is omitted."""
+
+    plan_id: int
+    ranges: bytes
+
+
 class ReplaceChunks(Request[TaskResult]):
     """Store a run that removes the base's data in the `cleared` ranges and adds `chunks`."""
 

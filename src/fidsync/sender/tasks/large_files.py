@@ -6,8 +6,9 @@ from typing import NamedTuple
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
-from fidsync.receiver.messages import Predecessor
+from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.receiver.messages import ListEmptyRanges, Predecessor
+from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.tables import CONTENTS
 from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.digests import hash_tails, update_fingerprints
@@ -16,6 +17,7 @@ from fidsync.sender.tasks.rollback import Suspects, restrict_spans
 from fidsync.sender.tasks.spans import list_spans, subtract_spans
 
 _MAX_PREDECESSOR_SEARCHES = 4
+_MIN_TRIMMED_HOLE_BYTES = 16 << 30
 
 _GROWTH = pl.col("size") - pl.col("size_base").fill_null(0)
 
@@ -45,9 +47,21 @@ def inspect_files(
 
     def finish_spans() -> list[pl.DataFrame]:
         _index_contents(context, hashed_files)
-        return [restrict_spans(context, suspects, spans)]
+        # A job or a repair can give the others data that the base does not show.
+        changing_fids = pending_fids | task.damaged_fids | task.unverified_fids
+        return [restrict_spans(context, suspects, _trim_holes(context, spans, changing_fids))]
 
     return Inspection(hashed_files, context.start_call(finish_spans), searched_fids, search)
+
+
+def _trim_holes(context: TaskContext, spans: pl.DataFrame, ignored_fids: BitMap64) -> pl.DataFrame:
+    """A hole is divided among tasks by its length, although the file may never have had data."""
+    is_large = ~pl.col("has_data") & (pl.col("length") >= _MIN_TRIMMED_HOLE_BYTES)
+    holes = spans.filter(is_large, ~is_in_bitmap(ignored_fids))[RANGE_SCHEMA.names()]
+    if holes.is_empty():
+        return spans
+    request = ListEmptyRanges(context.window.plan_id, encode_frame(holes))
+    return subtract_spans(spans, decode_frame(context.backup.call(request)))
 
 
 def _index_contents(context: TaskContext, files: pl.DataFrame) -> None:
