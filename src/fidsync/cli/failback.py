@@ -34,7 +34,12 @@ from fidsync.recovery.failback.promotion import (
     needs_failback,
 )
 from fidsync.recovery.failback.rsync import list_rsync_filters
-from fidsync.recovery.failback.selection import check_entry_count, open_local_tree, open_point_tree
+from fidsync.recovery.failback.selection import (
+    check_entry_count,
+    explain_unrecorded_loss,
+    open_local_tree,
+    open_point_tree,
+)
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.writer import CheckSource, WriterClient, WriterConnection
 from fidsync.recovery.mirror import get_default_index_path
@@ -120,6 +125,7 @@ def run_command(
     with ExitStack() as stack:
         source = stack.enter_context(closing(open_source(config)))
         identity, manifest = source.get_identity(), stack.enter_context(repository.pin_manifest())
+        stack.enter_context(explain_unrecorded_loss(repository, manifest))
         if directory:
             mirror_index_path = mirror_index_path or get_default_index_path(directory)
         elif mirror_index_path and not is_filled:

@@ -51,7 +51,8 @@ from fidsync.text import escape_text
 IS_AVAILABLE = pl.col("omission").is_null()
 
 # Of a directory whose `inodes` row is lost. Only root can reach the intact entries below it.
-_PLACEHOLDER_FIELDS = {"mode": stat.S_IFDIR | 0o700, "link_count": 1} | dict.fromkeys(
+PLACEHOLDER_MODE = stat.S_IFDIR | 0o700
+_PLACEHOLDER_FIELDS = {"mode": PLACEHOLDER_MODE, "link_count": 1} | dict.fromkeys(
     [
         "uid",
         "gid",

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
+from pyroaring import BitMap64
+
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.destination.index import DestinationIndex, ProblemKind, compute_signature
 from fidsync.recovery.destination.properties import (
@@ -24,7 +26,7 @@ from fidsync.recovery.failback.local import (
 )
 from fidsync.recovery.point import Omission
 from fidsync.recovery.syscalls import read_birth_time
-from fidsync.recovery.tree import Link, read_inode
+from fidsync.recovery.tree import Link
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
 
@@ -139,7 +141,7 @@ class OverlayChanges(DirectoryChanges):
         if fid and is_directory:
             return get_base_identity(fid)
         # A copy-up separates a name from the other links, which still need the base's inode.
-        if not fid or read_inode(self.view, fid).link_count > 1:
+        if not fid or self.view.read_inodes(BitMap64([fid]))["link_count"].max() not in (0, 1):
             return Identity(key, 0)
         return Identity(key, fid, has_base_data)
 

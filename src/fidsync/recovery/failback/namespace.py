@@ -36,11 +36,14 @@ from fidsync.recovery.failback.unreplicated import (
     has_attributes,
 )
 from fidsync.recovery.failback.writer import WriterClient
-from fidsync.recovery.point import Omission, OmittedError
+from fidsync.recovery.point import PLACEHOLDER_MODE, Omission, OmittedError
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.tree import Inode
 from fidsync.source.operations import Link, Rename, SetAttributes
 from fidsync.text import escape_text
+
+_KEPT_ENTRY_REASON = f"{Omission.DAMAGED}, so it stays as on the source, even if a job deleted it"
+_KEPT_ATTRIBUTES_REASON = f"{Omission.DAMAGED}, so it keeps its attributes on the source"
 
 
 class _Directory(NamedTuple):
@@ -105,7 +108,10 @@ class NamespacePass:
         root, point = self._tree.read_root(), self._tree.base.point
         self._index.commit_copies([Copy(ROOT_FID, root.identity.key, None, None, 0, 0)])
         inode = self._state.read_inodes(BitMap64([ROOT_FID]))[ROOT_FID]
-        stack = [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
+        stack = self._keep_lost_attributes(
+            [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
+        )
+        root = stack[0].node
         total_count = point.entry_count if self._state.changed_fids is None else None
         unreadable_count = len(self._state.unreadable_fids)
         visited_count, modified_fids = 0, BitMap64(fid for fid, _ in self._state.moved_links)
@@ -116,7 +122,7 @@ class NamespacePass:
             for start in range(0, len(entries), BATCH_INODE_COUNT):
                 report_progress("Copying files", visited_count + start, total_count)
                 batch = entries[start : start + BATCH_INODE_COUNT]
-                stack += self._copy_entries(batch, modified_fids)
+                stack += self._keep_lost_attributes(self._copy_entries(batch, modified_fids))
             visited_count += len(entries)
             # The entries of a batch are in memory, and nearby directories have similar sizes.
             fitting_count = 1 + len(directories) * BATCH_INODE_COUNT // (1 + len(entries))
@@ -139,6 +145,20 @@ class NamespacePass:
         self._writer.execute_operations([SetAttributes(ROOT_FID, convert_inode(root.inode))])
         if len(self._state.unreadable_fids) == unreadable_count:  # Any subtree can link to one.
             self._checkpoint.commit_subtrees([ROOT_FID, *self.incomplete_fids])
+
+    def _keep_lost_attributes(self, directories: list[_Directory]) -> list[_Directory]:
+        """A restore or mount gives a placeholder mode to a directory whose `inodes` row is lost."""
+        inodes = {
+            d.fid: d.inode for d in directories if d.inode and d.node.inode.mode == PLACEHOLDER_MODE
+        }
+        lost_fids, results = self._state.select_lost_directories(inodes), []
+        for directory in directories:
+            if directory.fid in lost_fids:
+                self._inconsistencies.report_path(directory.path, _KEPT_ATTRIBUTES_REASON)
+                node = directory.node._replace(inode=inodes[directory.fid])
+                directory = directory._replace(node=node)
+            results.append(directory)
+        return results
 
     def _list_entries(self, directories: list[_Directory]) -> list[_Entry]:
         """Return the names of `directories` that may differ between the two sides."""
@@ -232,7 +252,7 @@ class NamespacePass:
         self._state.check_base_data(self._tree.store, patched_inodes)
         replaceable_fids = self._state.select_replaceable(inodes)
         replaceable_fids |= self._claimed_fids & BitMap64(inodes)
-        free_fids = replaceable_fids | shared_fids
+        free_fids = replaceable_fids | shared_fids | self._state.select_lost_directories(inodes)
         self._protect_excluded_paths(entries, candidates, inodes, free_fids)
         targets: dict[bytes, Target] = {}
         links, added_links, removed_entries = [], [], []
@@ -434,6 +454,8 @@ class NamespacePass:
             return None
         link = entry.parent.fid, entry.name
         if node.omission or node.inode.is_excluded:
+            if self._state.base and node.omission == Omission.DAMAGED:
+                self._inconsistencies.report_path(entry.path, _KEPT_ENTRY_REASON)
             if self._state.base and (inode := inodes.get(node.inode.fid)):  # It is the only copy.
                 return Target(node, link, inode, inode.fid, needs_update=False)
             if self._tree.is_skipped(node):

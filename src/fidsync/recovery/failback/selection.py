@@ -20,8 +20,10 @@ from fidsync.recovery.point import OmittedError, PointTree, is_damaged, is_rolle
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.holds import is_mass_deletion
+from fidsync.repository.query.damage import omit_failed_object
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.text import escape_text
 
 
@@ -47,8 +49,7 @@ def open_local_tree(
             return None
         if is_rolled_back(repository.catalog, manifest, point_id, cut_time_ns):
             return None
-        view = repository.open_view(manifest, point_id)
-        return None if is_damaged(manifest, view.point) else view
+        return repository.open_view(manifest, point_id)
 
     def is_mirror(state: DestinationState) -> bool:
         with open_index(mirror_index_path) as index:
@@ -57,6 +58,7 @@ def open_local_tree(
     def open_changes() -> DirectoryChanges:
         if overlay_directory := find_overlay_directory(directory):
             base = read_overlay_base(overlay_directory)
+            # Its mount cannot read what a damaged base lacks, so it is no ordinary directory.
             if view := open_base(base.repository_id, base.point_id, base.first_cut_time_ns):
                 return OverlayChanges(view, open_root(overlay_directory / "upper"))
         elif (state := read_saved_state(mirror_index_path)) and is_mirror(state):
@@ -71,7 +73,8 @@ def open_local_tree(
                     "whole source; fail back from a point, and then copy it with rsync"
                 )
             version = state.base
-            if view := open_base(state.repository_id, version.point_id, version.first_cut_time_ns):
+            view = open_base(state.repository_id, version.point_id, version.first_cut_time_ns)
+            if view and not is_damaged(manifest, view.point):
                 index = stack.enter_context(open_index(mirror_index_path))
                 return MirrorChanges(view, root, index, state.change_time_ns)
         point_id = None if manifest.newest_point else manifest.last_point_id
@@ -82,6 +85,19 @@ def open_local_tree(
         root = open_root(directory)
         changes = open_changes()
         yield BackupTree(repository.store, changes.view, root, changes)
+
+
+@contextmanager
+def explain_unrecorded_loss(repository: Repository, manifest: Manifest) -> Iterator[None]:
+    """A pass does not omit an unreadable run itself, because the repository may be unmounted."""
+    try:
+        yield
+    except LOSS_ERRORS as error:
+        omit_failed_object(repository.catalog, manifest, error)  # Raises unless a run is lost.
+        raise FailbackError(
+            f"{error}; if both copies of that object are lost, record that with `fidsync verify "
+            f"--repository {repository.store.url} --repair`, and repeat the command"
+        ) from error
 
 
 def check_entry_count(entry_count: int, base: PointTree) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.ancestors import read_ancestor_links
+from fidsync.changelog.ancestors import derive_values, read_ancestor_links
 from fidsync.changelog.columns import (
     ENTRY_SCHEMA,
     has_file_type,
@@ -21,7 +21,8 @@ from fidsync.recovery.failback.index import Copy, CopyIndex
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.reader import read_extents, read_file_rows
 from fidsync.recovery.tree import Inode, iterate_inodes
-from fidsync.repository.query.damage import find_damaged_files
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.query.damage import find_damaged_files, find_damaged_inodes, list_damage
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.store.base import Store
@@ -126,12 +127,7 @@ class SourceState:
         return BitMap64(
             fid
             for fid, inode in inodes.items()
-            if fid not in self.damaged_fids
-            and (
-                _is_intact_copy(copy, inode)
-                if (copy := self._index.get_copy(fid))
-                else self._has_base_content(inode, base_inodes.get(fid))
-            )
+            if fid not in self.damaged_fids and self._is_unmodified(inode, base_inodes.get(fid))
         )
 
     def check_base_data(self, store: Store, inodes: Iterable[Inode]) -> None:
@@ -139,10 +135,13 @@ class SourceState:
 
         A row in the index does not exempt a file: an earlier pass may have read none of its data.
         """
-        fids = BitMap64(inode.fid for inode in inodes if stat.S_ISREG(inode.mode))
-        if not self.base or not fids:
+        modes = {inode.fid: inode.mode for inode in inodes}
+        if not self.base or not modes:
             return
         view = self.base.view
+        self.damaged_fids |= _select_lost_links(self.base, BitMap64(modes))
+        if not (fids := BitMap64(fid for fid, mode in modes.items() if stat.S_ISREG(mode))):
+            return
         # A recorded loss leaves no rows to read, and only files without a copy are compared.
         self.damaged_fids |= find_damaged_files(view, BitMap64(filter(self._index.get_copy, fids)))
         files = view.read_inodes(fids).filter(has_file_type(stat.S_IFREG))
@@ -153,6 +152,25 @@ class SourceState:
                 self.damaged_fids |= BitMap64(item.fid for item in extents if item.data is None)
             except LOSS_ERRORS:  # A `chunks` run is lost, and can have rows of any of these files.
                 self.damaged_fids |= to_bitmap(batch["fid"])
+
+    def select_damaged(self, inodes: dict[int, Inode]) -> BitMap64:
+        """Return the inodes that the backup has lost, unless a client is known to have written."""
+        if not self.base:
+            return BitMap64()
+        view, fids = self.base.view, BitMap64(inodes)
+        fids = (fids & self.damaged_fids) | find_damaged_files(view, fids)
+        unknown_fids = find_damaged_inodes(view, fids)
+        base_inodes = _index_inodes(view.read_inodes(fids - unknown_fids))
+        return unknown_fids | BitMap64(
+            fid for fid in base_inodes if self._is_unmodified(inodes[fid], base_inodes[fid])
+        )
+
+    def select_lost_directories(self, inodes: dict[int, Inode]) -> BitMap64:
+        """Return the directories whose `inodes` row the base may have lost."""
+        if not self.base or not self.base.damage:
+            return BitMap64()
+        fids = BitMap64(fid for fid, inode in inodes.items() if stat.S_ISDIR(inode.mode))
+        return find_damaged_inodes(self.base.view, fids)
 
     def record_creations(self) -> None:
         """Add the inodes to the index that an interrupted pass has created."""
@@ -184,6 +202,11 @@ class SourceState:
         if self.base and fids:
             rows = rows.join(self.base.view.read_inodes(fids), ["fid", "archive_version"], "semi")
             self._archived_fids |= to_bitmap(rows["fid"])
+
+    def _is_unmodified(self, inode: Inode, base_inode: Inode | None) -> bool:
+        if copy := self._index.get_copy(inode.fid):
+            return _is_intact_copy(copy, inode)
+        return self._has_base_content(inode, base_inode)
 
     def _has_base_content(self, inode: Inode, base_inode: Inode | None) -> bool:
         if not base_inode or get_content(inode) != get_content(base_inode):
@@ -234,6 +257,16 @@ def group_entries(pages: Iterable[pl.DataFrame]) -> Listings:
 
 def split_fids(fids: BitMap64, count: int = BATCH_INODE_COUNT) -> Iterator[BitMap64]:
     return (fids[start : start + count] for start in range(0, len(fids), count))
+
+
+def _select_lost_links(base: PointTree, fids: BitMap64) -> BitMap64:
+    """Return the stored `fids` that no restore can reach, because `entries` rows are lost."""
+    if not list_damage(base.view, ENTRIES):
+        return BitMap64()
+    fids = to_bitmap(base.view.read_inodes(fids)["fid"])
+    links = read_ancestor_links(functools.partial(read_links, base.view), fids)
+    links = base.read_all_entries(links).filter(pl.col("mode").is_not_null())
+    return fids - BitMap64(derive_values(links[ENTRY_SCHEMA.names()], None, lambda *_: None))
 
 
 def _index_inodes(rows: pl.DataFrame) -> dict[int, Inode]:

@@ -3,11 +3,12 @@
 Unchanged entries come from the repository, in batches. Only the others are read from DIR.
 """
 
+import errno
 import itertools
 import os
 import stat
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 import polars as pl
@@ -24,16 +25,18 @@ from fidsync.recovery.destination.properties import (
 )
 from fidsync.recovery.failback import local
 from fidsync.recovery.failback.changes import DirectoryChanges, Identity, get_base_identity
+from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.point import PointTree
 from fidsync.recovery.reader import read_extents
 from fidsync.recovery.syscalls import read_birth_time
-from fidsync.recovery.tree import Inode, iterate_inodes, read_inode
+from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.source.lustre.properties import (
     PROPERTIES_XATTR,
     encode_properties,
 )
+from fidsync.text import escape_text
 
 Extents = Iterator[tuple[int, bytes]]  # Ascending offsets and data. Other bytes are zeros.
 
@@ -66,10 +69,13 @@ class BackupTree:
     ) -> None:
         self.base = PointTree(view)
         self.changes = changes
-        self._has_properties = bool(read_inode(view, ROOT_FID).decode_properties())
+        roots = iterate_inodes(view.read_inodes(BitMap64([ROOT_FID])))  # Its row can be lost.
+        self._has_properties = any(root.decode_properties() for root in roots)
         self.store = store
         self._root = root
         self.key = f"{view.point_id} {changes.root_key if changes else None}"
+        # A checkpoint from before a loss relies on rows that the base no longer has.
+        self.key += "".join(f" {damage.object_key}" for damage in self.base.damage)
 
     def get_base_signature(self, fid: int) -> bytes:
         return b"%d:%d" % (self.base.point.point_id, fid)
@@ -156,19 +162,26 @@ class BackupTree:
 
     def _read_local_file(self, path: bytes, node: Node) -> Iterator[Extents | None]:
         """Yield once, and close the file afterwards."""
-        with local.open_regular_file(self._root, path, node.inode.fid) as descriptor:
-            yield None if descriptor is None else read_nonzero_data(descriptor, 0, node.inode.size)
+        with (
+            _name_read_errors(path),
+            local.open_regular_file(self._root, path, node.inode.fid) as descriptor,
+        ):
+            yield None if descriptor is None else _read_data(descriptor, path, node.inode.size)
 
     def _read_local_children(self, directory: Node) -> Children:
         if directory.local_path is None or not self.changes:
             return Children({}, is_complete=False)
         names = self.changes.list_changed_names(directory.local_path)
-        with local.open_directory(self._root, directory.local_path) as descriptor:
+        with (
+            _name_read_errors(directory.local_path),
+            local.open_directory(self._root, directory.local_path) as descriptor,
+        ):
             nodes: dict[bytes, Node | None] = dict.fromkeys(
                 os.listdir(get_short_path(descriptor, b"")) if names is None else names
             )
             for name in nodes:
-                with suppress(*local.ABSENCE_ERRORS):
+                path = os.path.join(directory.local_path, name)
+                with suppress(*local.ABSENCE_ERRORS), _name_read_errors(path):
                     nodes[name] = self._read_local_node(directory, descriptor, name)
         return Children(nodes, names is None)
 
@@ -221,6 +234,24 @@ class BackupTree:
                 inode = inode._replace(mode=stat.S_IFMT(inode.mode), size=0)
             signature = self.get_base_signature(inode.fid)
             yield Node(inode, get_base_identity(inode.fid), signature, None, omission)
+
+
+def _read_data(descriptor: int, path: bytes, size: int) -> Extents:
+    with _name_read_errors(path):
+        yield from read_nonzero_data(descriptor, 0, size)
+
+
+@contextmanager
+def _name_read_errors(path: bytes) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        raise FailbackError(
+            f"cannot read /{escape_text(path)} in the tree: {error.strerror}; replace or remove "
+            "it there, and repeat the command"
+        ) from error
 
 
 def lookup_keys(view: View, keys: set[tuple[int, bytes]]) -> pl.DataFrame:

@@ -32,7 +32,7 @@ from fidsync.source.operations import Attributes, Create, Rename, SetAttributes
 class Change(enum.StrEnum):
     CREATED = "created"  # Moved aside.
     MODIFIED = "modified"  # Moved aside.
-    DAMAGED = "damaged"  # Moved aside, because the backup has lost its data.
+    DAMAGED = "damaged"  # Moved aside, because the backup has lost its data or its name.
     ATTRIBUTES = "attributes"  # Reverted. The list has the attributes that the source had.
     RENAMED = "renamed"  # The new name or link of a replicated inode. Reverted.
     REMOVED = "removed"  # Reverted.
@@ -181,13 +181,13 @@ class UnreplicatedDirectory:
         """A directory can contain replicated files, so only an empty copy of it is made."""
         if not entries:
             return
-        base_inodes, omitted_fids = self._state.read_base_inodes(
-            BitMap64(entry.inode.fid for entry in entries)
-        )
+        inodes = {entry.inode.fid: entry.inode for entry in entries}
+        base_inodes, omitted_fids = self._state.read_base_inodes(BitMap64(inodes))
+        damaged_fids = self._state.select_damaged(inodes)
         stored_fids = omitted_fids | BitMap64(base_inodes)
 
         def get_change(fid: int) -> Change:
-            if fid in self._state.damaged_fids:
+            if fid in damaged_fids:
                 return Change.DAMAGED
             return Change.MODIFIED if fid in stored_fids else Change.CREATED
 
