@@ -61,12 +61,19 @@ def grants_more_access(actual: Permissions, expected: Permissions) -> bool:
     )
 
 
-def has_permission(permissions: Permissions, bit: int, uid: int, gids: set[int]) -> bool:
-    """`bit` is `S_IROTH` or `S_IXOTH`. The owner has every permission."""
+def has_permission(
+    permissions: Permissions, bit: int, uid: int, gids: set[int], *, may_have_other_gids: bool
+) -> bool:
+    """`bit` is `S_IROTH` or `S_IXOTH`. The owner has every permission.
+
+    With `may_have_other_gids`, the permission must also hold with any additional groups.
+    """
     xattrs = permissions.xattrs
     unparsed = {name: xattrs[name] for name in xattrs.keys() - {ACCESS_ACL, DEFAULT_ACL}}
     mode = limit_mode_without_acls(permissions.mode, unparsed)
-    return _parse_search_rules(permissions._replace(mode=mode), bit).can_search(uid, gids)
+    rules = _parse_search_rules(permissions._replace(mode=mode), bit)
+    memberships = [gids, *(gids | {gid} for gid in rules.groups if may_have_other_gids)]
+    return all(rules.can_search(uid, membership) for membership in memberships)
 
 
 def _parse_search_rules(permissions: Permissions, bit: int = stat.S_IXOTH) -> _SearchRules:

@@ -20,7 +20,7 @@ import mfusepy
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.filesystem import FileSystem, translate_errors
 from fidsync.recovery.point import Entry, PointTree
-from fidsync.recovery.revocation import LaterPermissions, read_supplementary_groups
+from fidsync.recovery.revocation import LaterPermissions, identify_caller
 from fidsync.recovery.salvage import SalvagingTree, call_despite_losses
 from fidsync.recovery.times import format_time
 from fidsync.recovery.tree import Inode
@@ -60,7 +60,9 @@ class _Timeline:
         self.open_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: PointTree(repository.open_view(manifest, point_id))
         )
-        self.later_permissions = LaterPermissions(points, lambda id_: self.open_tree(id_).view)
+        self.later_permissions = LaterPermissions(
+            points, functools.partial(repository.open_view, manifest)
+        )
         self.open_salvaging_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: SalvagingTree(repository, repository.open_view(manifest, point_id))
         )
@@ -100,13 +102,13 @@ class TimelineFileSystem(FileSystem):
         uid, gid, pid = mfusepy.fuse_get_context()
         if uid in (0, os.geteuid()) or path == "/":  # These users can read the repository.
             return
-        gids = {gid, *read_supplementary_groups(pid)}
+        caller = identify_caller(uid, gid, pid)
 
         def is_permitted(tree: PointTree, point_path: str) -> bool:
             paths = [*reversed(PurePosixPath(point_path).parents), point_path]
             entries = [self._cache.resolve_path(tree, str(prefix)) for prefix in paths]
             inodes = [entry.get_inode() for entry in entries if entry]
-            arguments = tree.point.epoch, os.fsencode(point_path), inodes, uid, gids, bit
+            arguments = tree.point.epoch, os.fsencode(point_path), inodes, caller, bit
             timeline = self._timeline
             try:
                 return timeline.later_permissions.permits_access(*arguments)

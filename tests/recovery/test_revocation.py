@@ -1,0 +1,105 @@
+"""In `mount --all`, later restrictions protect the older points."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from fidsync.recovery.times import format_time
+from fidsync.repository.format.tables import ENTRIES, INODES
+from tests.recovery.conftest import NOBODY_UID
+from tests.recovery.model import delete_run
+from tests.recovery.test_mount import mount_point
+from tests.recovery.test_mount import pytestmark as requires_fuse
+from tests.support.cli import build_command, run_fidsync
+
+pytestmark = [requires_fuse, pytest.mark.skipif(os.geteuid() != 0, reason="reads as another user")]
+
+FIRST_TIME_NS = 10**18
+SUPPLEMENTARY_GID = 5678
+
+
+@pytest.fixture
+def mountpoint(tmp_path):
+    return tmp_path / "mount"
+
+
+def select_readable(mountpoint, paths):
+    """Return the `paths` that a user can read in the first point."""
+    options = {"user": NOBODY_UID, "group": 1234, "extra_groups": [SUPPLEMENTARY_GID]}
+    readable_paths = []
+    for path in paths:
+        command = "cat", Path(format_time(FIRST_TIME_NS), path)
+        result = subprocess.run(command, capture_output=True, cwd=mountpoint, **options)
+        assert result.stdout == b"data" or b"Permission denied" in result.stderr
+        readable_paths += [path] if result.stdout else []
+    return readable_paths
+
+
+def test_move_into_a_private_directory_protects_older_paths(
+    model, repository_arguments, mountpoint
+):
+    denied_paths = ["moved", "deleted", "directory/file", "nested"]
+    permitted_paths = ["published", "linked", "own", "unmoved", "removed"]
+    for path in ("private", "private/open", "directory", "public", "later-private"):
+        model.add_directory(path, 0o700 if path == "private" else 0o755)
+    for path in denied_paths + permitted_paths:
+        model.add_file(path, b"data", uid=NOBODY_UID if path == "own" else 0)
+    model.publish(FIRST_TIME_NS)
+    model.link("linked", "public/linked")
+    for path in ("moved", "deleted", "directory", "linked", "own"):
+        model.rename(path, f"private/open/{path}")
+    model.rename("published", "public/published")
+    model.rename("nested", "later-private/nested")
+    model.publish(2 * FIRST_TIME_NS)
+    for path in ("private/open/deleted", "removed", "later-private/nested"):
+        model.unlink(path)
+    model.publish(3 * FIRST_TIME_NS)
+    model.rename("later-private", "private/later")
+    model.publish(4 * FIRST_TIME_NS)
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        assert select_readable(mountpoint, denied_paths + permitted_paths) == permitted_paths
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("table", [INODES, ENTRIES], ids=["chmod", "move"])
+def test_restriction_in_a_lost_run_protects_older_points(
+    model, repository_arguments, mountpoint, table, is_recorded
+):
+    for path in ("changed", "other", "private"):
+        model.add_directory(path, 0o700 if path == "private" else 0o755)
+    for path in (paths := ["changed/file", "changed/deleted", "other/file"]):
+        model.add_file(path, b"data")
+    model.publish(FIRST_TIME_NS)
+    for name in ("file", "deleted"):
+        if table is INODES:
+            model[f"changed/{name}"].mode &= ~0o077
+        else:
+            model.rename(f"changed/{name}", f"private/{name}")
+    point_id = model.publish(2 * FIRST_TIME_NS)
+    model.unlink("changed/deleted" if table is INODES else "private/deleted")
+    model.publish(3 * FIRST_TIME_NS)
+    delete_run(model.repository, table, point_id)
+    if is_recorded:
+        run_fidsync(
+            "verify", "--repair", "--workers=1", *repository_arguments, expected_exit_code=3
+        )
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        assert select_readable(mountpoint, paths) == ["other/file"]
+
+
+def test_caller_in_another_pid_namespace(model, repository_arguments, mountpoint):
+    model.add_file("unchanged", b"data", 0o640, gid=SUPPLEMENTARY_GID)
+    model.add_file("group-denied", b"data", gid=SUPPLEMENTARY_GID)
+    model.publish(FIRST_TIME_NS)
+    model["group-denied"].mode &= ~0o070
+    model.publish(2 * FIRST_TIME_NS)
+    command = build_command("mount", *repository_arguments, "--all", mountpoint)
+    command = "unshare", "--pid", "--fork", *command
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout.readline().startswith("Mounted")
+        try:
+            assert select_readable(mountpoint, ["unchanged", "group-denied"]) == ["unchanged"]
+        finally:
+            subprocess.run(["umount", mountpoint], check=True)
