@@ -6,7 +6,7 @@ import pytest
 
 from fidsync.errors import FidsyncError
 from fidsync.recovery.failback.procedure import Failback
-from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
+from tests.known_issues.support import check_promise, mark_known_issue
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
 
 
@@ -40,21 +40,3 @@ def test_second_failback_to_a_new_source(cluster, source, model, live):
     model.repository.promote_backup()
     with check_promise(FidsyncError, "the source is not empty"):
         assert run_failback(cluster, "--from", live)["is_complete"]
-
-
-@parametrize_trigger("has_pending_sibling", "a pending directory is restored only as a whole")
-def test_partial_promotion_keeps_a_confirmed_subdirectory(
-    model, run_command, tmp_path, has_pending_sibling
-):
-    directory_fid = model.add_directory("run")
-    model.publish()
-    run_command("mirror", "--once", "--workers", 1, mirror := tmp_path / "mirror")
-    model.add_directory("run/confirmed")
-    model.pending[model.add_file("run/large" if has_pending_sibling else "large", b"data")] = 1
-    model.publish()
-    model.pending[directory_fid] = 0
-    model.publish()
-    arguments = "promote", "--yes", "--partial", "--workers", 1, "--mirror", mirror
-    run_command(*arguments, expected_exit_code=3)
-    with check_promise():
-        assert (mirror / "run/confirmed").exists()

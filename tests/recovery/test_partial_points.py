@@ -178,19 +178,71 @@ def test_promoted_mirror_matches_the_model(model, run_command, tmp_path, seed):
         pending = {path: model.pending[fid] for path, fid in fids.items() if fid in model.pending}
         history[model.publish()] = model.describe_tree(), pending
 
-    point_ids, expected = promote_mirror(run_command, mirror, "--partial"), model.describe_tree()
-    assert point_ids.keys() == {
-        p for p in pending if not any(p.startswith(o + b"/") for o in pending)
-    }
-    for path, point_id in point_ids.items():
-        exact_ids = [key for key, (_, paths) in history.items() if is_exact(path, paths)]
-        if path not in history[1][0]:
-            exact_ids = exact_ids[-1:]
-        assert point_id == max((key for key in exact_ids if path in history[key][0]), default=None)
-        old_tree, prefix = history[point_id][0] if point_id else {}, path + b"/"
-        expected = {p: f for p, f in expected.items() if not (p + b"/").startswith(prefix)}
-        expected |= {p: f for p, f in old_tree.items() if (p + b"/").startswith(prefix)}
+    def select_below(paths, prefix):
+        return {p: value for p, value in paths.items() if p.startswith(prefix)}
+
+    def apply_versions(point_id, prefix):
+        """Replace each pending path of `point_id` that starts with `prefix`."""
+        pending = select_below(history[point_id][1], prefix)
+        for path in (p for p in pending if not any(p.startswith(o + b"/") for o in pending)):
+            exact_ids = [
+                key
+                for key, (_, paths) in history.items()
+                if key < point_id
+                if is_exact(path, {p: n for p, n in paths.items() if not p.startswith(path + b"/")})
+            ]
+            if path not in history[1][0]:
+                exact_ids = exact_ids[-1:]
+            version_id = max((key for key in exact_ids if path in history[key][0]), default=None)
+            expected_ids[path] = version_id
+            for removed_path in [path, *select_below(expected, path + b"/")]:
+                del expected[removed_path]
+            if version_id:
+                old_tree = history[version_id][0]
+                expected.update(select_below(old_tree, path + b"/"))
+                expected[path] = old_tree[path]
+                apply_versions(version_id, path + b"/")
+
+    expected, expected_ids = model.describe_tree(), {}
+    apply_versions(max(history), b"")
+    assert promote_mirror(run_command, mirror, "--partial") == expected_ids
     assert_trees_equal(describe_tree(read_tree(mirror)), describe_tree(expected))
+
+
+def publish_pending_directory(model, run_command, mirror, **fields):
+    """/run is pending in the last point, and has pending files in the one before."""
+    directory_fid = model.add_directory("run", **fields)
+    model.add_file("run/rewritten", b"first")
+    model.publish()
+    run_command("mirror", "--once", "--workers", 1, mirror)
+    model.add_directory("run/confirmed")
+    model.add_file("run/confirmed/result", b"confirmed")
+    expected = model.describe_tree()
+    model["run/rewritten"].write_chunk(0, b"second")
+    model.pending = {model.add_file("run/new", b"data"): 1, model.resolve_path("run/rewritten"): 1}
+    model.publish()
+    model.pending[directory_fid] = 0
+    model.publish()
+    return expected
+
+
+def test_pending_directory_keeps_a_confirmed_subdirectory(model, run_command, tmp_path):
+    expected = publish_pending_directory(model, run_command, mirror := tmp_path / "mirror")
+    point_ids = {b"run": 2, b"run/new": None, b"run/rewritten": 1}
+    for _ in range(2):
+        assert promote_mirror(run_command, mirror, "--partial") == point_ids
+        assert_trees_equal(mirror, expected)
+
+
+def test_interrupted_promotion_of_a_pending_directory(model, run_command, tmp_path, crash_after):
+    expected = publish_pending_directory(model, run_command, mirror := tmp_path / "mirror")
+    model.repository.promote_backup()
+    for call_count in itertools.count(step=3):
+        with crash_after(call_count), contextlib.suppress(AssertionError):
+            promote_mirror(run_command, mirror, "--partial")
+            break
+        assert call_count < 200
+    assert_trees_equal(mirror, expected)
 
 
 @pytest.mark.parametrize("is_former_primary", [True, False])

@@ -27,6 +27,7 @@ from fidsync.source.lustre.properties import (
     encode_properties,
     read_flags,
 )
+from tests.recovery.test_partial_points import promote_mirror, publish_pending_directory
 from tests.recovery.test_selection import SINCE_START
 from tests.support.trees import assert_trees_equal, read_tree
 
@@ -125,6 +126,20 @@ def test_merge_sets_the_locking_flags(model, run_command, destination, option, i
     for path, value in (flags | {"existing": 0}).items():
         with open_inode(bytes(destination / path)) as descriptor:
             assert read_flags(descriptor) & REPLICATED_FLAGS == value, path
+
+
+def test_partial_promotion_adds_versions_to_immutable_directories(model, run_command, destination):
+    xattrs = {PROPERTIES_XATTR: encode_properties(Properties(IMMUTABLE_FLAG))}
+    model[""].xattrs = xattrs
+    publish_pending_directory(model, run_command, destination, xattrs=xattrs)
+    promote_mirror(run_command, destination, "--partial")
+    assert (destination / "run/rewritten").read_bytes() == b"first"
+    assert (destination / "run/confirmed/result").read_bytes() == b"confirmed"
+    assert os.listdir(destination) == ["run"]
+    for path in ("", "run"):
+        assert (destination / path).stat().st_mtime_ns == model[path].mtime_ns
+        with open_inode(bytes(destination / path)) as descriptor:
+            assert read_flags(descriptor) & REPLICATED_FLAGS == IMMUTABLE_FLAG
 
 
 def raise_error():

@@ -3,6 +3,7 @@
 import os
 import stat
 from collections import defaultdict
+from collections.abc import Callable, Container, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -12,16 +13,17 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, select_fids, to_bitmap
 from fidsync.recovery.destination.index import SubtreeVersion
+from fidsync.recovery.destination.properties import clear_flags, set_flags
 from fidsync.recovery.destination.report import PendingFile
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.destination.update import open_root, resolve_local_path
-from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_short_path
+from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_directory, open_short_path
 from fidsync.recovery.paths import find_paths, is_resolved, resolve_paths
-from fidsync.recovery.point import PointTree
+from fidsync.recovery.point import PointTree, is_damaged
 from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.tree import Link, iterate_inodes
+from fidsync.recovery.tree import Inode, Link, iterate_inodes
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
@@ -37,6 +39,7 @@ class _Version(NamedTuple):
     fid: int
     start_point_id: int  # Since this point, the inode and all below it were the same.
     is_renamed: bool = False  # `point_id` has the inode at another path.
+    has_pending_entries: bool = False  # Only the directory itself is exact in `point_id`.
 
 
 def find_partial_point_id(
@@ -57,17 +60,30 @@ class Fallbacks:
     """The pending paths below `root_path` in the point that `find_partial_point_id` returns."""
 
     def __init__(
-        self, repository: Repository, manifest: Manifest, root_path: bytes, point_id: int
+        self,
+        repository: Repository,
+        manifest: Manifest,
+        root_path: bytes,
+        point_id: int,
+        directory_paths: Set[bytes] | None = None,
     ) -> None:
-        """`manifest` must be pinned."""
+        """`manifest` must be pinned. `directory_paths` selects only the paths below those."""
         self.point_id = point_id
         self._repository = repository
         self._manifest = manifest
         self._root_path = root_path
         self._tree = PointTree(repository.open_view(manifest, point_id))
-        self._links = self._list_pending_links()
+        self._links = self._list_pending_links(directory_paths)
         self._versions = self._find_versions()
         self._versions |= self._find_renamed_versions()
+        inexact_paths = defaultdict(set)
+        for path, version in self._versions.items():
+            if version.has_pending_entries:
+                inexact_paths[version.point_id].add(path)
+        # The pending paths within the versions of pending directories.
+        self._nested = [
+            Fallbacks(repository, manifest, root_path, *item) for item in inexact_paths.items()
+        ]
 
     def select_links(self, base: SubtreeVersion) -> dict[Link, bool]:
         """Return whether a mirror of `base` has the last exact version at each pending link."""
@@ -86,6 +102,15 @@ class Fallbacks:
         self, mirror_path: Path, staging_name: str, pool: WorkerPool, warn: ReportWarning
     ) -> None:
         """Add the versions that the mirror lacks. Idempotent."""
+        self._add_versions(mirror_path, staging_name, pool, warn)
+        with open_root(resolve_local_path(mirror_path), staging_name) as mirror:
+            mirror.remove_staging()  # Of a restore that was interrupted after its last file.
+        self._reset_directories(mirror_path)
+
+    def _add_versions(
+        self, mirror_path: Path, staging_name: str, pool: WorkerPool, warn: ReportWarning
+    ) -> None:
+        self._modify_directories(mirror_path, _unlock_directory)
         paths_by_point = defaultdict(list)
         for path in self._versions.keys() - self._select_present(mirror_path):
             version = self._versions[path]
@@ -106,21 +131,20 @@ class Fallbacks:
             ).run_despite_losses(lambda restore: restore.add_missing_entries(mirror_path))
             for problem in report.lost_files:
                 warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
-        with open_root(resolve_local_path(mirror_path), staging_name) as mirror:
-            mirror.remove_staging()  # Of a restore that was interrupted after its last file.
-        self._reset_directory_times(mirror_path)
+        for nested in self._nested:
+            nested._add_versions(mirror_path, staging_name, pool, warn)
 
     def list_files(self, mirror_path: Path) -> list[PendingFile]:
         """Return each pending path, with the point of the version that the mirror has."""
         point_ids = {p: self._versions[p].point_id for p in self._select_present(mirror_path)}
-        return [
-            PendingFile(self._get_relative_path(p), point_ids.get(p)) for p in sorted(self._links)
-        ]
+        files = [PendingFile(self._get_relative_path(p), point_ids.get(p)) for p in self._links]
+        files += (file for nested in self._nested for file in nested.list_files(mirror_path))
+        return sorted(files, key=lambda file: file.path)
 
     def list_present_links(self, mirror_path: Path) -> list[Link]:
         return [self._links[path] for path in self._select_present(mirror_path)]
 
-    def _list_pending_links(self) -> dict[bytes, Link]:
+    def _list_pending_links(self, directory_paths: Set[bytes] | None) -> dict[bytes, Link]:
         """Omit the excluded ones, and those below another."""
         view = self._tree.view
         links = find_paths(view, PendingTree(view).fids, self._root_path)
@@ -128,12 +152,12 @@ class Fallbacks:
         rows = self._tree.read_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
         pending = {paths[row]: Link(*row[:2]) for row in rows.select(ENTRY_SCHEMA.names()).rows()}
 
-        def has_pending_ancestor(path: bytes) -> bool:
-            while (path := os.path.dirname(path)) != b"/" and path not in pending:
-                pass
-            return path != b"/"
-
-        return {path: link for path, link in pending.items() if not has_pending_ancestor(path)}
+        return {
+            path: link
+            for path, link in pending.items()
+            if not _has_ancestor(path, pending)
+            and (directory_paths is None or _has_ancestor(path, directory_paths))
+        }
 
     def _find_versions(self) -> dict[bytes, _Version]:
         """Search from the newest point down, for all paths at once, as `ExactPointFinder` does."""
@@ -162,6 +186,11 @@ class Fallbacks:
                     continue
                 elif (tree := tree or PendingTree(view)).is_exact(path):
                     versions[path] = _Version(view.point_id, fid, view.point_id)
+                    continue
+                elif not (view.point.unchecked_servers or is_damaged(manifest, view.point)):
+                    versions[path] = _Version(
+                        view.point_id, fid, view.point_id, has_pending_entries=True
+                    )
                     continue
                 else:
                     start_id = tree.find_inexact_start(path)
@@ -209,19 +238,46 @@ class Fallbacks:
                     paths.add(path)
         return paths
 
-    def _reset_directory_times(self, mirror_path: Path) -> None:
+    def _reset_directories(self, mirror_path: Path) -> None:
+        for nested in self._nested:
+            nested._reset_directories(mirror_path)
+        self._modify_directories(mirror_path, _reset_directory)
+
+    def _modify_directories(
+        self, mirror_path: Path, modify_directory: Callable[[int, Inode], object]
+    ) -> None:
+        """Call `modify_directory` with a descriptor of the root, and of each version's parent."""
         paths = {self._links[path].parent_fid: os.path.dirname(path) for path in self._versions}
         paths[self._tree.resolve_path(self._root_path).fid] = self._root_path
         with open_root(resolve_local_path(mirror_path)) as mirror:
             for inode in iterate_inodes(self._tree.view.read_inodes(BitMap64(paths))):
                 path = self._get_relative_path(paths[inode.fid])
-                # The update has reported a directory that is absent, or refuses its times.
-                with suppress(OSError), open_short_path(mirror.descriptor, path) as short_path:
-                    os.utime(short_path, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=False)
+                # The update has reported a directory that is absent, or refuses its attributes.
+                with suppress(OSError), open_directory(mirror.descriptor, path) as descriptor:
+                    modify_directory(descriptor, inode)
             mirror.sync_writes()
 
     def _get_relative_path(self, path: bytes) -> bytes:
         return os.path.relpath(path, self._root_path)
+
+
+def _unlock_directory(descriptor: int, inode: Inode) -> None:
+    if inode.decode_properties():
+        clear_flags(descriptor)
+
+
+def _reset_directory(descriptor: int, inode: Inode) -> None:
+    _unlock_directory(descriptor, inode)
+    with suppress(OSError):
+        os.utime(descriptor, ns=(inode.atime_ns, inode.mtime_ns))
+    if properties := inode.decode_properties():
+        set_flags(descriptor, properties.flags)
+
+
+def _has_ancestor(path: bytes, directory_paths: Container[bytes]) -> bool:
+    while (path := os.path.dirname(path)) != b"/" and path not in directory_paths:
+        pass
+    return path != b"/"
 
 
 def _read_pending_starts(view: View, fids: BitMap64) -> dict[int, int]:
