@@ -1,8 +1,10 @@
 """Saved state applies only to its own tree, and to its own history of the repository."""
 
+import itertools
 import os
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -10,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync.recovery.destination.index import DestinationError, open_index, read_saved_state
+from fidsync.recovery.destination.update import open_root
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.repository import Repository
@@ -79,9 +82,54 @@ def test_new_file_system_id_is_accepted_but_an_older_image_is_not(model, tmp_pat
     model.publish()
     update_mirror(model, mirror)
     assert_trees_equal(mirror, model.describe_tree())
+    (mirror / "later").unlink()
     modify_state(mirror, change_time_ns=mirror.stat().st_ctime_ns + 1)
     with pytest.raises(DestinationError, match="another directory"):
         update_mirror(model, mirror)
+
+
+@pytest.mark.parametrize("outdated_path", [None, "run", "run/file", "deleted"])
+def test_root_is_modified_while_the_clock_is_behind(model, run_command, tmp_path, outdated_path):
+    model.add_directory("run")
+    model.add_file("run/file")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    modify_state(mirror, change_time_ns=time.time_ns() + 3600 * 10**9)
+    mirror.chmod(0o700)
+    with pytest.raises(DestinationError, match="another directory"):
+        run_command("mirror", "--status", mirror)
+    if outdated_path:
+        (mirror / outdated_path).touch()
+        with pytest.raises(DestinationError, match="another directory"):
+            update_mirror(model, mirror)
+    else:
+        run_command("mirror", "--once", "--workers=1", mirror)
+        assert_trees_equal(mirror, model.describe_tree())
+        run_command("mirror", "--status", mirror)
+
+
+def test_update_continues_without_its_staging_directory(model, tmp_path, crash_after, small_tasks):
+    for path in ("a", "b"):
+        model.add_directory(path)
+        model.add_file(f"{path}/file", path.encode())
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    checkpoint_counts = set()
+    for call_count in itertools.count():
+        for old_path, path in [("a", "c"), ("b", "a"), ("c", "b")]:  # They pass through staging.
+            model.rename(old_path, path)
+        model.add_file("a/new", b"%d" % call_count)
+        model.publish()
+        with crash_after(call_count):
+            update_mirror(model, mirror)
+            break
+        checkpoint_counts.add(read_saved_state(get_default_index_path(mirror)).checkpoint_count)
+        for path in mirror.glob(".fidsync-staging-*"):
+            shutil.rmtree(path)
+        if (report := update_mirror(model, mirror)) and report.lost_files:  # They were staged.
+            assert not update_mirror(model, mirror).lost_files
+        assert_trees_equal(mirror, model.describe_tree())
+    assert max(checkpoint_counts) > 1
 
 
 @pytest.fixture
@@ -165,8 +213,10 @@ def test_image_from_before_the_last_checkpoint_is_refused(model, tmp_path, small
         path.unlink()
     if image_time == "before":
         shutil.rmtree(staging_path)
+        os.removexattr(mirror, "user.fidsync.checkpoints")
     else:
-        os.truncate(staging_path / "command-checkpoints", 1)
+        with open_root(mirror, staging_path.name) as destination:
+            destination.write_checkpoint_count(1)
     with pytest.raises(DestinationError, match="another directory"):
         update_mirror(model, mirror)
 

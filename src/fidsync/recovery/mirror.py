@@ -23,7 +23,7 @@ from fidsync.recovery.destination.drift import (
     compare_directories,
     find_modified_directories,
 )
-from fidsync.recovery.destination.identity import read_directory_id
+from fidsync.recovery.destination.identity import accept_modified_root, read_directory_id
 from fidsync.recovery.destination.index import (
     DestinationError,
     DestinationIndex,
@@ -372,6 +372,7 @@ class Mirror:
             os.fsync(descriptor)
             state.checkpoint_count, state.change_time_ns = 0, os.fstat(descriptor).st_ctime_ns
             self._index.commit_state(state)
+            self._destination.remove_checkpoint_xattr()
         self._destination.remove_staging()
 
     def _record_rejections(self, root_fid: int, root_reasons: list[str]) -> None:
@@ -473,6 +474,8 @@ def open_mirror(
                 repository_id=repository_id, path=path, inode_number=destination.inode_number
             )
         else:
+            with open_index(index_path) as index:
+                accept_modified_root(destination, index, state)
             check_indexed_tree(destination, index_path)
             end_outdated_release(destination_path, index_path, repository.chain.read_newest())
             state = read_mirror_state(index_path)

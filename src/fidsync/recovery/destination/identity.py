@@ -5,7 +5,8 @@ The tree cannot store an identifier either, because it must equal its point.
 """
 
 import os
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing
 
 from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.index import DestinationIndex, DestinationState, compute_signature
@@ -34,6 +35,24 @@ def is_indexed_tree(
     return not state.directory_id and _matches_without_signatures(destination, index, state)
 
 
+def accept_modified_root(
+    destination: Destination, index: DestinationIndex, state: DestinationState
+) -> None:
+    """Let an update repair a root that was modified while the clock was behind the last update.
+
+    It may be an older image instead, but then only the root's attributes are outdated.
+    """
+    if state.target or state.was_released or state.inode_number != destination.inode_number:
+        return
+    if (
+        _is_older_image(destination, state)
+        and _has_only_indexed_names(destination, index, state)
+        and all(_compare_signatures(destination, index, state))
+    ):
+        state.change_time_ns, state.is_base_incomplete = 0, True
+        index.commit_state(state)
+
+
 def _is_older_image(destination: Destination, state: DestinationState) -> bool:
     if state.checkpoint_count:
         staged = Destination(destination.path, destination.descriptor, state.staging_name)
@@ -48,17 +67,24 @@ def _has_recorded_inode(
     root_fid = _get_root_fid(state)
     if compute_signature(os.fstat(destination.descriptor)) == index.get_signature(root_fid):
         return True
-    query = "SELECT parent_fid, name, signature FROM unchanged JOIN signatures USING (fid)"
+    return any(_compare_signatures(destination, index, state))
+
+
+def _compare_signatures(
+    destination: Destination, index: DestinationIndex, state: DestinationState
+) -> Iterator[bool]:
+    """Yield whether each entry of the index has its recorded signature."""
+    query = "SELECT parent_fid, name, signature FROM unchanged LEFT JOIN signatures USING (fid)"
     with (
-        closing(Directories(index, root_fid, destination.descriptor)) as directories,
+        closing(Directories(index, _get_root_fid(state), destination.descriptor)) as directories,
         closing(index.connection.execute(query)) as rows,
     ):
         for parent_fid, name, signature in rows:
-            with suppress(OSError):
+            try:
                 status = os.lstat(name, dir_fd=directories.open_directory(parent_fid))
-                if compute_signature(status) == signature:
-                    return True
-    return False
+            except OSError:
+                status = None
+            yield status is not None and compute_signature(status) == signature
 
 
 def _matches_without_signatures(
@@ -73,7 +99,14 @@ def _matches_without_signatures(
         and Destination(destination.path, destination.descriptor, state.staging_name).has_staging()
     ):
         return True
-    rows = index.connection.execute("SELECT name FROM target WHERE parent_fid = ?", [root_fid])
+    return _has_only_indexed_names(destination, index, state)
+
+
+def _has_only_indexed_names(
+    destination: Destination, index: DestinationIndex, state: DestinationState
+) -> bool:
+    query = "SELECT name FROM target WHERE parent_fid = ?"
+    rows = index.connection.execute(query, [_get_root_fid(state)])
     return destination.is_empty(*(os.fsdecode(name) for (name,) in rows))
 
 

@@ -42,6 +42,7 @@ from fidsync.text import escape_text
 LOST_AND_FOUND = "lost+found"  # The root of a new ext4 file system has it.
 
 _CHECKPOINT_NAME = "command-checkpoints"  # In the staging directory. Its size is their count.
+_CHECKPOINT_XATTR = b"user.fidsync.checkpoints"  # On the root. It outlasts the staging directory.
 
 
 class Destination:
@@ -165,12 +166,24 @@ class Destination:
         with self.open_private_staging() as staging_path:
             (staging_path / _CHECKPOINT_NAME).touch(0o600)
             os.truncate(staging_path / _CHECKPOINT_NAME, count)
+        with suppress(OSError):  # The file suffices as long as the staging directory exists.
+            value = b"%s %d" % (self.staging_path.name.encode(), count)
+            os.setxattr(self.descriptor, _CHECKPOINT_XATTR, value)
 
     def read_checkpoint_count(self) -> int:
+        counts = [0]
         with suppress(FileNotFoundError, NotADirectoryError):
             path = Path(self.staging_path.name, _CHECKPOINT_NAME)
-            return os.lstat(path, dir_fd=self.descriptor).st_size
-        return 0
+            counts.append(os.lstat(path, dir_fd=self.descriptor).st_size)
+        with _suppress_xattr_errors():
+            name, _, count = os.getxattr(self.descriptor, _CHECKPOINT_XATTR).partition(b" ")
+            if name == self.staging_path.name.encode() and count.isdigit():
+                counts.append(int(count))
+        return max(counts)
+
+    def remove_checkpoint_xattr(self) -> None:
+        with _suppress_xattr_errors():
+            os.removexattr(self.descriptor, _CHECKPOINT_XATTR)
 
     def sync_writes(self) -> None:
         """Make the writes of this host durable."""
