@@ -2,6 +2,7 @@ import contextlib
 import itertools
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from unittest import mock
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.transfer import _Transfer, copy_repository
+from fidsync.repository.copy_fence import suspend_collection
 from fidsync.repository.format.catalog import set_last_point
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import CHUNKS
@@ -246,6 +248,36 @@ def test_collector_that_is_paused_during_an_update_deletes_nothing(
     history.check_points(outdated_copy)
 
 
+def test_collector_that_starts_after_an_overlapping_copy_deletes_nothing(
+    history, repository, outdated_copy
+):
+    def end_other_copy():
+        with suspend_collection(outdated_copy.store):
+            pass
+        futures.append(executor.submit(collect_garbage, outdated_copy))
+        assert has_roots.wait(60)
+
+    def run_steps(original, *arguments):
+        has_roots.set()
+        assert may_delete.wait(60)
+        original(*arguments)
+
+    def commit_manifest(original, *arguments):
+        original(*arguments)
+        may_delete.set()
+        futures[0].result()
+
+    futures, has_roots, may_delete = [], threading.Event(), threading.Event()
+    with (
+        ThreadPoolExecutor(1) as executor,
+        patch_function(_Pass, "run_steps", run_steps),
+        patch_function(_Transfer, "commit_manifest", commit_manifest),
+        run_before_commit(outdated_copy.store.url, end_other_copy),
+    ):
+        assert copy_to(repository, outdated_copy.store.url).is_complete
+    history.check_points(outdated_copy)
+
+
 @pytest.mark.parametrize("write_index", range(3))
 def test_paused_copy_does_not_block_later_updates(history, repository, outdated_copy, write_index):
     def write_marker(original, *arguments):
@@ -350,3 +382,33 @@ def test_key_rotation_at_either_location_is_kept(tmp_path, monkeypatch):
         update_copy()
     rotate_key("copy", "third", "fourth")
     assert update_copy() == ["fourth"]
+
+
+@pytest.mark.parametrize("lost_steps", [["add"], ["revoke"], ["add", "revoke"]])
+def test_rolled_back_repository_undoes_no_key_rotation(tmp_path, monkeypatch, lost_steps):
+    def rotate_key(steps):
+        backend = open_backend(url)
+        if "add" in steps:
+            Keyring(backend, old_path).add_key_file(new_path)
+        if "revoke" in steps:
+            Keyring(backend, new_path).remove_other_key_files()
+
+    url, old_path, new_path = str(tmp_path / "original"), tmp_path / "old", tmp_path / "new"
+    for path in (old_path, new_path):
+        create_key_file(path)
+    monkeypatch.setenv(KEY_FILE_VARIABLE, str(old_path))
+    repository = Repository.open(url, create=True)
+    rotate_key({"add"}.difference(lost_steps))
+    shutil.copytree(url, tmp_path / "older")
+    rotate_key(lost_steps)
+    assert copy_to(repository, tmp_path / "copy").is_complete
+    shutil.rmtree(url)
+    shutil.move(tmp_path / "older", url)
+
+    repository, destination = Repository.open(url), open_backend(str(tmp_path / "copy"))
+    expected_keys = destination.list_keys("encryption/")
+    with pytest.raises(ConfigurationError, match="as after a rollback"):
+        copy_to(repository, destination.url)
+    assert destination.list_keys("encryption/") == expected_keys
+    rotate_key(lost_steps)
+    assert copy_to(repository, destination.url).is_complete

@@ -105,9 +105,9 @@ def copy_repository(
     with source.pin_manifest() as manifest:
         source.chain.sync_manifest(manifest)
         transfer = _Transfer(source, destination, manifest, thread_count, report_progress)
-        with transfer.claim_destination():
+        with transfer.claim_destination() as renew_suspension:
             transfer.copy_objects()
-            transfer.commit_manifest()
+            transfer.commit_manifest(renew_suspension)
     report = transfer.report
     if report.is_updated:
         transfer.delete_obsolete_objects()
@@ -139,7 +139,7 @@ class _Transfer:
         self._lock = threading.Lock()
 
     @contextlib.contextmanager
-    def claim_destination(self) -> Iterator[None]:
+    def claim_destination(self) -> Iterator[Callable[[], None]]:
         """Refuse a location that is neither empty nor an unchanged copy of the same repository."""
         source, backend = self._source_backend, self._backend
         first_url, second_url = sorted(f"{os.path.realpath(s.url)}/" for s in (source, backend))
@@ -150,11 +150,11 @@ class _Transfer:
         self._read_copied_manifest()
         slots = self._marker.copied_slots
         may_replace_keys(list_key_objects(source), list_key_objects(backend), slots)
-        with suspend_collection(self._destination.store):
+        with suspend_collection(self._destination.store) as renew_suspension:
             if not is_claimed:  # A new version would fail a pass that is about to commit.
                 self._write_marker(self._marker)
             self._refuse_same_location()
-            yield
+            yield renew_suspension
 
     def _read_marker(self) -> bool:
         """Return False if the destination is empty, and has none."""
@@ -195,10 +195,10 @@ class _Transfer:
         lost_keys.update(f"point {point_id}" for point_id in manifest.lost_point_ids)
         self.report.damaged_objects = sorted(lost_keys)
 
-    def commit_manifest(self) -> None:
+    def commit_manifest(self, renew_suspension: Callable[[], None]) -> None:
         """New damage prevents an update, because the earlier manifest may have intact points."""
         chain, manifest, report = self._destination.chain, self._manifest, self.report
-        self._replace_deleted_objects()
+        self._replace_deleted_objects(renew_suspension)
         self._read_marker()  # An earlier pass can have committed meanwhile.
         while not report.is_updated:
             base = self._read_copied_manifest()
@@ -230,7 +230,7 @@ class _Transfer:
                 damaged_objects=report.damaged_objects,
             )
         )
-        self._replace_deleted_objects()
+        self._replace_deleted_objects(renew_suspension)
 
     def delete_obsolete_objects(self) -> None:
         self._backend.delete_objects(self._backend.list_keys(VERIFY_PREFIX))
@@ -296,8 +296,9 @@ class _Transfer:
         self._backend.delete_objects(sorted(destination.object_keys - source.object_keys))
         self._write_marker(replace(self._marker, copied_slots=slots[-1:]))
 
-    def _replace_deleted_objects(self) -> None:
-        """A collector deletes the pin of a paused or isolated copy, and then its objects."""
+    def _replace_deleted_objects(self, renew_suspension: Callable[[], None]) -> None:
+        """A collector can run once the pin has expired, or an overlapping copy has removed it."""
+        renew_suspension()  # Otherwise that collector could delete an object after its test.
         object_count = self.report.copied_object_count
         keys = [*self._metadata_keys, *map(get_copy_key, self._metadata_keys)]
         list(self._run_tasks(self._copy_missing_object, keys))

@@ -28,8 +28,9 @@ def list_key_objects(store: Store) -> KeyListing:
 def may_replace_keys(
     source: KeyListing, destination: KeyListing, copied_slots: list[set[str]]
 ) -> bool:
-    """Return False if only the destination has rotated its keys. Raise an error if both have.
+    """Return False if only the destination has rotated its keys.
 
+    Raise an error if both have, or if `source` lacks a rotation that was copied from it.
     `copied_slots` has the valid slots of the last finished update, and of each interrupted one.
     """
     if source.valid_slots == destination.valid_slots:
@@ -40,6 +41,14 @@ def may_replace_keys(
     ]
     added_slots = destination.valid_slots.difference(source.valid_slots, *copied_slots)
     if not (added_slots or destination.revoked_slots.intersection(*copied_slots)):
+        # A revocation leaves a marker, so only a rollback or a loss removes a slot without one.
+        lost_slots = destination.valid_slots - source.valid_slots - source.revoked_slots
+        if lost_slots or source.valid_slots & destination.revoked_slots:
+            raise ConfigurationError(
+                "the repository lacks a key file or a revocation that was copied from it, as after "
+                "a rollback; make the key files of both locations equal with `fidsync key add` and "
+                "`fidsync key revoke-others`"
+            )
         return True
     if source.valid_slots != copied_slots[-1]:
         raise ConfigurationError(

@@ -7,7 +7,7 @@ that are already running.
 
 import contextlib
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from fidsync.encoding import encode_json
 from fidsync.errors import FidsyncError
@@ -34,7 +34,9 @@ def read_copy_token(store: Store) -> bytes | None:
 
 
 @contextlib.contextmanager
-def suspend_collection(store: Store) -> Iterator[None]:
+def suspend_collection(store: Store) -> Iterator[Callable[[], None]]:
+    """Yield a function that renews the suspension, which a collector or another copy can end."""
+
     def write_pin() -> None:
         store.put(_PIN_KEY, encode_json(Pin(None, secrets.randbits(32))))
         store.put(_TOKEN_KEY, secrets.token_hex(16).encode())
@@ -42,7 +44,7 @@ def suspend_collection(store: Store) -> Iterator[None]:
     try:
         write_pin()
         with renew_periodically(EMPTY_PIN_TIMEOUT_SECONDS / 6, write_pin):
-            yield
+            yield write_pin
     finally:
         with contextlib.suppress(StoreError):
             write_pin()  # A pass may have read the former manifest, but not yet the pins.
