@@ -303,6 +303,12 @@ def test_reply_404_of_a_gateway_is_not_a_missing_object(s3_url, proxy, monkeypat
         assert raised.type is StoreError
 
 
+def test_invalid_range_of_a_missing_s3_object_is_not_retried(s3_url, monkeypatch):
+    monkeypatch.setattr(s3, "_RETRY_SECONDS", 0.1)
+    with pytest.raises(ObjectMissingError):
+        open_store(s3_url).get_range("absent", 3, -1)
+
+
 def test_missing_bucket_is_not_a_missing_object(s3_url):
     with pytest.raises(StoreError, match="bucket does not exist") as raised:
         open_store("s3://absent/prefix").get("key")

@@ -138,7 +138,11 @@ class S3Store(Store):
             try:
                 return bytes(self._client.get_range(key, start=offset, length=length))
             except (GenericError, OverflowError, ValueError):
-                validate_range(key, offset, min(length, 1), self._client.head(key)["size"])
+                try:
+                    size = self._client.head(key)["size"]
+                except FileNotFoundError:  # Only the reply to a GET has a body with `NoSuchKey`.
+                    size = self._client.get(key).meta["size"]
+                validate_range(key, offset, min(length, 1), size)
                 raise
 
         return self._send("read", validate_key(key), read_range)
