@@ -151,7 +151,8 @@ def test_comparison_resumes_and_continues_in_newer_snapshots(
 
     with hold_snapshot(cluster.config, 120) as reply:
         for _ in range(50):
-            writer = create_writer(checkpoint.CheckpointFile(tmp_path / "checkpoint"))
+            location = checkpoint.CheckpointFile(tmp_path / "checkpoint", repository.store)
+            writer = create_writer(location)
             comparer = compare.SourceComparer(writer, WorkerPool(1), ignore_progress)
             with suppress(KeyboardInterrupt):
                 comparer.compare_backup(repository, hold_old_point)

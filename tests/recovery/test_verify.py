@@ -1,11 +1,17 @@
 import contextlib
+import json
+import shutil
 import stat
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
+import typer
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.cli import verify as command
+from fidsync.errors import FidsyncError
 from fidsync.recovery.progress import ignore_progress
 from fidsync.recovery.tree import read_inode
 from fidsync.recovery.verification import checkpoint as checkpoints
@@ -16,15 +22,17 @@ from fidsync.repository.format import catalog
 from fidsync.repository.format.tables import BLOCK_BYTES, INODES
 from fidsync.repository.maintenance.reports import take_reports
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import StoreError
+from fidsync.repository.store.directory import DirectoryStore
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.recovery.model import corrupt_packs
-from tests.repository.model import State, Window, list_runs
+from tests.repository.model import History, State, Window, list_runs
 from tests.support.cli import run_fidsync
 
 
 def verify_backup(model, point_id=None, checkpoint=None, rate=None, progress=ignore_progress):
     initial = checkpoints.Checkpoint(repository_id="", point_id=point_id)
-    location = checkpoint and checkpoints.CheckpointFile(checkpoint)
+    location = checkpoint and checkpoints.CheckpointFile(checkpoint, model.repository.store)
     writer = checkpoints.CheckpointWriter(location, initial)
     scrubber = scrub.Scrubber(model.repository, writer, rate, progress)
     return Verifier(model.repository, scrubber, WorkerPool(1), progress).check_backup()
@@ -217,8 +225,67 @@ def test_checkpoint_of_another_location_is_not_resumed(model, repository_argumen
     saved = checkpoints.Checkpoint(
         repository_id=repository_id, point_id=None, next_key=(2, 0, 0, 0)
     )
-    checkpoints.CheckpointFile(path).write_checkpoint(saved)
+    checkpoints.CheckpointFile(path, model.repository.store).write_checkpoint(saved)
     run_fidsync("verify", *repository_arguments, "--checkpoint", path, expected_exit_code=3)
+
+
+@pytest.mark.parametrize("is_writable", [False, True])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_checkpoint_is_resumed_only_on_its_own_disk(
+    model, tmp_path, monkeypatch, is_writable, is_replaced
+):
+    model.add_file("file", data := model.random.randbytes(100))
+    model.publish()
+    root, path = Path(model.repository.store.url), tmp_path / "checkpoint"
+    shutil.copytree(root, tmp_path / "other")
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    if not is_writable:
+        monkeypatch.setattr(DirectoryStore, "put", mock.Mock(side_effect=StoreError("read-only")))
+    options = {"url": str(root), "checkpoint_path": path, "worker_count": 1}
+    with (
+        mock.patch.object(Verifier, "report_damaged_packs", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        command.run_command(**options)
+    if is_replaced:
+        shutil.rmtree(root)
+        (tmp_path / "other").rename(root)
+    corrupt_packs(tmp_path, data)  # Only a run that starts from the beginning reads it.
+    with pytest.raises(typer.Exit) if is_replaced else contextlib.nullcontext():
+        command.run_command(**options)
+    assert not path.exists() and not list(root.glob("verify/*.marker"))
+
+
+def test_run_after_a_failed_repair_reads_everything_again(model, tmp_path, monkeypatch):
+    model.add_file("file", data := model.random.randbytes(100))
+    model.publish()
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    url, path = model.repository.store.url, tmp_path / "checkpoint"
+    options = {"url": url, "checkpoint_path": path, "worker_count": 1}
+    with (
+        mock.patch.object(Verifier, "report_damaged_packs", side_effect=StoreError("outage")),
+        pytest.raises(FidsyncError, match="repair is unfinished"),
+    ):
+        command.run_command(**options, is_repair=True)
+    corrupt_packs(tmp_path, data)
+    with pytest.raises(typer.Exit):
+        command.run_command(**options)
+
+
+def test_promoted_backup_does_not_wait_for_the_source(create_cluster, capsys):
+    cluster = create_cluster(start=False)
+    repository = Repository.open(cluster.config.repository, create=True)
+    History(repository).publish_windows()
+    repository.promote_backup()
+    key = next(key for key in repository.store.list_keys("data/") if key.endswith(".pack"))
+    repository.store.delete(key)
+    capsys.readouterr()
+    options = {"timeout_seconds": 1, "worker_count": 1, "as_json": True}
+    with pytest.raises(FidsyncError, match="unfinished: the backup is promoted"):
+        command.run_command(cluster.config_path, is_repair=True, **options)
+    assert [item["key"] for item in json.loads(capsys.readouterr().out)["damaged_objects"]] == [key]
+    with pytest.raises(FidsyncError, match="the backup is promoted"):
+        command.run_command(cluster.config_path, is_against_source=True, **options)
 
 
 def test_check_of_metadata_resumes_and_keeps_its_findings(model, tmp_path, monkeypatch):

@@ -91,6 +91,10 @@ def run_command(
     @contextmanager
     def hold_new_snapshot() -> Iterator[tuple[int, SnapshotHandle]]:
         assert config_path is not None
+        if repository.chain.read_newest().promoted:
+            raise FidsyncError(
+                "the backup is promoted, so the source cannot be read before a failback"
+            )
         report_progress("Waiting for a new point", 0, None)
         with hold_snapshot(load_config(config_path), timeout_seconds) as reply:
             yield reply.point_id, SnapshotHandle(config_path, reply.snapshot_name)

@@ -1,5 +1,6 @@
 """The progress of a verification, from which a later command or another host continues."""
 
+import secrets
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +13,7 @@ from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 CHECKPOINT_INTERVAL_SECONDS = 10.0
 VERIFY_PREFIX = "verify/"  # Of the checkpoints and the mailboxes in the repository.
@@ -56,6 +58,9 @@ class TreeCheck(msgspec.Struct):
 class Checkpoint(msgspec.Struct, kw_only=True):
     repository_id: str
     repository_url: str | None = None  # In a file, because copies share their `repository_id`.
+    # In a file too, because two disks can take turns at one URL. See `CheckpointFile`.
+    marker_id: str | None = None
+    root_ctime_ns: int | None = None
     point_id: int | None  # None for all retained points, or with `comparison`.
     comparison: Comparison | None = None
     last_object_key: str = ""  # Runs and FID sets are checked in key order.
@@ -70,18 +75,51 @@ class Checkpoint(msgspec.Struct, kw_only=True):
 
 
 class CheckpointFile(NamedTuple):
+    """A marker in `store` ties the file to one copy of the repository.
+
+    If `store` refuses the marker, the change time of its root directory does, which no program
+    can copy. It would not do for a writable one, where each new entry changes it.
+    """
+
     path: Path
+    store: Store
 
     def read_checkpoint(self) -> Checkpoint | None:
         with suppress(FileNotFoundError):
             return decode_json(self.path.read_bytes(), Checkpoint, f"checkpoint {self.path}")
         return None
 
+    def is_same_storage(self, checkpoint: Checkpoint) -> bool:
+        if checkpoint.marker_id is None:
+            return checkpoint.root_ctime_ns == self._read_root_ctime_ns()
+        with suppress(*LOSS_ERRORS):
+            self.store.get(_get_marker_key(checkpoint.marker_id))
+            return True
+        return False
+
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        if checkpoint.marker_id is None:
+            try:
+                self.store.put(_get_marker_key(marker_id := secrets.token_hex(16)), b"marker")
+                checkpoint.marker_id = marker_id
+            except StoreError:
+                checkpoint.root_ctime_ns = checkpoint.root_ctime_ns or self._read_root_ctime_ns()
         write_file_atomically(self.path, encode_json(checkpoint))
 
     def delete_checkpoint(self) -> None:
+        checkpoint = self.read_checkpoint()
         self.path.unlink(missing_ok=True)
+        if checkpoint and checkpoint.marker_id:
+            with suppress(StoreError):
+                self.store.delete(_get_marker_key(checkpoint.marker_id))
+
+    def _read_root_ctime_ns(self) -> int | None:
+        url = self.store.url
+        return None if url.startswith("s3://") else Path(url).stat().st_ctime_ns
+
+
+def _get_marker_key(marker_id: str) -> str:
+    return f"{VERIFY_PREFIX}{marker_id}.marker"
 
 
 class CheckpointObject(NamedTuple):
@@ -109,7 +147,10 @@ CheckpointLocation = CheckpointFile | CheckpointObject
 class CheckpointWriter:
     def __init__(self, location: CheckpointLocation | None, initial: Checkpoint) -> None:
         saved = (location.read_checkpoint() if location else None) or initial
-        self.checkpoint = saved if saved.repository_url == initial.repository_url else initial
+        is_same_copy = saved.repository_url == initial.repository_url and (
+            not isinstance(location, CheckpointFile) or location.is_same_storage(saved)
+        )
+        self.checkpoint = saved if is_same_copy else initial
         self.is_resumed = self.checkpoint is not initial
         self._location = location
         self._save_time = time.monotonic()

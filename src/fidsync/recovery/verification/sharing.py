@@ -47,7 +47,7 @@ def verify_on_hosts(
             conflict_message=f"another verify uses --checkpoint {checkpoint_path}",
             warn=warn,
         ).run_on_host(worker_count)
-    if location and not verification.repair_error:  # A repetition then starts at the repair.
+    if location:
         location.delete_checkpoint()
     return verification
 
@@ -59,7 +59,7 @@ def _open_shared_state(
     store, key = repository.store, VERIFY_PREFIX + digest
     if checkpoint_path:
         with open_mailbox_directory(Path(f"{checkpoint_path.absolute()}.hosts")) as mailbox:
-            yield mailbox, CheckpointFile(checkpoint_path)
+            yield mailbox, CheckpointFile(checkpoint_path, store)
     elif _accepts_writes(repository, f"{key}.probe"):
         yield Mailbox(store, f"{key}/"), CheckpointObject(store, f"{key}.json")
     else:
