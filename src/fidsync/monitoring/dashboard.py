@@ -2,11 +2,12 @@
 
 import ipaddress
 import json
+import os
 import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
@@ -17,6 +18,7 @@ import msgspec
 from fidsync.config import parse_address
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.reader import StatusReader
+from fidsync.monitoring.socket_owner import find_peer_uid
 from fidsync.text import escape_text
 
 _MAX_SAMPLE_COUNT = 1800
@@ -84,7 +86,9 @@ def _compute_rate(
 
 
 class DashboardServer(ThreadingHTTPServer):
-    def __init__(self, address: str, history: History) -> None:
+    """On a loopback address, it answers only root, its own user and `allowed_uids`."""
+
+    def __init__(self, address: str, history: History, allowed_uids: Iterable[int] = ()) -> None:
         host, port = parse_address(address)
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self.history = history
@@ -96,6 +100,7 @@ class DashboardServer(ThreadingHTTPServer):
         # Through DNS rebinding, any web page could otherwise read file names from a loopback port.
         is_loopback = ipaddress.ip_address(bound_host).is_loopback
         self.allowed_hosts = {host, bound_host, "localhost"} if is_loopback else None
+        self.allowed_uids = {0, os.geteuid(), *allowed_uids} if is_loopback else None
 
 
 class _RequestHandler(BaseHTTPRequestHandler):
@@ -104,8 +109,13 @@ class _RequestHandler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         allowed_hosts, path = self.server.allowed_hosts, urlsplit(self.path).path
+        allowed_uids = self.server.allowed_uids
         if allowed_hosts and urlsplit(f"//{self.headers['Host']}").hostname not in allowed_hosts:
             self.send_error(HTTPStatus.FORBIDDEN, "The Host header must name the loopback address")
+        elif allowed_uids and find_peer_uid(self.connection) not in allowed_uids:
+            self.send_error(
+                HTTPStatus.FORBIDDEN, "Start the dashboard with --allow-user for this user"
+            )
         elif path == "/status.json":
             self._send_content(self.server.history.encode_document(), "application/json")
         elif path in _STATIC_FILES:
