@@ -44,14 +44,26 @@ Replicating to a new repository has the same effect.
 
 ## The dashboard and the metrics
 
-The metrics have no file names. The dashboard listens on loopback, where any user of that host can read it. A token in
-its URL would break the documented proxy and every bookmark at each restart, and mutual TLS would put a site's key
-into browsers. Admitting only the same user would break the documented SSH tunnel. None was built.
+The metrics have no file names. On loopback, the dashboard [checks the peer's user](dashboard-open-to-local-users.md). A remote peer has
+no identity without a login, so another address needs an authenticating proxy.
 
 ## A repair that waited for a claim
 
 A simulation hung because it ran the scrub and the cancellation of claims in one thread. A receiver runs them in two.
 `test_claim_of_a_paused_receiver_only_delays_a_repair` in `tests/repository/test_scrub.py` shows that the repair ends.
+
+## A lock and the other holds of one event
+
+A model tester suspected that a lock of `mass-deletion-N` or `end-of-epoch-N` should cover the other holds of that event. It protects the point
+that the command prints, and that point needs no other (`test_each_automatic_hold_has_its_own_lock` in
+`tests/repository/test_mass_changes.py`). Each other hold ends only by a `release` of its own label. Extending the lock would bind
+holds that the operator has not named, irrevocably and for up to 10 years.
+
+## A receiver's first start
+
+An unmounted mount point equals a new location on a host that [has no record](lone-receiver-without-mount.md) and reaches no
+peer. Refusing it would refuse the first start of every deployment. An explicit command that creates the repository would decide it, but
+every documented set-up lacks that step.
 
 ## Receiver memory
 

@@ -1,8 +1,11 @@
-"""Open bugs of automatic holds, keys and conditional writes."""
+"""Open bugs of automatic holds, keys, conditional writes and mounts."""
+
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from fidsync.receiver.node import Receiver
 from fidsync.repository import automatic_holds
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
@@ -10,6 +13,7 @@ from fidsync.repository.store.base import open_backend
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.keyring import Keyring, create_key_file
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
+from tests.repository.model import Window
 from tests.repository.test_commit_requests import confirm_window
 from tests.repository.test_mass_changes import Tree, create_project
 
@@ -82,3 +86,16 @@ def test_revoked_key_file_does_not_yield_the_key_of_new_objects(tmp_path):
     new_master_key = Keyring(backend, new_path).get_master_key()
     with check_promise():
         assert new_master_key != old_master_key
+
+
+@parametrize_trigger("is_unmounted", "a host's first start takes a mount point for a new location")
+def test_lone_receiver_creates_no_second_repository(create_cluster, tmp_path, is_unmounted):
+    config = create_cluster(receivers=2, start=False).config
+    expected_id = Window(Repository.open(config.repository, create=True)).publish().repository_id
+    if is_unmounted:
+        Path(config.repository).rename(tmp_path / "unmounted")
+        Path(config.repository).mkdir()
+    receiver = Receiver(config, config.receivers[0])
+    is_serving = receiver._initialize_repository()
+    with check_promise():
+        assert not is_serving or receiver.repository.read_manifest().repository_id == expected_id

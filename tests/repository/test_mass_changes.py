@@ -3,12 +3,15 @@
 import dataclasses
 import random
 import stat
+from datetime import date, timedelta
 
 import polars as pl
 import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.cli import hold
+from fidsync.errors import ConfigurationError
 from fidsync.repository import automatic_holds
 from fidsync.repository.automatic_holds import list_unacknowledged_changes
 from fidsync.repository.format.manifest import WindowStats, get_manifest_key
@@ -445,3 +448,46 @@ def test_job_that_keeps_rewriting_its_files_leaves_holds_for_other_changes(repos
     tree.publish(Tree.overwrite_file, files)
     tree.apply_retention()
     assert set(repository.read_manifest().holds.values()) == {first_id, clean_id}
+
+
+def test_job_that_pauses_between_rewrites_leaves_holds_for_other_changes(repository, monkeypatch):
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 6)
+    tree, clean_ids = Tree(repository, other_entry_count=0), []
+    job_files, files = (tree.create_files(path, 320, NOW_NS) for path in (b"/job", b"/project"))
+    for changed_files in [job_files] * 6 + [files]:
+        tree.advance_clock(1300)
+        clean_ids.append(tree.publish())
+        tree.publish(Tree.overwrite_file, changed_files)
+        detect_mass_changes(repository)
+    assert set(repository.read_manifest().holds.values()) >= {*clean_ids[:3], clean_ids[-1]}
+
+
+def test_each_automatic_hold_has_its_own_lock(repository):
+    tree = Tree(repository)
+    other_files = tree.create_files(b"/other", 1)
+    files = create_project(tree)
+    complete_id, partial_id = tree.publish(), tree.publish(Tree.defer_overwrite, other_files)
+    tree.publish(Tree.delete_file, files)
+    [change] = tree.apply_retention()
+    lock_date = str(date.today() + timedelta(days=2))
+    hold.run_command(change.hold_label, url=repository.store.url, lock_date=lock_date)
+    with pytest.raises(ConfigurationError, match="is locked until"):
+        repository.release_hold(change.hold_label)
+
+    repository.release_hold(f"mass-deletion-{complete_id}")
+    tree.apply_retention()
+    assert repository.read_manifest().holds == {change.hold_label: partial_id}
+    with repository.open_point(partial_id) as view:
+        assert view.read_inodes(BitMap64(file.fid for file in files)).height == len(files)
+
+
+def test_second_change_is_held_after_the_point_of_the_first_was_pruned(repository):
+    tree, clean_ids = Tree(repository, other_entry_count=0), []
+    files = tree.create_files(b"/project", 320, NOW_NS)
+    for _ in range(2):
+        tree.advance_clock(1300)
+        clean_ids.append(tree.publish())
+        tree.apply_retention()
+        tree.publish(Tree.overwrite_file, files)
+        tree.apply_retention()
+    assert list(repository.read_manifest().holds.values()) == clean_ids

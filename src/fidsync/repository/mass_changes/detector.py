@@ -226,6 +226,10 @@ def _examine_subtree(
         base = _find_retained_point(retained, base_id)
         comparison = _apply_to_views(repository, [base, point], compare_subtree)
         if comparison.is_mass_change:
+            # The substitute for a pruned base can precede an earlier change of the same files.
+            burst_base = _find_retained_point(retained, counter.burst_point_id)
+            if base.point_id < base_id < burst_base.point_id:
+                _apply_to_views(repository, [burst_base, point], compare_subtree)
             return reset_counter(int(comparison.required_count / 2), 0)
         loss_counts[base_id] = comparison.loss_count
         missing_counts.append(comparison.required_count - comparison.loss_count)
