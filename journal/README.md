@@ -110,9 +110,11 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`verify --against-source` kept its position after a failback to a new source](comparison-across-epochs.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
+- [A copy of a rolled-back repository undid a key rotation](copy-after-key-rollback.md)
 - [A copy discarded commits of its destination](copy-and-concurrent-commits.md)
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
+- [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
@@ -151,8 +153,10 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
+- [An invalid range of a missing S3 object was retried for 100 s](head-of-a-missing-object.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
 - [An ignored SIGCHLD hid the exit codes of child processes](ignored-sigchld.md)
+- [A subtree that became included during a resync lacked data in complete points](inclusion-during-a-resync.md)
 - [A deleted file stayed in the backup after the loss of its entry](inode-of-a-lost-entry.md)
 - [The supervisor of a command could lose an interrupt](interrupt-during-restart.md)
 - [Unusual patterns matched differently than in Git](irregular-patterns.md)
@@ -205,6 +209,8 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused host repeated a finished `--skip-existing`](paused-host-repeats-merge.md)
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
+- [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
+- [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
 - [An old point looked new after a rollback](point-age-after-a-rollback.md)
 - [Wrong wall clocks](point-age-with-clock-set-back.md)
@@ -230,6 +236,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A resumed `--skip-existing` mixed two points](resumed-merge-point.md)
 - [A resumed `--skip-existing` left a new destination private](resumed-merge-root.md)
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
+- [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
 - [Retiring a rolled-back server resumed publication](retirement-after-rollback.md)
@@ -239,6 +246,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
+- [A second overwrite got no hold under a short retention](second-change-with-a-pruned-base.md)
 - [A second mass change got no hold](second-mass-change.md)
 - [A second partial promotion deleted the output of jobs](second-promotion-keeps-job-output.md)
 - [One sender that could not reach a storage server prevented complete points](sender-without-a-storage-server.md)
@@ -269,6 +277,9 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The first overwrites could precede the held point](unsampled-first-overwrites.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)
+- [`verify --repair` waited 10 minutes after a promotion](verify-after-promotion.md)
+- [`verify` read nothing after a failed repair](verify-checkpoint-after-failed-repair.md)
+- [`verify` resumed the checkpoint of another disk](verify-checkpoint-of-another-disk.md)
 - [`verify` resumed the checkpoint of another copy](verify-checkpoint-of-other-copy.md)
 - [`verify --against-source` failed when it kept losing its snapshot](verify-lost-snapshots.md)
 - [`verify` saved no progress while it read metadata](verify-metadata-progress.md)

@@ -74,7 +74,7 @@ def test_random_faults_keep_the_promises(seed):
     assert create_report(events).totals["points checked"] > 5
 
 
-def test_unlistable_directories_keep_the_promises():
+def test_added_faults_keep_the_promises():
     fault_names = ["lose_records", "enforce_cap", "request_resync"]
     violations, events = run_simulation(
         1, 80, fault_names=fault_names, added_fault_names=ADDED_FAULTS

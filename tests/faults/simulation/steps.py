@@ -62,7 +62,8 @@ DIRECTED_FAULTS = {
     "stop_server_after_cut": 1,
     "repeat_log_writes": 5,
 }
-ADDED_FAULTS = {"toggle_unlistable_directories": 2}  # Likewise, for the directed runs.
+# These do not change the directed runs either.
+ADDED_FAULTS = {"toggle_unlistable_directories": 2, "resync_deep_directory": 1}
 
 
 class Simulation:
@@ -305,6 +306,17 @@ class Simulation:
             self.change_path_rules({"exclude": [*patterns, SHARED_DIRECTORIES[0]]})
         with contextlib.suppress(workload.NoCandidateError):
             self.client.move_excluded_directory(self._config.paths.exclude)
+
+    def resync_deep_directory(self):
+        """A directed run excludes it, and can move it while the resync is inside."""
+        path = top_path = f"{SHARED_DIRECTORIES[0]}/main-deep{self._random.randrange(10**6)}"
+        for _ in range(10):
+            self.client.create_directory(path)
+            path += "/a"
+        self.client.execute_operation("create", path)
+        self.client.execute_operation("write", offset=0, length=100, value=1)
+        self.client.execute_operation("close")
+        SourceState(self.source, "fidsync").request_resync(self.client.model.inodes[top_path].fid)
 
     def start_full_comparison(self):
         """The resync permits the comparison to read the idle subtree."""

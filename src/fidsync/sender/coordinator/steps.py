@@ -74,6 +74,7 @@ class Metadata(NamedTuple):
     dangling_entries: tuple[Entry, ...] = ()  # Some of those names.
     dangling_parent_fids: BitMap64 = BitMap64()  # The directories of all such names.
     reused_fids: BitMap64 = BitMap64()  # They were dangling in the base, and have an inode again.
+    background_directories: BitMap64 = BitMap64()  # Walked while they were not missing.
     unlistable_fids: BitMap64 = BitMap64()  # Their listing failed, so their entries are outdated.
 
     def add_inodes(self, result: InodeResult) -> "Metadata":

@@ -88,7 +88,9 @@ def defer_directories(walk: Walk, fids: BitMap64) -> Walk:
 
 def visit_inodes(walk: Walk, metadata: Metadata) -> Walk:
     """Remove what the window has compared or listed, and add the directories that this found."""
-    inodes, listed = metadata.inodes, metadata.walked_directories
+    inodes = metadata.inodes
+    # A directory that has become missing since its listing must pass that on in the next window.
+    listed = metadata.walked_directories - (metadata.background_directories & walk.missing_fids)
     visited_fids = walk.pending_fids & inodes.fids
     # A subtree can lead to a directory that this window has listed without descending into it.
     found = (visited_fids & walk.subtree_fids & inodes.directories) | (
@@ -126,10 +128,9 @@ def advance_walk(
     for round_count in itertools.count(1):
         round_size = _INODES_PER_ROUND if walk.missing_fids else _BACKGROUND_INODES_PER_ROUND
         round_size = min(round_size * steps.plan.task_slot_count, inode_budget)
-        directories = _choose_directories(
-            walk, metadata, round_size - len(walk.pending_fids), initial_size
-        )
-        compared_fids = take_spread_fids(walk.pending_fids, round_size)
+        fids, candidates = _select_candidates(walk, metadata)
+        directories = _choose_directories(walk, candidates, round_size - len(fids), initial_size)
+        compared_fids = take_spread_fids(fids, round_size)
         if not directories and not compared_fids:
             break
         copied_count = len(metadata.inodes.fids)
@@ -138,7 +139,10 @@ def advance_walk(
             hints, metadata, directories, round_size - len(compared_fids)
         )
         walked = directories - metadata.unlistable_fids
-        metadata = metadata._replace(walked_directories=metadata.walked_directories | walked)
+        metadata = metadata._replace(
+            walked_directories=metadata.walked_directories | walked,
+            background_directories=metadata.background_directories | (walked - walk.missing_fids),
+        )
         walk = visit_inodes(_add_children(walk, walked, children, hints, metadata), metadata)
         walk = defer_directories(walk, directories - walked)
         inode_budget -= max(len(metadata.inodes.fids) - copied_count, len(directories))
@@ -156,13 +160,19 @@ def advance_walk(
     return replace(walk, visited_bytes=initial_bytes + found_bytes), metadata
 
 
+def _select_candidates(walk: Walk, metadata: Metadata) -> tuple[BitMap64, BitMap64]:
+    """Return inodes to compare and directories to list. Missing ones delay a complete point."""
+    directories = walk.pending_directories - metadata.listed_directories - metadata.unlistable_fids
+    missing = walk.pending_fids & walk.missing_fids, directories & walk.missing_fids
+    return missing if any(missing) else (walk.pending_fids, directories)
+
+
 def _choose_directories(
-    walk: Walk, metadata: Metadata, child_count: int, initial_size: int
+    walk: Walk, candidates: BitMap64, child_count: int, initial_size: int
 ) -> BitMap64:
     """Return directories with about `child_count` children: priority first, then depth first."""
-    candidates = walk.pending_directories - metadata.listed_directories - metadata.unlistable_fids
     # The children of one round inherit the same sets, so its directories must agree on those.
-    for preferred in (walk.priority_directories, walk.missing_fids, walk.subtree_fids):
+    for preferred in (walk.priority_directories, walk.subtree_fids):
         candidates = (candidates & preferred) or candidates
     if child_count <= 0:
         return BitMap64()
