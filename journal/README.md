@@ -104,10 +104,12 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
+- [The record of a rename was cleared while its subtree was pending](clear-beside-a-missing-subtree.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
 - [`verify --against-source` kept its position after a failback to a new source](comparison-across-epochs.md)
+- [The comparison of a rolled-back shard walked the subtrees of others](comparison-walked-other-shards.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy of a rolled-back repository undid a key rotation](copy-after-key-rollback.md)
@@ -128,6 +130,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
+- [A deleted directory kept its entries after the loss of its row](entries-of-a-directory-without-a-row.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)

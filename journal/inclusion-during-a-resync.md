@@ -14,4 +14,4 @@ from the moved subtree. The walk dropped it as already listed, so nothing below 
 `--add resync_deep_directory` now adds the case.
 
 **Test.** `test_subtree_that_the_resync_has_entered_is_pending_until_it_is_copied` in
-`tests/faults/test_background_resync.py`.
+`tests/faults/test_walk_regressions.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A background resync pauses while a subtree is missing.
 
-**Test.** `test_resync_of_a_priority_path_does_not_delay_complete_points` in `tests/faults/test_background_resync.py`.
+**Test.** `test_resync_of_a_priority_path_does_not_delay_complete_points` in `tests/faults/test_walk_regressions.py`.

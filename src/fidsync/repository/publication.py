@@ -111,7 +111,11 @@ def publish_window(
     if plan.starts_full_walk or ROOT_FID in plan.resync_requests.values():
         manifest = replace(manifest, unmatched_delete_count=0)
     start_indexes, base = plan.cut.key_by_shard(plan.start_indexes), manifest.position
-    if base and not plan.rollback and base.unread_fids.intersect(pending_changes.added_fids):
+    was_unread = base and (
+        base.unread_fids.intersect(pending_changes.added_fids)
+        or (base.walk and base.walk.has_missing_subtree)
+    )
+    if base and was_unread and not plan.rollback:
         start_indexes = base.unread_start_indexes or start_indexes  # Their records are older.
     if plan.rollback:
         manifest = _record_rollback(manifest, plan.rollback)

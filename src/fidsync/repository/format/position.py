@@ -62,6 +62,11 @@ class Walk(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     listed_directory_count: int = 0
     visited_bytes: int = 0  # Of the data that the walk has sent or made pending.
 
+    @property
+    def has_missing_subtree(self) -> bool:
+        """Whether it has yet to reach files that the backup lacks, outside a full walk."""
+        return not self.start_point_id and self.missing_fids.intersect(self.subtree_fids)
+
 
 class Inclusion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A search of the backup for the files that a changed `paths.exclude` has included."""
@@ -121,7 +126,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     # They have a name that is not among their links in the source, so no pattern excludes them.
     mislinked_fids: BitMap64 = default_to_empty()
     unseen_writes: UnseenWrites = UnseenWrites()
-    # Of the cut since which some changed inode has been unread. Later records are not cleared.
+    # Of the cut since which some changed inode or subtree is unread. Later records are kept.
     unread_start_indexes: dict[str, int] | None = None
 
     def get_clearable_indexes(self, pending_start_indexes: dict[str, int] | None) -> dict[str, int]:

@@ -39,7 +39,7 @@ def get_walk(plan: Plan, walk: Walk | None) -> Walk:
     if not walk.directory_stack:  # Format 1 wrote no row for a directory before it was listed.
         fids = walk.pending_fids | walk.pending_directories
         walk = replace(walk, pending_fids=fids, pending_directories=BitMap64())
-        if walk.start_point_id is not None or not walk.subtree_fids:
+        if walk.start_point_id is not None or not (walk.subtree_fids or walk.missing_fids):
             subtree_fids = walk.subtree_fids if walk.start_point_id else fids
             walk = replace(walk, missing_fids=fids, subtree_fids=subtree_fids)
     if plan.resync_requests:

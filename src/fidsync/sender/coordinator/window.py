@@ -119,6 +119,8 @@ def replicate_window(
     unread_start_indexes = plan.cut.key_by_shard(plan.start_indexes)
     if base and base.unread_start_indexes and not plan.rollback:  # A rollback reuses indexes.
         unread_start_indexes = base.unread_start_indexes
+    # The record that included a subtree counts as replicated only with all of its files.
+    keeps_records = inodes.unread_fids - unchecked_fids or walk.has_missing_subtree
     position = ResumePosition(
         point_id=base.point_id if base and is_idle else plan.point_id,
         cut=plan.cut,
@@ -147,7 +149,7 @@ def replicate_window(
         next_audited_fid=next_audited_fid,
         mislinked_fids=mislinked_fids,
         unseen_writes=changes.unseen_writes,
-        unread_start_indexes=unread_start_indexes if inodes.unread_fids - unchecked_fids else None,
+        unread_start_indexes=unread_start_indexes if keeps_records else None,
     )
     return WindowResult(
         Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
@@ -276,6 +278,8 @@ def _compare_changed_directories(
             metadata.entries.unlinked_fids - changes.dirty.fids
         ) | changes.rebuild.fids
         directories |= inodes.directories & inodes.absent_fids & unrecorded_fids
+        if changes.rebuild.has_lost_inodes:  # No row says which of them were directories.
+            directories |= inodes.unknown_fids
         directories -= metadata.listed_directories | inodes.found_directories
         directories -= (walk.pending_directories & walk.missing_fids) | metadata.unlistable_fids
         if not directories:

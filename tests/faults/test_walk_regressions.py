@@ -1,0 +1,98 @@
+"""Scripts for walks that meet a `resync`, a rename out of an excluded path, or lost rows."""
+
+from unittest import mock
+
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.repository.format.position import Walk
+from fidsync.sender.coordinator.walk import get_walk
+from fidsync.sender.state import SourceState
+from tests.faults.simulation.run import create_simulation
+from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
+from tests.faults.test_missing_data import (
+    assert_replicated,
+    create_directories,
+    get_fid,
+    rename_path,
+)
+
+
+def request_resync(simulation, name):
+    SourceState(simulation.source, "fidsync").request_resync(get_fid(simulation, name))
+
+
+def test_subtree_that_the_resync_has_entered_is_pending_until_it_is_copied():
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 8}) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        create_directories(simulation, name := "job.tmp" + "/a" * 24)
+        write_blocks(simulation, f"{name}/file", data_seed=1, block_count=1)
+        for _ in range(3):  # The first windows recheck the file.
+            simulation.finish_replication()
+        request_resync(simulation, "job.tmp")
+        assert simulation.run_cycle().position.walk
+        rename_path(simulation, "job.tmp", "job")
+        assert_replicated(simulation)
+
+
+def test_resync_of_a_priority_path_does_not_delay_complete_points():
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 2}) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"], "priority": [get_path("home")]})
+        create_directories(simulation, "job.tmp")
+        create_directories(simulation, "home" + "/a" * 12)
+        simulation.finish_replication()
+        request_resync(simulation, "home")
+        simulation.run_cycle()
+        rename_path(simulation, "job.tmp", "job")
+        manifests = [simulation.run_cycle() for _ in range(3)]
+        assert manifests[-1].position.walk
+        assert manifests[-1].last_point.is_complete
+        assert_replicated(simulation)
+
+
+def test_record_of_a_rename_is_kept_until_its_subtree_is_copied():
+    def count_records():
+        logs = (shard.get_log_state("fidsync") for shard in simulation.source.shards)
+        return sum(log.current_index - log.consumer.position for log in logs)
+
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 2}) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        create_directories(simulation, "job.tmp/a/a/a/a")
+        write_blocks(simulation, "job.tmp/a/a/a/a/file", data_seed=1, block_count=3)
+        for _ in range(3):  # The first windows recheck the file.
+            simulation.finish_replication()
+        rename_path(simulation, "job.tmp", "job")
+        manifest = simulation.run_cycle()
+        while manifest.position.walk:
+            assert count_records()
+            manifest = simulation.run_cycle()
+        assert manifest.pending.files.fids
+        assert count_records()
+        assert_replicated(simulation)
+        simulation.run_cycle()
+        assert not count_records()
+
+
+def test_walk_of_a_comparison_is_not_taken_for_format_1():
+    fids, plan = BitMap64([5]), mock.Mock(resync_requests={}, starts_full_walk=False)
+    walk = Walk(
+        start_point_id=None, pending_fids=fids, pending_directories=BitMap64(), start_time_ns=0
+    )
+    assert get_walk(plan, walk).subtree_fids == fids
+    assert not get_walk(plan, replace(walk, missing_fids=fids)).subtree_fids
+
+
+def test_deleted_directory_whose_row_is_lost_keeps_no_entries():
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 2}) as simulation:
+        create_directories(simulation, "deep" + "/a" * 8)
+        simulation.run_cycle()
+        create_directories(simulation, "new/child")
+        manifest = simulation.run_cycle()
+        for run in simulation.open_repository().catalog.list_runs(manifest):
+            if run.table == "inodes" and run.min_point_id == manifest.last_point_id:
+                simulation.damager.destroy_object(run.object_key, has_idle_files=False)
+        simulation.scrub_repository()
+        for name in ("new/child", "new"):
+            simulation.client.execute_operation("rmdir", get_path(name))
+        assert simulation.run_cycle().position.walk.start_point_id
+        assert_replicated(simulation)
