@@ -186,6 +186,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Limits that only Lustre can remove](lustre-inherent-limits.md)
 - [Points lacked the repairs of LFSCK](lustre-lfsck.md)
 - [A listing that failed with a file's OST](lustre-listing-needs-an-ost.md)
+- [A restored symlink got the project of its directory](lustre-project-of-a-symlink.md)
 - [Points lacked SELinux labels](lustre-security-labels.md)
 - [One request for tail hashes could read 6 GB](lustre-tail-requests.md)
 - [One migrated file failed every window](lustre-unreadable-migration.md)

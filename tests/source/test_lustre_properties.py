@@ -75,4 +75,4 @@ def test_restore_and_mirror_keep_the_properties(lustre_site, tmp_path):
                 )
         deployment.run("verify", "--against-source")
     for directory in (root, copies):
-        run_script(directory, "chattr -R -ia .; rm -r *")
+        run_script(directory, "find . -type f -exec chattr -ia {} +; rm -r *")
