@@ -89,7 +89,7 @@ def test_released_mirror_is_finished_and_then_refuses_updates(model, run_command
     with pytest.raises(DestinationError, match="has released"):
         run_command("mirror", "--once", mirror)
     assert_trees_equal(mirror, expected)
-    resume_mirror(index_path)
+    resume_mirror(index_path, model.repository.read_manifest())
     run_command("mirror", "--once", mirror)
     assert_trees_equal(mirror, model.describe_tree())
 

@@ -144,8 +144,8 @@ def test_mirror_keeps_the_equal_files(model, tmp_path, crash_after, seed, subtre
 def emulate_promotion(model, mirror, is_new_epoch):
     """Return the model of the source that the failback writes."""
     release_mirror(model.repository, mirror, get_default_index_path(mirror), 1)
-    resume_mirror(get_default_index_path(mirror))
     successor = copy_to_new_epoch(model) if is_new_epoch else model
+    resume_mirror(get_default_index_path(mirror), model.repository.read_manifest())
     successor.exclude_patterns = model.exclude_patterns
     return successor
 

@@ -106,7 +106,7 @@ def test_pending_paths_keep_their_last_exact_version(model, run_command, tmp_pat
 
     # After a failback, the mirror waits for a complete point, and then copies what was pending.
     model.repository.chain.commit(lambda manifest: replace(manifest, promoted=False))
-    resume_mirror(get_default_index_path(mirror))
+    resume_mirror(get_default_index_path(mirror), model.repository.read_manifest())
     run_command("mirror", "--once", "--workers", 1, mirror, expected_exit_code=3)
     check_replacements(model, mirror)
     model.pending.clear()

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from fidsync import watchdog
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import Mirror, get_default_index_path
+from fidsync.recovery.mirror import Mirror, get_default_index_path, open_mirror
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import SharedMirror, resume_mirror
 from tests.recovery.model import corrupt_packs
-from tests.recovery.test_mirror import update_mirror
+from tests.recovery.test_mirror import read_point_id, update_mirror
 from tests.support.trees import assert_trees_equal, read_tree
 
 
@@ -37,7 +37,7 @@ def end_failback(model, mirror=None):
         lambda old: replace(old, promoted=False, resumption_count=old.resumption_count + 1)
     )
     if mirror:
-        resume_mirror(get_default_index_path(mirror))
+        resume_mirror(get_default_index_path(mirror), model.repository.read_manifest())
 
 
 def test_output_of_jobs_stays_until_a_complete_point_has_it(model, mirror, promote_mirror):
@@ -102,6 +102,61 @@ def test_mirror_that_the_failback_did_not_name(model, mirror, promote_mirror, is
     else:
         promote_mirror()
         assert_trees_equal(mirror, model.describe_tree())
+
+
+@pytest.mark.parametrize("change", ["rename_link", "chmod"])
+def test_mirror_without_output_follows_the_backup_again(model, mirror, promote_mirror, change):
+    for path in ("run", "run/results"):
+        model.add_directory(path)
+    model.link("history", "link")
+    model.publish()
+    update_mirror(model, mirror)
+    if change == "rename_link":
+        model.rename("link", "renamed")
+        model.publish()
+    promote_mirror()
+    if change == "chmod":
+        (mirror / "run/results").chmod(0o777)
+    end_failback(model)
+    model.add_file("later")
+    point_id = model.publish()
+    update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+    assert read_point_id(mirror) == point_id
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+def test_second_failback_that_did_not_copy_the_mirror(model, mirror, promote_mirror, has_output):
+    promote_mirror()
+    if has_output:
+        (mirror / "result").write_bytes(b"only copy")
+    end_failback(model, mirror)
+    index_path = get_default_index_path(mirror)
+    with open_mirror(model.repository, mirror, index_path, worker_count=1) as running:
+        (successor := model.begin_epoch()).add_file("history", b"old")
+        successor.publish()
+        if has_output:
+            with pytest.raises(DestinationError, match="jobs have modified"):
+                running.update_tree()
+            assert (mirror / "result").read_bytes() == b"only copy"
+        else:
+            running.update_tree()
+            assert_trees_equal(mirror, successor.describe_tree())
+
+
+def test_output_of_jobs_is_not_replaced_by_a_damaged_copy(
+    model, mirror, promote_mirror, run_command, tmp_path
+):
+    promote_mirror()
+    (mirror / "result").write_bytes(data := model.random.randbytes(100))
+    end_failback(model, mirror)
+    model.add_file("result", data)
+    model.publish()
+    corrupt_packs(tmp_path / "repository", data)
+    run_command("verify", "--repair", "--workers=1", expected_exit_code=3)
+    run_command("mirror", "--once", "--workers=1", mirror, expected_exit_code=3)
+    assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
+    assert (mirror / "result").read_bytes() == data
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")

@@ -135,8 +135,9 @@ def run_command(
         if not needs_failback(manifest, identity):
             print_warning("the failback to this source is already complete; nothing was copied")
             if mirror_index_path and mirror_index_path.exists() and not directory:
-                resume_mirror(mirror_index_path)  # With --from, it could have uncopied output.
-            _release_indexes(index_path, mirror_index_path)
+                # With --from, it could have uncopied output.
+                resume_mirror(mirror_index_path, manifest)
+            _release_indexes(index_path, mirror_index_path, manifest)
             _print_result(manifest, identity, report, as_json)
             return
         hold_last_points(repository, manifest)  # `promote` may have been interrupted.
@@ -171,7 +172,7 @@ def run_command(
             point_id = tree.base.point.point_id
         if not is_pre_copy:
             manifest = failback.resume_replication(point_id)
-            _release_indexes(index_path, mirror_index_path)
+            _release_indexes(index_path, mirror_index_path, manifest)
     _print_result(manifest, identity, report, as_json)
     if report.inconsistent_paths:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
@@ -204,10 +205,10 @@ def _run_pass(
     return report
 
 
-def _release_indexes(index_path: Path, mirror_index_path: Path | None) -> None:
+def _release_indexes(index_path: Path, mirror_index_path: Path | None, manifest: Manifest) -> None:
     """Let a copied mirror follow the backup again. The index shows that this step is unfinished."""
     if index_path.exists() and mirror_index_path and mirror_index_path.exists():
-        resume_mirror(mirror_index_path)
+        resume_mirror(mirror_index_path, manifest)
     index_path.unlink(missing_ok=True)
 
 

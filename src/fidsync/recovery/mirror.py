@@ -60,9 +60,14 @@ from fidsync.recovery.mirror_index import (
     lock_index,
     read_mirror_state,
 )
-from fidsync.recovery.mirror_release import end_outdated_release, has_unreplicated_output
+from fidsync.recovery.mirror_release import (
+    accept_unmodified_tree,
+    end_outdated_release,
+    has_later_failback,
+    has_unreplicated_output,
+)
 from fidsync.recovery.pairing import have_same_fids
-from fidsync.recovery.point import Omission, PointTree, is_rolled_back
+from fidsync.recovery.point import Omission, PointTree, is_damaged, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.tree import Link
@@ -171,12 +176,18 @@ class Mirror:
             not newest.point.is_complete and (is_applied or state.was_released)
         ):
             return create_report(self._index, state, newest.point)
-        if self._state.base and newest.damage:
+        # The files of jobs are replaced, so a lost pack would leave them without any copy.
+        if state.base and (
+            newest.damage or (state.was_released and is_damaged(manifest, newest.point))
+        ):
             raise DamagedPointError(
                 f"point {newest.point.point_id} is damaged, so the mirror stays as it is until "
                 "a later point is complete; `fidsync restore` copies all that is intact"
             )
         report_progress("Listing changes", 0, None)
+        if has_later_failback(state, manifest):
+            accept_unmodified_tree(self._destination, self._index, state)
+            self._retries_rejections = True
         self._plan_update(newest)
         return self._run_update(newest, report_progress)
 

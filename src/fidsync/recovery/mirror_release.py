@@ -4,9 +4,11 @@ from pathlib import Path
 
 from fidsync.recovery.destination.drift import (
     is_tree_modified,
+    list_changed_directories,
 )
 from fidsync.recovery.destination.index import (
     DestinationError,
+    DestinationIndex,
     DestinationState,
     ProblemKind,
     Release,
@@ -15,6 +17,7 @@ from fidsync.recovery.destination.index import (
 from fidsync.recovery.destination.report import PathProblem
 from fidsync.recovery.destination.update import (
     LOST_AND_FOUND,
+    Destination,
     open_root,
     resolve_local_path,
 )
@@ -37,16 +40,34 @@ def end_outdated_release(destination_path: Path, index_path: Path, manifest: Man
     if not (state.is_released and state.base and _get_release(state).is_outdated(manifest)):
         return
     check_mirror_tree(destination_path, index_path)
-    ignored_links = {Link(state.base.root_fid, LOST_AND_FOUND.encode())}
     with open_root(resolve_local_path(destination_path)) as root, open_index(index_path) as index:
-        if is_tree_modified(index, state.base.root_fid, root.descriptor, ignored_links):
-            raise DestinationError(
-                f"jobs have modified {root.path}, which has point {state.base.point_id}, and the "
-                "last failback did not copy it, so an update would delete their files; start a "
-                "new mirror in an empty directory"
-            )
-        state.is_released = False
-        index.commit_state(state)
+        index.create_tables()  # An earlier release can have released it.
+        accept_unmodified_tree(root, index, state)
+
+
+def has_later_failback(state: DestinationState, manifest: Manifest) -> bool:
+    """Return whether a later failback can have replaced the source that received the tree."""
+    return state.copied_failback_count not in (None, manifest.failback_count)
+
+
+def accept_unmodified_tree(
+    root: Destination, index: DestinationIndex, state: DestinationState
+) -> None:
+    """Raise `DestinationError` if an update would delete files of jobs. Otherwise permit it."""
+    assert state.base is not None
+    ignored_links = {Link(state.base.root_fid, LOST_AND_FOUND.encode())}
+    if is_tree_modified(index, state.base.root_fid, root.descriptor, ignored_links):
+        raise DestinationError(
+            f"jobs have modified {root.path}, which has point {state.base.point_id}, and the "
+            "last failback did not copy it, so an update would delete their files; start a "
+            "new mirror in an empty directory"
+        )
+    # The next update writes the attributes of these again, as it does after a rejection.
+    fids = list_changed_directories(index, state.base.root_fid, root.descriptor)
+    index.connection.executemany("REPLACE INTO rejections VALUES (?)", zip(fids))
+    state.rejected_count = len(index.select_fids("SELECT fid FROM rejections"))
+    state.is_released, state.copied_failback_count = False, None
+    index.commit_state(state)
 
 
 def list_missing_content(index_path: Path, manifest: Manifest) -> list[PathProblem]:

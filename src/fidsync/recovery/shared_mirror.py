@@ -33,6 +33,7 @@ from fidsync.recovery.mirror_index import (
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.tree import Link
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
 
 
@@ -138,19 +139,19 @@ def release_mirror(
     return state.base.point_id
 
 
-def resume_mirror(index_path: Path) -> None:
-    """Permit updates again, from the first complete point after the failback."""
+def resume_mirror(index_path: Path, manifest: Manifest) -> None:
+    """Permit updates again, from the first complete point after the failback of `manifest`."""
     _get_request_path(index_path).unlink(missing_ok=True)
-    _set_released(index_path, None)
+    if (state := read_mirror_state(index_path)).is_released or state.was_released:
+        state.is_released, state.was_released = False, True
+        state.copied_failback_count = manifest.failback_count
+        with open_index(index_path) as index:
+            index.commit_state(state)
 
 
-def _set_released(
-    index_path: Path, release: Release | None, fallback_links: Sequence[Link] = ()
-) -> None:
-    state, is_released = read_mirror_state(index_path), release is not None
-    if state.is_released != is_released:
-        state.is_released, state.was_released = is_released, True
-        state.release = release or state.release
+def _set_released(index_path: Path, release: Release, fallback_links: Sequence[Link] = ()) -> None:
+    if not (state := read_mirror_state(index_path)).is_released:
+        state.is_released, state.was_released, state.release = True, True, release
         with open_index(index_path) as index:
             index.add_problems(Problem(ProblemKind.FALLBACK, *link, "") for link in fallback_links)
             index.commit_state(state)

@@ -96,15 +96,19 @@ def find_modified_directories(
 
 
 def check_signatures(task: _SignatureTask) -> BitMap64:
-    modified_fids = BitMap64(task.signatures)
     with (
         closing_descriptor(os.open(task.destination, DIRECTORY_FLAGS)) as root,
         closing(DirectoryCache(task.links.__getitem__, task.root_fid, root)) as directories,
     ):
-        for fid, signature in task.signatures.items():
-            with suppress(OSError):
-                if compute_signature(os.fstat(directories.open_directory(fid))) == signature:
-                    modified_fids.remove(fid)
+        return _select_modified(directories, task.signatures)
+
+
+def _select_modified(directories: DirectoryCache, signatures: dict[int, int | None]) -> BitMap64:
+    modified_fids = BitMap64(signatures)
+    for fid, signature in signatures.items():
+        with suppress(OSError):
+            if compute_signature(os.fstat(directories.open_directory(fid))) == signature:
+                modified_fids.remove(fid)
     return modified_fids
 
 
@@ -128,6 +132,13 @@ def is_tree_modified(
     index.connection.rollback()
     has_deletions = not all(map(index.is_lost, drift.missing_links))
     return bool(unknown_rows or has_deletions or drift.modified_fids & file_fids)
+
+
+def list_changed_directories(index: DestinationIndex, root_fid: int, root: int) -> BitMap64:
+    """Return the directories below the root that lack their signature. The index has no plan."""
+    fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
+    with closing(Directories(index, root_fid, root)) as directories:
+        return _select_modified(directories, {fid: index.get_signature(fid) for fid in fids})
 
 
 def compare_directories(

@@ -202,7 +202,12 @@ class FileWriter:
                     return
 
             properties = inode.decode_properties()
-            if properties and (properties.flags or is_reusable) and not is_large:
+            has_flags = properties and (properties.flags or is_reusable) and not is_large
+            if has_flags or (is_reusable and kept_links):
+                # An immutable file cannot lose a link, and losing one alters the change time.
+                with suppress(FileNotFoundError):
+                    os.unlink(get_staged_name(inode.fid), dir_fd=self._directories.staging)
+            if has_flags:
                 self._write_flags(inode, links[0])
             if self._records_signatures:
                 parent = self._directories.open_directory(links[0].parent_fid)
@@ -227,8 +232,6 @@ class FileWriter:
 
     def _write_flags(self, inode: Inode, link: Link) -> None:
         """An immutable file can neither gain nor lose a link."""
-        with suppress(FileNotFoundError):
-            os.unlink(get_staged_name(inode.fid), dir_fd=self._directories.staging)
         parent = self._directories.open_directory(link.parent_fid)
         self.attributes.write_flags(get_short_path(parent, link.name), inode)
 

@@ -180,6 +180,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     is_released: bool = False  # Jobs may have modified the mirror, so no update is permitted.
     was_released: bool = False  # Since `base`, so the next update looks for the jobs' renames.
     release: Release | None = None  # The last since `base`. Older indexes lack it.
+    copied_failback_count: int | None = None  # Of the repository after a failback copied the tree.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
     selection_digest: str = ""
