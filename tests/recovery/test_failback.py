@@ -516,6 +516,14 @@ def test_change_between_passes_is_listed(empty_cluster, tmp_path, operation, arg
         assert not source.list_snapshots()
 
 
+def test_deregister_destroys_the_snapshot_of_an_abandoned_pre_copy(empty_cluster):
+    run_failback(empty_cluster, "--pre-copy")
+    with open_source_state(empty_cluster.config) as (source, _):
+        assert source.list_snapshots()
+        empty_cluster.run("deregister", "--yes")
+        assert not source.list_snapshots()
+
+
 def test_pass_continues_without_the_snapshot_of_the_previous_one(empty_cluster, tmp_path):
     (live := tmp_path / "live").mkdir()
     (live / "file").touch()

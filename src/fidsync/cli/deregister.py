@@ -10,6 +10,7 @@ from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
 from fidsync.errors import UnreachableError
+from fidsync.recovery.failback.control import DestroyFailbackSnapshots, SourceControl
 from fidsync.sender.backlog.summaries import SummaryStore
 from fidsync.sender.client import apply_controls
 from fidsync.sender.coordinator.cut import SourceController
@@ -36,6 +37,7 @@ def run_command(
             shard.deregister_consumer(consumer)
             SummaryStore(shard, consumer).delete_summaries(sys.maxsize)
         SourceController(source, config.replication).destroy_snapshots()
+        SourceControl(source, config.replication).call(DestroyFailbackSnapshots())
         state.archive_publication()
         down_names = source.list_down_servers()
     print_line(f"Consumer {consumer} is deregistered, and replication is paused.")
