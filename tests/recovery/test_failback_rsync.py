@@ -59,8 +59,18 @@ def test_runbook_replaces_lost_stripes_and_keeps_excluded_data(empty_cluster, tm
         os.utime(root / "run/file", (1, 1))
     (live / "run/ excluded\n*").touch(0)
     (mount / "run/ excluded\n*").write_bytes(b"only copy")
+    for root in (live, mount):
+        for name in ("separated", "joined"):
+            (root / "run" / name).write_bytes(b"equal")
+        os.link(root / "run/joined", root / "joined-link")
+    (live / "#separated link\n").write_bytes(b"equal")
+    os.link(mount / "run/separated", mount / "#separated link\n")
+    for path in (live / "run/separated", live / "#separated link\n", mount / "run/separated"):
+        os.utime(path, (1, 1))
     with Runbook(tmp_path) as runbook:
         runbook.select_cluster(empty_cluster)
         runbook.run_next_block("A source filled by other means", LIVE=live, MOUNT=mount)
     assert (mount / "run/file").read_bytes() == b"first, last"
     assert (mount / "run/ excluded\n*").read_bytes() == b"only copy"
+    assert not (mount / "run/separated").samefile(mount / "#separated link\n")
+    assert (mount / "run/joined").samefile(mount / "joined-link")
