@@ -8,6 +8,6 @@ points. It also required read permission for the `open` of an `execve`.
 **Fix.** It omits a lost run once the manifest shows that no collection has removed it, and it requires execute permission if
 the kernel sets its flag for `execve`.
 
-**Limit.** A change of permissions that only a lost run recorded does not protect older points.
+**Regression.** A change of permissions that only a lost run recorded then [protected no older point](permissions-in-a-lost-run.md).
 
 **Test.** `test_user_reads_and_executes_files_of_an_older_point` in `tests/recovery/test_mount.py`.

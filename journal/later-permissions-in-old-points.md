@@ -8,8 +8,8 @@
 point. Showing the intersection as the mode was rejected, because `cp -a` would then restore a mode that the file never
 had.
 
-**Still open.** A move into a private directory protects no older path, and attributes stay visible for known names: the
-kernel caches those for all users.
+**Still open.** Attributes stay visible for known names: the kernel caches those for all users. A
+[move into a private directory](move-into-a-private-directory.md) was fixed later.
 
 **Cost.** Two lookups per path component for users other than root, cached until the next manifest.
 

@@ -13,7 +13,7 @@ clock can lower it, and a valid mirror would then be refused.
 
 **Still open.** Between updates only the change time shows an older image. If the root is modified while the clock is
 behind the last update, the mirror is refused, and a failback treats it as an ordinary directory. The two cases have
-equal evidence, short of comparing the whole tree.
+equal evidence, short of [comparing the whole tree](mirror-root-behind-the-clock.md), which `mirror` now does.
 
 **Cost.** One more commit and `fsync` per update.
 

@@ -2,13 +2,18 @@
 
 **Found by** a model that listed the documented limits.
 
-**Hard links.** A change separates a file from its other links. The overlay keeps them only with `index=on`, which
-identifies a lower file by its file handle. libfuse's path interface gives each name its own node, and other nodes after
-a remount, so that needs a new server on the low-level interface. Linking all such files in the upper layer beforehand
-needs a scan of every inode before the mount. Neither was built.
+**Hard links.** A change separates a file from its other links. The overlay keeps them only with `index=on`.
+`ovl_get_index_name` in the kernel's `fs/overlayfs/namei.c` names the shared copy by the lower file's handle, and
+`fuse_encode_fh` builds that handle from the node ID and the generation, not from `st_ino`. libfuse's path interface
+gives each name its own node, and other nodes after a remount. So no mount option fixes it. A server on the low-level
+interface, with FIDs as node IDs, could, but would replace the mount's implementation. Linking all such files in the upper
+layer beforehand needs a scan of every inode before the mount. Neither was built.
 
-**Renames.** A rename out of a path over 256 bytes gives `EXDEV`. The limit is `redirect_max` in the kernel's
-`fs/overlayfs/dir.c`, a parameter of the whole host without a mount option. fidsync does not change it, and a larger
-value was not tested. Without redirects, no directory of the point could be renamed.
+**Renames.** A rename to another directory stores the old path as an absolute redirect (`ovl_need_absolute_redirect` in
+`fs/overlayfs/dir.c`). `ovl_get_redirect` builds it in a buffer of `ovl_redirect_max + 1` bytes, and returns `EXDEV` if it
+does not fit, before the lower file system is asked anything. That variable is a parameter of the whole host, 256 by
+default, and the function reads no setting of the mount. So no fix is possible within the mount. fidsync does not change
+the parameter, and a larger value was not tested. Without redirects, `ovl_can_move` refuses every directory of the point.
+`mv` falls back to a copy.
 
 **Test.** The expected failures in `tests/known_issues/test_mount.py`.

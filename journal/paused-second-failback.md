@@ -18,3 +18,4 @@ machine defeats it.
 **Cost.** One read of the source's state store per batch.
 
 **Test.** `test_paused_command_does_not_modify_a_source_in_use` in `tests/recovery/test_failback.py`.
+`test_paused_writer_does_not_modify_a_source_in_use` in `tests/known_issues/test_failback.py` is an expected failure.

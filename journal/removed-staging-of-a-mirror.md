@@ -1,4 +1,4 @@
-# A mirror is refused once the staging directory of an interrupted update is removed
+# A mirror was refused once the staging directory of an interrupted update was removed
 
 **Found by** a model tester of recovery.
 
@@ -7,5 +7,9 @@
 **Rejected.** Accepting the tree if its root has a later change time would also accept an older image whose root was touched.
 The update would then skip the work that its index records, and report a point that the tree does not equal.
 
-**State.** Open. The error names this cause. `test_mirror_continues_an_interrupted_update` in
-`tests/known_issues/test_restore.py` is an expected failure.
+**Fix.** Each checkpoint also writes the count to an extended attribute of the root, which the end of the update removes.
+Entries that were in the staging directory are reported as lost, and the next update copies them.
+
+**Limit.** The refusal remains on a file system without `user.` attributes.
+
+**Test.** `test_update_continues_without_its_staging_directory` in `tests/recovery/test_identity.py`.

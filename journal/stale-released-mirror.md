@@ -11,6 +11,7 @@
 `end_outdated_release` compares the tree with the index. An unchanged tree follows the backup again, and a
 changed one is refused. Resuming unconditionally was rejected: it deletes output that no failback copied.
 
-**Cost.** One `lstat` for each entry, once. A changed attribute of a directory does not count as a change.
+**Cost.** One `lstat` for each entry, once. A changed attribute of a directory does not count as a change, and
+[is reverted](job-chmod-in-a-resumed-mirror.md).
 
 **Test.** `test_mirror_that_the_failback_did_not_name` in `tests/recovery/test_second_promotion.py`.

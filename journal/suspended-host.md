@@ -14,3 +14,4 @@ descriptor of another host.
 **Cost.** One read per renewal.
 
 **Test.** `test_host_that_the_others_have_removed_does_not_rejoin` in `tests/recovery/test_hosts.py`.
+`tests/known_issues/test_hosts.py` has an expected failure.

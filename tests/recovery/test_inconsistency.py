@@ -14,6 +14,8 @@ from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_restore import SharedRestore
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.tables import INODES
+from tests.recovery.model import delete_run
 from tests.recovery.test_mirror import read_point_id, update_mirror
 from tests.recovery.test_pairing import copy_to_new_epoch
 from tests.support.trees import assert_trees_equal, read_tree
@@ -232,3 +234,32 @@ def test_all_hosts_of_a_restore_name_the_invalid_links(model, tmp_path, small_ta
         for host in [executor.submit(shared.fill_directory) for _ in range(2)]:
             assert list_lost_paths(host.result()) == ["a/dangling", "b/d/cycle"]
     assert_trees_equal(tmp_path / "output", expected)
+
+
+@pytest.mark.parametrize("state", ["pending", "damaged"])
+def test_walks_end_on_a_cycle_of_a_partial_or_damaged_point(
+    model, run_command, tmp_path, mirror, state
+):
+    old_id = model.publish()
+    update_mirror(model, mirror)
+    model.link("b", "b/d/e/cycle")
+    model.unlink("b/d/file")
+    for path in ("b/d", "b/d/e"):
+        model[path].mtime_ns += 1
+    if state == "pending":
+        model.pending[model.resolve_path("b/d/e/file")] = 1
+        model.publish()
+        model.pending[model.resolve_path("b/d/e")] = 0
+    point_id = model.publish()
+    if state == "damaged":
+        delete_run(model.repository, INODES, point_id)
+    for index, path in enumerate(["/", "/b/d"]):
+        arguments = "--partial", "--workers=1", "--path", path, tmp_path / f"output{index}"
+        run_command("restore", *arguments, expected_exit_code=3)
+        assert len(read_tree(tmp_path / f"output{index}")) < 12
+    arguments = "promote", "--yes", "--workers=1", "--mirror", mirror, "--partial"
+    run_command(*arguments, expected_exit_code=3)
+    assert (mirror / "b/d/e/file").read_bytes() == b"b/d/e"
+    if state == "damaged":
+        result = run_command("diff", old_id, "--path=/b", expected_exit_code=3)
+        assert "/b/d/e/cycle" in result.output
