@@ -167,3 +167,15 @@ def test_modified_file_is_not_listed_as_damaged(site, tmp_path, table):
     site.record_losses()
     changes, _ = site.fail_back(live, 0)
     assert (changes["/run/kept"], changes["/run/deleted"]) == ("modified", "damaged")
+
+
+def list_changes_after_a_chmod(site, live, table):
+    site.cluster.run("restore", "--workers=1", live)
+    site.client.chmod("intact", 0o600)
+    site.lose_objects(table)
+    site.record_losses()
+    return site.fail_back(live, 0)[0]
+
+
+def test_unreplicated_chmod_is_listed_despite_a_lost_pack(site, tmp_path):
+    assert list_changes_after_a_chmod(site, tmp_path / "live", "pack") == {"/intact": "attributes"}

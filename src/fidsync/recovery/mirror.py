@@ -67,7 +67,7 @@ from fidsync.recovery.mirror_release import (
     has_unreplicated_output,
 )
 from fidsync.recovery.pairing import have_same_fids
-from fidsync.recovery.point import Omission, PointTree, is_damaged, is_rolled_back
+from fidsync.recovery.point import Omission, PointTree, has_lost_rows, is_damaged, is_rolled_back
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
 from fidsync.recovery.salvage import call_despite_losses
 from fidsync.recovery.tree import Link
@@ -291,12 +291,7 @@ class Mirror:
             and base.point_id in get_point_ids(manifest)
             and not self._state.is_base_incomplete
             and not index.list_problems(ProblemKind.INCOMPLETE)
-            # A rebuild writes no tombstone for a lost row, even if the base has that row.
-            and not any(
-                damage.pack_hashes is None
-                and damage.affects_point(base.epoch, max(base.point_id, damage.min_point_id))
-                for damage in manifest.damage
-            )
+            and not has_lost_rows(manifest, base.epoch, base.point_id)
         )
         pending_links = self.select_pending_links(base) if self.select_pending_links else None
         drift = self._find_drift(base, listed_fids, relocations, pending_links)

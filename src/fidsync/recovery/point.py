@@ -261,6 +261,18 @@ def is_damaged(manifest: Manifest, point: Point) -> bool:
     return any(damage.affects_point(point.epoch, point.point_id) for damage in manifest.damage)
 
 
+def has_lost_rows(manifest: Manifest, epoch: int, point_id: int) -> bool:
+    """Return whether a point, or the changes since, can lack rows.
+
+    A rebuild writes no tombstone for a lost row, even if an earlier point has that row.
+    """
+    return any(
+        damage.pack_hashes is None
+        and damage.affects_point(epoch, max(point_id, damage.min_point_id))
+        for damage in manifest.damage
+    )
+
+
 def is_rolled_back(
     catalog: Catalog, manifest: Manifest, point_id: int, first_cut_time_ns: int
 ) -> bool:

@@ -31,6 +31,7 @@ from fidsync.recovery.failback.staging import StagingDirectory
 from fidsync.recovery.failback.tree import BackupTree, lookup_keys
 from fidsync.recovery.failback.unreplicated import UnreplicatedDirectory
 from fidsync.recovery.failback.writer import SUPERSEDED_MESSAGE, WriterClient, WriterConnection
+from fidsync.recovery.point import has_lost_rows
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
@@ -312,7 +313,7 @@ class Failback:
         if (
             fids is None
             or not position
-            or manifest.damage
+            or has_lost_rows(manifest, tree.base.point.epoch, tree.base.point.point_id)
             or (position.walk and position.walk.start_point_id)
         ):
             return SourcePosition(tree.key, cursor, follows_base=False), None
