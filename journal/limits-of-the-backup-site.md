@@ -67,5 +67,7 @@ every documented set-up lacks that step.
 
 ## Receiver memory
 
-Not reproduced. The caches have limits in bytes, but the run descriptors grow with the tables, and a reduce task with
-the backlog. Whether that exceeds 4 GiB shows only with far more files than a 2-core machine holds.
+[A reduce task](reduce-task-memory.md) no longer grows by a row group for each run. A merge has at most 256 overlapping inputs. The limits
+of the caches of runs add up to about 1.5 GiB per process. The run descriptors do grow with the tables, but synthetic ones took only 14 MiB
+for the 12,000 runs of 2 billion files, and 85 MiB for 75,000. Whether two processes with full caches fit in 4 GiB shows only with far more
+files than a 2-core machine holds.

@@ -14,7 +14,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.receiver.messages import ReduceResult, ReduceTask
-from fidsync.receiver.tasks import TaskOutput, encode_frame
+from fidsync.receiver.tasks import TaskOutput, decode_frame, encode_frame
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository
@@ -75,7 +75,11 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
     """
 
     def read_weights(run: Run) -> pl.DataFrame:
-        return repository.scanner.open_run(run).read_range(task.start, task.end)
+        """Return a copy, because a slice would retain a whole row group of each run."""
+        rows = repository.scanner.open_run(run).read_range(task.start, task.end)
+        # The oldest format has no binary views, which share the buffer of all names.
+        stream = rows.write_ipc_stream(None, compat_level=pl.CompatLevel.oldest())
+        return decode_frame(stream.getvalue())
 
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
         weights = WEIGHTS.concat_rows(list(executor.map(read_weights, task.weight_runs)))
