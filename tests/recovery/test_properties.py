@@ -1,11 +1,14 @@
 import os
+import struct
 import subprocess
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.recovery.destination import attributes
 from fidsync.recovery.destination.properties import (
     POOL_MAP_VARIABLE,
     TargetCounts,
@@ -13,6 +16,7 @@ from fidsync.recovery.destination.properties import (
     open_inode,
 )
 from fidsync.recovery.destination.update import Destination
+from fidsync.recovery.failback.local import read_local_inode
 from fidsync.source.lustre.properties import (
     APPEND_FLAG,
     IMMUTABLE_FLAG,
@@ -27,6 +31,7 @@ from fidsync.source.lustre.properties import (
     encode_properties,
     read_flags,
 )
+from tests.recovery.test_partial_points import promote_mirror, publish_pending_directory
 from tests.recovery.test_selection import SINCE_START
 from tests.support.trees import assert_trees_equal, read_tree
 
@@ -127,5 +132,34 @@ def test_merge_sets_the_locking_flags(model, run_command, destination, option, i
             assert read_flags(descriptor) & REPLICATED_FLAGS == value, path
 
 
+def test_partial_promotion_adds_versions_to_immutable_directories(model, run_command, destination):
+    xattrs = {PROPERTIES_XATTR: encode_properties(Properties(IMMUTABLE_FLAG))}
+    model[""].xattrs = xattrs
+    publish_pending_directory(model, run_command, destination, xattrs=xattrs)
+    promote_mirror(run_command, destination, "--partial")
+    assert (destination / "run/rewritten").read_bytes() == b"first"
+    assert (destination / "run/confirmed/result").read_bytes() == b"confirmed"
+    assert os.listdir(destination) == ["run"]
+    for path in ("", "run"):
+        assert (destination / path).stat().st_mtime_ns == model[path].mtime_ns
+        with open_inode(bytes(destination / path)) as descriptor:
+            assert read_flags(descriptor) & REPLICATED_FLAGS == IMMUTABLE_FLAG
+
+
 def raise_error():
     raise FidsyncError("interrupted")
+
+
+@pytest.mark.parametrize("is_lustre", [False, True])
+def test_symlink_gets_its_project_on_lustre(tmp_path, is_lustre):
+    os.symlink("target", path := bytes(tmp_path / "symlink"))
+    xattrs = encode_msgpack({PROPERTIES_XATTR: encode_properties(Properties(project_id=13))})
+    inode, problems = read_local_inode(path, os.lstat(path))._replace(xattrs=xattrs), []
+    with (
+        mock.patch.object(attributes, "count_targets", return_value=is_lustre),
+        mock.patch("fcntl.ioctl", side_effect=lambda *arguments: arguments[2]) as ioctl,
+    ):
+        attributes.AttributeWriter(problems, removes_xattrs=False).write_attributes(path, inode)
+    requests = [struct.unpack_from("=II8x8s", call.args[2]) for call in ioctl.call_args_list]
+    assert requests == ([(2, 0, b"symlink\0"), (1, 13, b"symlink\0")] if is_lustre else [])
+    assert not problems
