@@ -13,6 +13,7 @@ from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.transfer import _Transfer, copy_repository
 from fidsync.repository.copy_fence import suspend_collection
+from fidsync.repository.format import catalog
 from fidsync.repository.format.catalog import set_last_point
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import CHUNKS
@@ -412,3 +413,43 @@ def test_rolled_back_repository_undoes_no_key_rotation(tmp_path, monkeypatch, lo
     assert destination.list_keys("encryption/") == expected_keys
     rotate_key(lost_steps)
     assert copy_to(repository, destination.url).is_complete
+
+
+def test_copy_keeps_a_held_point_that_the_repository_has_lost(repository, tmp_path, monkeypatch):
+    monkeypatch.setattr(catalog, "POINTS_PER_PAGE", 2)
+    (history := History(repository)).publish_windows(4)
+    repository.add_hold("audit", 1)
+    assert copy_to(repository, tmp_path / "copy").is_complete
+    key = repository.read_manifest().point_pages[0].key
+    repository.store.delete_objects([key, f"copies/{key}"])
+    arguments = "--repository", repository.store.url
+    run_fidsync("verify", *arguments, "--repair", "--workers=1", expected_exit_code=3)
+
+    output = run_fidsync("copy", *arguments, tmp_path / "copy", expected_exit_code=3).stdout
+    assert "Lost in the repository: point 1\n" in output
+    history.check_points(copy := Repository.open(str(tmp_path / "copy")))
+    assert copy.list_points()[0].point_id == 1
+    assert copy_to(repository, tmp_path / "new").is_complete
+    repository.release_hold("audit")
+    assert copy_to(repository, tmp_path / "copy").is_complete
+
+
+def test_copy_that_keeps_its_earlier_points_follows_a_key_rotation(tmp_path, monkeypatch):
+    old_path, new_path, url = tmp_path / "old", tmp_path / "new", str(tmp_path / "copy")
+    for path in (old_path, new_path):
+        create_key_file(path)
+    monkeypatch.setenv(KEY_FILE_VARIABLE, str(old_path))
+    history = History(repository := Repository.open(str(tmp_path / "original"), create=True))
+    history.publish_windows(2)
+    copy_to(repository, url)
+    old_tree, old_keys = restore_newest_tree(repository), list_packs(repository)
+    history.publish_windows()
+    repository.store.delete(max(set(list_packs(repository)) - set(old_keys)))
+    repository.store.keyring.add_key_file(new_path)
+    Keyring(open_backend(repository.store.url), new_path).remove_other_key_files()
+    monkeypatch.setenv(KEY_FILE_VARIABLE, str(new_path))
+
+    assert not copy_to(Repository.open(repository.store.url), url).is_updated
+    assert restore_newest_tree(Repository.open(url)) == old_tree
+    with pytest.raises(ConfigurationError, match="not a key"):
+        Keyring(open_backend(url), old_path).get_master_key()

@@ -12,7 +12,7 @@ from fidsync.cli.recovery_options import (
     open_repository,
     show_progress,
 )
-from fidsync.recovery.transfer import CopyReport, copy_repository
+from fidsync.recovery.transfer import LOST_POINT_PREFIX, CopyReport, copy_repository
 
 
 def run_command(
@@ -41,7 +41,9 @@ def run_command(
             f"Objects copied: {report.copied_object_count:,} ({report.copied_bytes:,} bytes)."
         )
         for key in report.damaged_objects:
-            print_line(f"Damaged in both locations: {key}")
+            is_point = key.startswith(LOST_POINT_PREFIX)
+            label = "Lost in the repository" if is_point else "Damaged in both locations"
+            print_line(f"{label}: {key}")
         print_line(_describe_result(report, destination))
     if not report.is_complete:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
@@ -52,8 +54,8 @@ def _describe_result(report: CopyReport, destination: str) -> str:
         return f"The copy at {destination} is complete."
     if not report.is_updated:
         return (
-            "The copy keeps its earlier points. Update it once the damaged points are repaired "
-            "or pruned, or copy the repository to an empty location."
+            "The copy keeps its earlier points. Update it once the damaged points are repaired, "
+            "released or pruned, or copy the repository to an empty location."
         )
     if report.damaged_objects:
         return "The copy has the same damage as the repository. `fidsync verify` names the files."

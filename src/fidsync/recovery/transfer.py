@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
@@ -51,6 +52,8 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key
 from fidsync.repository.store.reserve import RESERVE_PREFIX
 from fidsync.scheduler.runner import run_tasks
 from fidsync.sender.progress import describe_missing_commit, get_progress
+
+LOST_POINT_PREFIX = "point "  # In `damaged_objects`. The destination may still have that point.
 
 _MARKER_PREFIX = "copy/"  # Of its versions. Earlier releases overwrite `COPY_MARKER_KEY`.
 _LOCAL_PREFIXES = (
@@ -192,7 +195,7 @@ class _Transfer:
             self._copy_object(key)
         lost_keys |= self._find_damage(self._destination, runs, pack_keys_to_repair)
         lost_keys.update(item.object_key for item in manifest.damage if item.pack_hashes is None)
-        lost_keys.update(f"point {point_id}" for point_id in manifest.lost_point_ids)
+        lost_keys.update(map(_get_point_key, manifest.lost_point_ids))
         self.report.damaged_objects = sorted(lost_keys)
 
     def commit_manifest(self, renew_suspension: Callable[[], None]) -> None:
@@ -202,9 +205,13 @@ class _Transfer:
         self._read_marker()  # An earlier pass can have committed meanwhile.
         while not report.is_updated:
             base = self._read_copied_manifest()
+            self._update_keys()  # The earlier points too must open with the current key file.
+            if base:  # `verify --repair` acknowledges a lost point even if it is held.
+                held_ids = get_point_ids(base) & BitMap64(manifest.holds.values())
+                lost_keys = map(_get_point_key, held_ids - get_point_ids(manifest))
+                report.damaged_objects = sorted({*report.damaged_objects, *lost_keys})
             if base and not set(report.damaged_objects) <= set(self._marker.damaged_objects):
                 return
-            self._update_keys()
             for key in self._source_backend.list_keys(COUNTERS_KEY):  # No manifest refers to them.
                 self._copy_object(key)
             # An overlapping copy can still commit the manifest of a digest that it has added.
@@ -390,6 +397,10 @@ class _Transfer:
         self, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT]
     ) -> Iterator[tuple[TaskT, ResultT]]:
         return run_tasks(tasks, function, self._threads)
+
+
+def _get_point_key(point_id: int) -> str:
+    return f"{LOST_POINT_PREFIX}{point_id}"
 
 
 def _digest_state(manifest: Manifest) -> str:
