@@ -92,6 +92,7 @@ those of the time; [`docs/`](../docs) describes the present.
 
 ## Bugs
 
+- [An abandoned pre-copy kept its snapshot](abandoned-pre-copy.md)
 - [An absent path below a listed directory was not named](absent-nested-path.md)
 - [An accepted rollback let a failback revert a primary in use](acceptance-of-an-ended-failover.md)
 - [`--accept-rollback` on an idle source never ended](acceptance-on-an-idle-source.md)
@@ -110,12 +111,16 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
 - [`verify --against-source` kept its position after a failback to a new source](comparison-across-epochs.md)
 - [The comparison of a rolled-back shard walked the subtrees of others](comparison-walked-other-shards.md)
+- [Two clusters that started together could choose the same port](concurrent-port-choice.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy of a rolled-back repository undid a key rotation](copy-after-key-rollback.md)
 - [A copy discarded commits of its destination](copy-and-concurrent-commits.md)
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
+- [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
+- [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
+- [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
@@ -130,7 +135,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
-- [A deleted directory kept its entries after the loss of its row](entries-of-a-directory-without-a-row.md)
+- [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
@@ -139,23 +144,30 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback to a new source is refused before that has published](failback-during-the-first-sync.md)
+- [One recorded loss stopped every failback from a writable mount](failback-from-a-damaged-overlay.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
+- [A failback kept damaged files without listing them](failback-kept-damaged-files-unlisted.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
 - [After a pre-copy, a failback still deleted a file that the backup had lost](failback-lost-file-after-a-pre-copy.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
+- [A failback listed a modified file as `damaged`](failback-modified-and-damaged.md)
 - [A failback deleted the only intact copy of a file that the backup had lost](failback-of-damaged-files.md)
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
+- [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
+- [Any recorded damage kept a failback from listing reverted changes](failback-unlisted-changes-after-damage.md)
 - [One unreadable file stopped a failback](failback-unreadable-files.md)
 - [A lost `chunks` run aborted a failback](failback-with-a-lost-chunks-run.md)
+- [A failback deleted the files whose names the backup had lost](failback-with-a-lost-entries-run.md)
 - [`failback --no-copy` needed a complete point](failback-without-a-complete-point.md)
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
+- [`mount --all` lost the groups of a caller in another PID namespace](groups-across-pid-namespaces.md)
 - [An invalid range of a missing S3 object was retried for 100 s](head-of-a-missing-object.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
 - [An ignored SIGCHLD hid the exit codes of child processes](ignored-sigchld.md)
@@ -163,6 +175,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deleted file stayed in the backup after the loss of its entry](inode-of-a-lost-entry.md)
 - [The supervisor of a command could lose an interrupt](interrupt-during-restart.md)
 - [Unusual patterns matched differently than in Git](irregular-patterns.md)
+- [A job's `chmod` of a directory survived in a mirror](job-chmod-in-a-resumed-mirror.md)
 - [One job took all automatic holds](job-exhausted-automatic-holds.md)
 - [A restore could not resume in its last step without `user.` attributes](last-step-without-attributes.md)
 - [`mount --all` denied users files that they may use](later-permissions-denied-too-much.md)
@@ -198,22 +211,26 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A failback from a point resumed a mirror that it had not copied](mirror-index-without-a-copy.md)
 - [A mirror equalled a point whose ACL it lacked](mirror-rejected-attributes.md)
+- [A mirror was refused if its root was modified while the clock was behind](mirror-root-behind-the-clock.md)
 - [Included files without data on an inconsistent source](mislinked-inodes.md)
 - [A sender that missed `resume` stopped replication](missed-resume.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
+- [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
-- [A partial promotion can omit a confirmed subdirectory (open)](partial-promotion-of-pending-directories.md)
+- [A partial promotion could add no version to an immutable directory](partial-promotion-into-immutable-directories.md)
+- [A partial promotion omitted a confirmed subdirectory](partial-promotion-of-pending-directories.md)
 - [A partial promotion removed unchanged files of a renamed directory](partial-promotion-of-renamed-files.md)
 - [`--skip-existing` silently omitted what is below a symlink](path-below-symlink.md)
 - [A paused host repeated a finished `--skip-existing`](paused-host-repeats-merge.md)
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
+- [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
 - [An old point looked new after a rollback](point-age-after-a-rollback.md)
@@ -227,8 +244,9 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A full repository waited for the next rotation](rate-limit-on-a-full-disk.md)
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
+- [A reduce task's memory grew with the backlog](reduce-task-memory.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
-- [A mirror is refused once the staging directory of an interrupted update is removed](removed-staging-of-a-mirror.md)
+- [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
@@ -249,12 +267,15 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
+- [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
 - [A second overwrite got no hold under a short retention](second-change-with-a-pruned-base.md)
+- [After a second failback, a mirror deleted the output of the first failover](second-failback-without-the-mirror.md)
 - [A second mass change got no hold](second-mass-change.md)
 - [A second partial promotion deleted the output of jobs](second-promotion-keeps-job-output.md)
 - [One sender that could not reach a storage server prevented complete points](sender-without-a-storage-server.md)
 - [The comparison after a rollback skipped a retired storage server](share-of-a-retired-server.md)
+- [An untouched mirror was refused as modified by jobs](signature-after-a-renamed-link.md)
 - [Appends through two hard links overwrote each other](sim-mount-appends.md)
 - [A restored shard granted the FIDs of a running client](sim-repeated-grants.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
@@ -274,6 +295,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A directory with damaged entries stopped all points](unlistable-directory.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
+- [A directory that a walk had yet to list was not read again after an error](unread-directory-in-a-walk.md)
 - [An unreadable inode under `paths.exclude` stays pending](unreadable-excluded-inode.md)
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
 - [A rename out of an excluded path, beside a shard restart during initial sync](unrecorded-rename-during-walk.md)
@@ -293,6 +315,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`verify --against-source` accepted a skipped file that the source can read](verify-skipped-readable-file.md)
 - [One unreadable copy aborted `verify`](verify-unreadable-copy.md)
 - [One unreadable source file stopped the comparison](verify-unreadable-source-file.md)
+- [Walks on a directory cycle in a partial or damaged point (refuted)](walks-on-directory-cycles.md)
 - [A webhook URL with a password never delivered](webhook-credentials.md)
 - [Windows took minutes after the link slowed down under the lab workload](windows-on-a-slowed-link.md)
 - [A write-back just before a storage server stopped](write-back-before-outage.md)

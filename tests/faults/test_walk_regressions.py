@@ -2,6 +2,7 @@
 
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
@@ -16,6 +17,7 @@ from tests.faults.test_missing_data import (
     get_fid,
     rename_path,
 )
+from tests.sender.test_unreadable_inodes import make_unreadable
 
 
 def request_resync(simulation, name):
@@ -82,17 +84,36 @@ def test_walk_of_a_comparison_is_not_taken_for_format_1():
     assert not get_walk(plan, replace(walk, missing_fids=fids)).subtree_fids
 
 
-def test_deleted_directory_whose_row_is_lost_keeps_no_entries():
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_deleted_directory_without_a_row_keeps_no_entries(is_lost):
     with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 2}) as simulation:
         create_directories(simulation, "deep" + "/a" * 8)
         simulation.run_cycle()
         create_directories(simulation, "new/child")
+        if not is_lost:
+            make_unreadable(simulation, "new")
         manifest = simulation.run_cycle()
-        for run in simulation.open_repository().catalog.list_runs(manifest):
+        for run in simulation.open_repository().catalog.list_runs(manifest) if is_lost else ():
             if run.table == "inodes" and run.min_point_id == manifest.last_point_id:
                 simulation.damager.destroy_object(run.object_key, has_idle_files=False)
         simulation.scrub_repository()
+        simulation.source.unreadable_fids = set()
         for name in ("new/child", "new"):
             simulation.client.execute_operation("rmdir", get_path(name))
         assert simulation.run_cycle().position.walk.start_point_id
+        assert_replicated(simulation)
+
+
+def test_unreadable_directory_that_the_walk_has_found_is_read_again():
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 2}) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        create_directories(simulation, "job.tmp")
+        simulation.finish_replication()
+        rename_path(simulation, "job.tmp", "job")
+        simulation.source.unlistable_fids = {get_fid(simulation, "job")}
+        simulation.run_cycle()
+        simulation.client.execute_operation("chmod", get_path("job"), value=0o710)
+        make_unreadable(simulation, "job")
+        for _ in range(3):  # The first windows recheck the directory.
+            simulation.run_cycle()
         assert_replicated(simulation)

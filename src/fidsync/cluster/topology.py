@@ -23,6 +23,9 @@ SERVER_KEYS = ("metadata_servers", "storage_servers")
 _PORTS = range(10_000, 65_536)
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _HOST = "127.0.0.1"
+_MAX_RESERVATION_COUNT = 128
+
+_reservations: list[socket.socket] = []
 
 Settings = dict[str, Any]
 
@@ -48,7 +51,7 @@ def find_free_addresses(reserved_addresses: set[str]) -> Iterator[str]:
     # An outgoing connection could take an ephemeral port while its node is down.
     first_port, last_port = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
     ports = [port for port in _PORTS if not first_port <= port <= last_port] or _PORTS
-    # Consecutive ports from a random start rarely collide with a cluster that starts concurrently.
+    # Consecutive ports from a random start rarely collide with those of a stopped cluster.
     start_index = secrets.randbelow(len(ports))
     for port in [*ports[start_index:], *ports[:start_index]]:
         address = f"{_HOST}:{port}"
@@ -56,10 +59,18 @@ def find_free_addresses(reserved_addresses: set[str]) -> Iterator[str]:
             continue
         try:
             socket.create_server((_HOST, port)).close()
+            _reserve_port(port)
         except OSError:
             continue
         yield address
     raise FidsyncError(f"no free port between {_PORTS[0]} and {_PORTS[-1]}")
+
+
+def _reserve_port(port: int) -> None:
+    """Raise `OSError` if a running process has chosen `port`. Its node may not listen yet."""
+    _reservations.append(socket.create_server(f"\0fidsync-port-{port}", family=socket.AF_UNIX))
+    if len(_reservations) > _MAX_RESERVATION_COUNT:
+        _reservations.pop(0).close()
 
 
 def create_settings(directory: Path, options: ClusterOptions, addresses: Iterator[str]) -> Settings:

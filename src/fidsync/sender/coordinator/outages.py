@@ -32,7 +32,8 @@ def assess_outage(
     if not (base := state.position):
         return Outage()
     servers, old_servers = steps.plan.cut.unavailable_servers, base.cut.unavailable_servers
-    unread_fids = base.unread_fids - (base.walk.missing_fids if base.walk else BitMap64())
+    unlisted_fids = base.walk.missing_fids - base.unreadable_fids if base.walk else BitMap64()
+    unread_fids = base.unread_fids - unlisted_fids
     # A server that returns lists its changes, but a retired one never will.
     fids = base.unchecked_fids if set(old_servers).isdisjoint(retired_names) else BitMap64()
     unread_fids -= fids

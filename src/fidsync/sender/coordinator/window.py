@@ -92,6 +92,8 @@ def replicate_window(
     is_auditing = next_audited_fid is not None and not walk.start_point_id
     unlisted_fids = walk.missing_fids | BitMap64([ROOT_FID] if rollback or is_auditing else [])
     unreadable_fids = inodes.unreadable_fids | metadata.unlistable_fids
+    # `assess_outage` could not otherwise tell these from the directories that are only unlisted.
+    unreadable_fids |= inodes.unread_fids & walk.missing_fids
     reasons = {
         PendingReason.UNREADABLE: unreadable_fids,
         PendingReason.UNAVAILABLE: inodes.unread_fids,
@@ -278,8 +280,11 @@ def _compare_changed_directories(
             metadata.entries.unlinked_fids - changes.dirty.fids
         ) | changes.rebuild.fids
         directories |= inodes.directories & inodes.absent_fids & unrecorded_fids
-        if changes.rebuild.has_lost_inodes:  # No row says which of them were directories.
+        # A deleted directory can have entries without a row, if that was lost or never read.
+        if changes.rebuild.has_lost_inodes:
             directories |= inodes.unknown_fids
+        elif base:
+            directories |= inodes.unknown_fids & base.unreadable_fids
         directories -= metadata.listed_directories | inodes.found_directories
         directories -= (walk.pending_directories & walk.missing_fids) | metadata.unlistable_fids
         if not directories:
