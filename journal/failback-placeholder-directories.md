@@ -1,6 +1,6 @@
 # A failback gave the primary's directories placeholder attributes
 
-**Found by** a model developer, in a test of lost `inodes` runs.
+**Found by** a model developer, in a test of lost `inodes` runs, and independently by a model tester of recovery.
 
 **Cause.** A restore or mount shows a directory whose row is lost with root as its owner and mode 700. The pass took that
 for the tree's version. Without any surviving row it also replaced the directory, and listed its files as `created`.

@@ -29,6 +29,8 @@ from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
 from fidsync.recovery.failback.inodes import InodeWriter
 from fidsync.recovery.failback.procedure import Failback
 from fidsync.recovery.failback.writer import hash_block
+from fidsync.recovery.mirror import get_default_index_path
+from fidsync.recovery.mirror_index import read_mirror_state
 from fidsync.recovery.restore import restore_point
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.repository import Repository
@@ -590,6 +592,28 @@ def test_lost_file_that_a_pre_copy_has_visited_is_moved_aside(
         changes = run_failback(cluster, "--from", live, "--allow-smaller")["unreplicated_changes"]
         assert ("damaged", "/result") in [(c["change"], c["path"]) for c in changes]
         assert client.read_file("/fidsync-unreplicated-1/files/result") == data
+
+
+@pytest.mark.parametrize("has_later_output", [False, True])
+def test_last_pass_fails_after_replication_has_resumed(
+    empty_cluster, run_command, tmp_path, has_later_output
+):
+    run_command("mirror", "--once", "--workers", 1, mirror := tmp_path / "mirror")
+    run_command("promote", "--yes", "--workers", 1, "--mirror", mirror)
+    (mirror / "run/first").write_bytes(b"output")
+    with (
+        mock.patch.object(Failback, "_remove_marker", side_effect=FidsyncError("cannot connect")),
+        pytest.raises(FidsyncError, match=r"cannot connect.*replication has resumed"),
+    ):
+        run_failback(empty_cluster, "--from", mirror)
+    if has_later_output:
+        (mirror / "run/second").write_bytes(b"only copy")
+        for options in (["--pre-copy"], []):
+            with pytest.raises(FidsyncError, match="has changed since its last pass"):
+                run_failback(empty_cluster, "--from", mirror, *options)
+    else:
+        empty_cluster.run("failback", "--from", mirror)
+    assert read_mirror_state(get_default_index_path(mirror)).is_released == has_later_output
 
 
 def test_failback_from_a_point_resumes_no_mirror(empty_cluster, model, run_command, tmp_path):

@@ -28,12 +28,13 @@ MOVED_PREFIX = "/fidsync-unreplicated-1/files"
 class Site:
     """A promoted backup whose last point adds the files `NAMES` to the directory `run`."""
 
-    def __init__(self, cluster, client):
+    def __init__(self, cluster, client, modify_source=lambda: None):
         self.cluster, self.client = cluster, client
         self.repository = Repository.open(cluster.config.repository)
         self.arguments = "--repository", cluster.config.repository
         client.write_file("intact", b"intact")
         self._intact_point_id = request_sync(cluster.config, 120)
+        modify_source()
         client.mkdir("run")
         client.chmod("run", 0o751)
         for name in NAMES:
@@ -179,3 +180,26 @@ def list_changes_after_a_chmod(site, live, table):
 
 def test_unreplicated_chmod_is_listed_despite_a_lost_pack(site, tmp_path):
     assert list_changes_after_a_chmod(site, tmp_path / "live", "pack") == {"/intact": "attributes"}
+
+
+def test_damaged_file_with_the_same_size_and_time_is_moved_aside(site, tmp_path):
+    site.cluster.run("restore", "--workers=1", live := tmp_path / "live")
+    status = (live / "run/kept").stat()
+    (live / "run/kept").write_bytes(older_data := b"o" * len(DATA))
+    os.utime(live / "run/kept", ns=(status.st_atime_ns, status.st_mtime_ns))
+    site.lose_objects("pack")
+    assert site.fail_back(live, 0)[0] == {"/run/kept": "damaged"}
+    assert site.client.read_file("run/kept") == older_data
+    assert site.client.read_file(f"{MOVED_PREFIX}/run/kept") == DATA
+
+
+def test_name_that_a_lost_run_removed_does_not_return(create_cluster, tmp_path):
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    with SimulatorClient(cluster.config) as client:
+        site = Site(cluster, client, lambda: client.rename("intact", "moved"))
+        cluster.run("restore", "--workers=1", live := tmp_path / "live")
+        site.lose_objects("entries")
+        site.record_losses()
+        site.fail_back(live, 3)
+        assert client.listdir("/").keys() == {b"moved", b"run", b"fidsync-unreplicated-1"}
+        assert client.read_file("moved") == b"intact"

@@ -21,6 +21,7 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
+from fidsync.files import write_file_atomically
 from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.destination.marker_file import get_state_directory
 from fidsync.recovery.failback.changes import OverlayChanges
@@ -133,6 +134,11 @@ def run_command(
             mirror_index_path = None  # A point lacks the mirror's output.
         index_path = _get_index_path(index_directory, manifest, identity)
         if not needs_failback(manifest, identity):
+            if directory and mirror_index_path and _get_scan_path(index_path).exists():
+                tree = stack.enter_context(
+                    open_local_tree(repository, manifest, directory, mirror_index_path)
+                )
+                _check_last_scan(tree, directory, index_path)
             print_warning("the failback to this source is already complete; nothing was copied")
             if mirror_index_path and mirror_index_path.exists() and not directory:
                 # With --from, it could have uncopied output.
@@ -202,7 +208,25 @@ def _run_pass(
                 "the tree changed while it was read; stop the programs that write to it, and "
                 "repeat the command"
             )
+        elif scan:
+            write_file_atomically(_get_scan_path(index_path), b"%d" % scan.change_time_sum)
     return report
+
+
+def _check_last_scan(tree: BackupTree, directory: Path, index_path: Path) -> None:
+    """A last pass can fail after it has resumed replication, and jobs may then have continued."""
+    assert tree.changes is not None
+    if _get_scan_path(index_path).read_bytes() != b"%d" % tree.changes.scan_tree().change_time_sum:
+        raise FailbackError(
+            f"the failback to this source is already complete, but {directory} has changed since "
+            "its last pass; copy those changes to the source yourself, and then pass --no-copy, "
+            "with --mirror-index if it is a mirror"
+        )
+
+
+def _get_scan_path(index_path: Path) -> Path:
+    """The file describes the tree that the last pass copied, until the command has finished."""
+    return index_path.with_suffix(".scan")
 
 
 def _release_indexes(index_path: Path, mirror_index_path: Path | None, manifest: Manifest) -> None:
@@ -210,6 +234,7 @@ def _release_indexes(index_path: Path, mirror_index_path: Path | None, manifest:
     if index_path.exists() and mirror_index_path and mirror_index_path.exists():
         resume_mirror(mirror_index_path, manifest)
     index_path.unlink(missing_ok=True)
+    _get_scan_path(index_path).unlink(missing_ok=True)
 
 
 def _get_index_path(directory: Path | None, manifest: Manifest, identity: str) -> Path:

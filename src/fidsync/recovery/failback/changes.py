@@ -44,6 +44,7 @@ def get_base_identity(fid: int) -> Identity:
 class ScanResult(NamedTuple):
     signature: int  # Differs after any modification of the tree.
     entry_count: int
+    change_time_sum: int  # Unlike `signature`, another process gets the same value.
 
 
 class DirectoryChanges:
@@ -107,14 +108,16 @@ class DirectoryChanges:
         return (parent_fid and self.view.lookup_entry(parent_fid, name)) or 0
 
     def _summarize_listings(self, listings: Iterator[tuple[bytes, Listing]]) -> ScanResult:
-        signature, entry_count = compute_signature(os.fstat(self._root)), 0
+        signature, entry_count = compute_signature(root := os.fstat(self._root)), 0
+        change_time_sum = root.st_ctime_ns
         for path, listing in listings:
             self.change_times.flush_mounts(path, listing)
             entry_count += len(listing)
             signature += self.change_times.hash_hidden_writes(path, listing)
             for name, entry in listing.items():
                 signature += hash((path, name, entry.st_size, entry.st_mtime_ns, entry.st_ctime_ns))
-        return ScanResult(signature, entry_count)
+                change_time_sum += entry.st_ctime_ns
+        return ScanResult(signature, entry_count, change_time_sum)
 
 
 class OverlayChanges(DirectoryChanges):

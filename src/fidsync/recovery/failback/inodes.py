@@ -5,7 +5,7 @@ import stat
 from collections.abc import Iterator
 
 from fidsync.recovery.failback.content import BlockHash, list_writes, read_block_hashes
-from fidsync.recovery.failback.index import Copy, CopyIndex, Creation
+from fidsync.recovery.failback.index import Copy, CopyIndex, Creation, is_same_time
 from fidsync.recovery.failback.source_state import SourceState
 from fidsync.recovery.failback.tree import BackupTree, Extents, Node
 from fidsync.recovery.failback.unreplicated import has_attributes
@@ -54,6 +54,10 @@ class Target:
         return (
             copy._replace(previous_size=old.size, previous_mtime_ns=old.mtime_ns) if old else copy
         )
+
+
+def has_same_size_and_time(old: Inode, new: Inode) -> bool:
+    return old.size == new.size and is_same_time(old.mtime_ns, new.mtime_ns)
 
 
 def convert_inode(inode: Inode) -> Attributes:
@@ -157,10 +161,24 @@ class InodeWriter:
         self, target: Target, extents: Extents, hashes: Iterator[BlockHash]
     ) -> Iterator[Write]:
         try:
-            yield from list_writes(target.fid, target.node.inode.size, extents, hashes)
+            writes = list_writes(target.fid, target.node.inode.size, extents, hashes)
+            if (first_write := next(writes, None)) is None:
+                return
+            if not self._is_only_copy(target):
+                yield first_write
+                yield from writes
+                return
         except UnreadableFileError:
-            self._state.unreadable_fids.add(target.fid)
-            target.has_vanished, target.signature = True, None
+            pass
+        self._state.unreadable_fids.add(target.fid)  # A repetition of the pass replaces it.
+        target.has_vanished, target.signature = True, None
+
+    def _is_only_copy(self, target: Target) -> bool:
+        """A file with another size or time was checked before it was claimed."""
+        if not (old := target.inode) or not has_same_size_and_time(old, target.node.inode):
+            return False
+        self._state.check_base_data(self._tree.store, [old])
+        return old.fid in self._state.damaged_fids
 
     def _begin_updates(self, targets: list[Target]) -> None:
         operations, copies = [], []

@@ -19,8 +19,13 @@ from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.failback.changes import get_base_identity
 from fidsync.recovery.failback.checkpoint import Checkpoint
 from fidsync.recovery.failback.inconsistency import UNCOUNTED_LINK, Inconsistencies
-from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError, is_same_time
-from fidsync.recovery.failback.inodes import InodeWriter, Target, convert_inode
+from fidsync.recovery.failback.index import Copy, CopyIndex, FailbackError
+from fidsync.recovery.failback.inodes import (
+    InodeWriter,
+    Target,
+    convert_inode,
+    has_same_size_and_time,
+)
 from fidsync.recovery.failback.source_state import (
     BATCH_INODE_COUNT,
     Listings,
@@ -247,7 +252,7 @@ class NamespacePass:
             for entry, fids in zip(entries, candidates, strict=True)
             if (node := entry.node) and not node.omission
             for old in filter(None, map(inodes.get, fids))
-            if old.size != node.inode.size or not is_same_time(old.mtime_ns, node.inode.mtime_ns)
+            if not has_same_size_and_time(old, node.inode)
         )
         self._state.check_base_data(self._tree.store, patched_inodes)
         replaceable_fids = self._state.select_replaceable(inodes)
@@ -428,7 +433,7 @@ class NamespacePass:
                     free_fids.add(entry.fid)
                 continue
             for old in filter(None, map(inodes.get, fids)):
-                is_equal = old.size == new.size and is_same_time(old.mtime_ns, new.mtime_ns)
+                is_equal = has_same_size_and_time(old, new)
                 if not is_equal and (old.link_count > 1 or old.fid != entry.fid):
                     patched_claims.append((fids, old.fid))
         if patched_fids := BitMap64(fid for _, fid in patched_claims) - self._claimed_fids:
@@ -456,6 +461,8 @@ class NamespacePass:
         if node.omission or node.inode.is_excluded:
             if self._state.base and node.omission == Omission.DAMAGED:
                 self._inconsistencies.report_path(entry.path, _KEPT_ENTRY_REASON)
+                if node.inode.mode is None and entry.fid != node.inode.fid:
+                    return None  # A lost row can have removed this name.
             if self._state.base and (inode := inodes.get(node.inode.fid)):  # It is the only copy.
                 return Target(node, link, inode, inode.fid, needs_update=False)
             if self._tree.is_skipped(node):

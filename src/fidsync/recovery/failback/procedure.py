@@ -11,7 +11,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
-from fidsync.errors import ConfigurationError
+from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.control import (
@@ -207,9 +207,15 @@ class Failback:
         self._check_promotion()
         self._check_attempt()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
-        with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
-            self._connection.call(SetMarker(self._completion_key, is_present=True))
-        self._remove_marker()
+        try:
+            with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
+                self._connection.call(SetMarker(self._completion_key, is_present=True))
+            self._remove_marker()
+        except FidsyncError as error:
+            raise FailbackError(
+                f"{error}; the copy is complete and replication has resumed, so let no job write "
+                "at the backup site, and repeat the command"
+            ) from error
         return manifest
 
     def _describe_repository_rollback(self) -> str | None:
