@@ -144,6 +144,8 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback to a new source is refused before that has published](failback-during-the-first-sync.md)
+- [A failback overwrote a lost file that had the tree's size and time](failback-equal-size-and-time.md)
+- [Output after a failed last pass was never copied](failback-failed-after-its-commit.md)
 - [One recorded loss stopped every failback from a writable mount](failback-from-a-damaged-overlay.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback kept damaged files without listing them](failback-kept-damaged-files-unlisted.md)
@@ -156,6 +158,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
+- [A failback brought back names that a lost run had removed](failback-revived-old-names.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
 - [Any recorded damage kept a failback from listing reverted changes](failback-unlisted-changes-after-damage.md)
