@@ -24,6 +24,13 @@ def request_resync(simulation, name):
     SourceState(simulation.source, "fidsync").request_resync(get_fid(simulation, name))
 
 
+def destroy_last_runs(simulation, manifest, table_name):
+    for run in simulation.open_repository().catalog.list_runs(manifest):
+        if run.table == table_name and run.min_point_id == manifest.last_point_id:
+            simulation.damager.destroy_object(run.object_key, has_idle_files=False)
+    simulation.scrub_repository()
+
+
 def test_subtree_that_the_resync_has_entered_is_pending_until_it_is_copied():
     with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 8}) as simulation:
         simulation.change_path_rules({"exclude": ["*.tmp"]})
@@ -93,13 +100,24 @@ def test_deleted_directory_without_a_row_keeps_no_entries(is_lost):
         if not is_lost:
             make_unreadable(simulation, "new")
         manifest = simulation.run_cycle()
-        for run in simulation.open_repository().catalog.list_runs(manifest) if is_lost else ():
-            if run.table == "inodes" and run.min_point_id == manifest.last_point_id:
-                simulation.damager.destroy_object(run.object_key, has_idle_files=False)
-        simulation.scrub_repository()
+        if is_lost:
+            destroy_last_runs(simulation, manifest, "inodes")
         simulation.source.unreadable_fids = set()
         for name in ("new/child", "new"):
             simulation.client.execute_operation("rmdir", get_path(name))
+        assert simulation.run_cycle().position.walk.start_point_id
+        assert_replicated(simulation)
+
+
+def test_deleted_directory_whose_tombstones_are_lost_keeps_no_entries():
+    with create_simulation(1, **OPTIONS | {"walk_inodes_per_window": 2}) as simulation:
+        create_directories(simulation, "deep" + "/a" * 12)
+        simulation.run_cycle()
+        create_directories(simulation, "new/child")
+        simulation.run_cycle()
+        for name in ("new/child", "new"):
+            simulation.client.execute_operation("rmdir", get_path(name))
+        destroy_last_runs(simulation, simulation.run_cycle(), "entries")
         assert simulation.run_cycle().position.walk.start_point_id
         assert_replicated(simulation)
 

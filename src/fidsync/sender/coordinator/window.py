@@ -271,8 +271,6 @@ def _compare_changed_directories(
     ):
         directories |= base.dangling_parent_fids
         metadata = metadata._replace(reused_fids=fids)
-    if walk.start_point_id:
-        directories -= inodes.unknown_fids
     while True:
         inodes = metadata.inodes
         # The entries of a directory that was deleted without records are still in the base.
