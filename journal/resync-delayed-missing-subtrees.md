@@ -8,6 +8,10 @@
 
 **Fix.** Each round takes only missing inodes and directories while there are any. Priority orders the work within that set.
 
+**Regression.** A model tester of this fix found that a rename in every window then starved the resync, and every `sync` hung:
+the rounds for the missing subtree had used up the time of the background. Its clock now starts after them.
+
 **Cost.** A background resync pauses while a subtree is missing.
 
-**Test.** `test_resync_of_a_priority_path_does_not_delay_complete_points` in `tests/faults/test_walk_regressions.py`.
+**Tests.** `test_resync_advances_beside_a_rename_in_every_window` and
+`test_resync_of_a_priority_path_does_not_delay_complete_points` in `tests/faults/test_walk_regressions.py`.

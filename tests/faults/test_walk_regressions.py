@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.repository.format.position import Walk
+from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.coordinator.walk import get_walk
 from fidsync.sender.state import SourceState
 from tests.faults.simulation.run import create_simulation
@@ -17,6 +18,7 @@ from tests.faults.test_missing_data import (
     get_fid,
     rename_path,
 )
+from tests.faults.wrapping import patch_function
 from tests.sender.test_unreadable_inodes import make_unreadable
 
 
@@ -57,6 +59,24 @@ def test_resync_of_a_priority_path_does_not_delay_complete_points():
         assert manifests[-1].position.walk
         assert manifests[-1].last_point.is_complete
         assert_replicated(simulation)
+
+
+def test_resync_advances_beside_a_rename_in_every_window():
+    def compare_directories(original, *arguments):
+        simulation.clock.advance_time(60)
+        return original(*arguments)
+
+    with create_simulation(1, **OPTIONS) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        for name in ("home/a", *(f"job{index}.tmp" for index in range(6))):
+            create_directories(simulation, name)
+        simulation.finish_replication()
+        request_resync(simulation, "home")
+        with patch_function(WindowSteps, "compare_directories", compare_directories):
+            for index in range(6):
+                rename_path(simulation, f"job{index}.tmp", f"job{index}")
+                manifest = simulation.run_cycle()
+        assert not manifest.position.walk
 
 
 def test_record_of_a_rename_is_kept_until_its_subtree_is_copied():

@@ -125,6 +125,7 @@ def advance_walk(
     )
     # Otherwise a small budget would allow only one directory in each of dozens of rounds.
     initial_size = min(_INITIAL_DIRECTORY_SIZE_ESTIMATE, inode_budget)
+    awaits_missing = bool(walk.missing_fids)
     for round_count in itertools.count(1):
         round_size = _INODES_PER_ROUND if walk.missing_fids else _BACKGROUND_INODES_PER_ROUND
         round_size = min(round_size * steps.plan.task_slot_count, inode_budget)
@@ -148,6 +149,8 @@ def advance_walk(
         inode_budget -= max(len(metadata.inodes.fids) - copied_count, len(directories))
 
         found_bytes += _count_new_bytes(initial, metadata.inodes)
+        if awaits_missing and not walk.missing_fids:  # A resync has its own share of the time.
+            awaits_missing, start_time = False, steps.executor.read_clock()
         initial, elapsed_seconds = metadata.inodes, steps.executor.read_clock() - start_time
         # The link is idle until this window is published and a job starts.
         is_delaying_job = found_bytes >= settings.walk_bytes_per_window and not budget.has_job
