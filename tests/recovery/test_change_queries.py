@@ -100,7 +100,8 @@ def test_random_history_matches_the_model(model, run_command, restore_deleted, s
         for _ in range(15 * bool(point_index)):
             change_randomly(model)
         model.publish()
-        trees.append({p: fid for p, fid in model.list_paths().items() if p.startswith(b"in/")})
+        paths = model.list_paths().items()
+        trees.append({p: fid for p, fid in paths if (p + b"/").startswith(b"in/")})
         last_keys |= {fid: key for key, fid in model.entries.items()}
         for path, fid in trees[-1].items():
             if stat.S_ISREG(model.nodes[fid].mode) and b"trash" not in path:
@@ -168,3 +169,20 @@ def test_version_from_before_an_exclusion_is_named(model, run_command, tmp_path,
     result = run_command("restore", "--workers=1", "--json", SINCE_START, tmp_path / "output")
     assert read_files(tmp_path / "output") == {"file": "data"}
     assert json.loads(result.stdout)["outdated_files"] == ["file"] * bool(cause)
+
+
+def test_diff_lists_the_selected_directory(model, run_command):
+    def list_changes(*arguments):
+        changes = json.loads(run_command("diff", "--json", *arguments).stdout)
+        return [(change["change"], change["path"]) for change in changes]
+
+    first_id = model.publish()
+    model.add_directory("selected", 0o700)
+    second_id = model.publish()
+    for path in ("", "selected"):
+        model[path].mode ^= 0o007
+    model.publish()
+    assert list_changes(second_id) == [("attributes", "/"), ("attributes", "/selected")]
+    assert list_changes(second_id, "--path=selected/") == [("attributes", "/selected")]
+    assert list_changes(first_id, second_id, "--path=/selected") == [("added", "/selected")]
+    assert list_changes(second_id, first_id, "--path=/selected") == [("deleted", "/selected")]

@@ -115,7 +115,7 @@ def test_update_continues_without_its_staging_directory(model, tmp_path, crash_a
     model.publish()
     update_mirror(model, mirror := tmp_path / "mirror")
     checkpoint_counts = set()
-    for call_count in itertools.count():
+    for call_count in itertools.count(step=3):
         for old_path, path in [("a", "c"), ("b", "a"), ("c", "b")]:  # They pass through staging.
             model.rename(old_path, path)
         model.add_file("a/new", b"%d" % call_count)

@@ -56,8 +56,11 @@ def test_diff_and_history_show_only_what_differs(model, run_json):
         ("modified", "/run/tool"),
         ("modified", "/sparse"),
     ]
-    [change] = run_json("diff", new_id, old_id, "--path", "/run/read-only")
-    assert (change["change"], change["path"]) == ("added", "/run/read-only/data")
+    changes = run_json("diff", new_id, old_id, "--path", "/run/read-only")
+    assert [(change["change"], change["path"]) for change in changes] == [
+        ("added", "/run/read-only"),
+        ("added", "/run/read-only/data"),
+    ]
     for path, expected in [("/run/output", [new_id]), ("/run/tool", [old_id, new_id])]:
         versions = run_json("history", path)
         assert [version["last_point_id"] for version in versions] == expected

@@ -73,7 +73,10 @@ def test_diff_reports_each_kind_of_change(model, run_query):
         ("deleted", "/sparse"),
         ("added", "/sparse"),
     ]
-    assert list_changes(new_id, old_id, "--path", "/new") == [("deleted", "/new/\n")]
+    assert list_changes(new_id, old_id, "--path", "/new") == [
+        ("deleted", "/new"),
+        ("deleted", "/new/\n"),
+    ]
     assert list_changes(new_id) == []
     with pytest.raises(PathNotFoundError):
         list_changes(old_id, "--path", "/misspelled")

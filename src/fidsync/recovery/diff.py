@@ -19,7 +19,7 @@ from fidsync.recovery.point import Omission, PointTree
 from fidsync.recovery.rules import match_path
 from fidsync.recovery.tree import Inode, Link, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.tables import ENTRIES, INODES
-from fidsync.repository.query.resolution import lookup_names, split_path
+from fidsync.repository.query.resolution import lookup_names, normalize_path, split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
@@ -46,7 +46,7 @@ class Change(msgspec.Struct, frozen=True):
 
 
 class PointComparison:
-    """The changes below the directory `path`. A renamed directory is one change."""
+    """The changes of the directory `path`, and below it. A renamed directory is one change."""
 
     def __init__(self, store: Store, old: View, new: View, path: bytes) -> None:
         self._store = store
@@ -68,8 +68,19 @@ class PointComparison:
         else:
             pages = pair_trees(self._store, old, new, old_root_fid, root_fid)
             changes = itertools.chain.from_iterable(map(self._compare_by_path, pages))
+        changes = itertools.chain(self._compare_roots(old_root_fid, root_fid), changes)
         changes = map(self._mark_excluded, changes)
         return sorted(changes, key=lambda change: (change.path, change.change != "deleted"))
+
+    def _compare_roots(self, old_fid: int | None, fid: int | None) -> Iterator[Change]:
+        path = normalize_path(self._path)
+        if not old_fid or not fid:
+            yield Change("deleted" if old_fid else "added", path, True)
+            return
+        for old in iterate_inodes(self._old.read_inodes(BitMap64([old_fid]))):
+            for new in iterate_inodes(self._new.read_inodes(BitMap64([fid]))):
+                if kind := _compare_versions(old, new):
+                    yield Change(kind, path, True)
 
     def _mark_excluded(self, change: Change) -> Change:
         patterns = self._old_patterns if change.change == "deleted" else self._new_patterns
