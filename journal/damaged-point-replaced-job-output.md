@@ -13,3 +13,4 @@
 beforehand would double the time of the update, which a promotion waits for.
 
 **Test.** `test_output_of_jobs_is_not_replaced_by_a_damaged_copy` in `tests/recovery/test_second_promotion.py`.
+`tests/known_issues/test_mirror.py` has an expected failure for the limit.
