@@ -119,6 +119,8 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
+- [An intact copy inherits the record of a lost pack](copy-inherits-damage-record.md)
+- [A corrupt marker stops the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
@@ -133,9 +135,11 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Any reader of a destination could block its recovery](destination-lock.md)
 - [`diff` and `history` omitted data that a resync had repaired](diff-of-repaired-data.md)
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
+- [`diff` omitted the directory that `--path` names](diff-of-the-selected-directory.md)
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
+- [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
@@ -272,6 +276,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
+- [`prune --save-retention` removed points without a question](save-retention-did-not-ask.md)
 - [A second overwrite got no hold under a short retention](second-change-with-a-pruned-base.md)
 - [After a second failback, a mirror deleted the output of the first failover](second-failback-without-the-mirror.md)
 - [A second mass change got no hold](second-mass-change.md)

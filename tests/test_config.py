@@ -1,6 +1,6 @@
 import pytest
 
-from fidsync.config import MonitoringConfig, find_node, load_config
+from fidsync.config import MonitoringConfig, PathsConfig, find_node, load_config
 from fidsync.deployment.template import render_config
 from fidsync.errors import ConfigurationError
 
@@ -72,3 +72,9 @@ def test_webhook_url_with_credentials_is_refused():
     with pytest.raises(ConfigurationError, match="webhook_url") as raised:
         MonitoringConfig(webhook_url="https://user:secret@hooks.example.org/")
     assert "secret" not in str(raised.value)
+
+
+@pytest.mark.parametrize("key", ["exclude", "priority"])
+def test_error_for_a_refused_pattern_names_its_key(key):
+    with pytest.raises(ConfigurationError, match=f"paths.{key}: pattern"):
+        PathsConfig(**{key: ["***"]})

@@ -133,8 +133,11 @@ class PathsConfig(Section, frozen=True):
     priority: list[str] = []
 
     def __post_init__(self) -> None:
-        validate_patterns(self.exclude)
-        validate_patterns(self.priority)
+        for key, patterns in [("exclude", self.exclude), ("priority", self.priority)]:
+            try:
+                validate_patterns(patterns)
+            except ConfigurationError as error:
+                raise ConfigurationError(f"paths.{key}: {error}") from None
 
 
 class RetentionConfig(Section, frozen=True):

@@ -139,8 +139,9 @@ def test_receivers_keep_the_recorded_retention_until_a_shorter_one_is_saved(crea
     assert len(repository.list_points()) == 3
 
     cluster.run("prune", "--save-retention", "--dry-run")
+    cluster.run("prune", "--save-retention", expected_exit_code=1)
     assert repository.read_manifest().retention != KEEP_NOTHING
-    cluster.run("prune", "--save-retention", "--no-reclaim")
+    cluster.run("prune", "--save-retention", "--yes", "--no-reclaim")
     assert repository.read_manifest().retention == KEEP_NOTHING
     wait_until(lambda: len(repository.list_points()) == 1 and not is_reported("status"))
 

@@ -79,6 +79,7 @@ def test_resync_reads_only_its_subtree(cluster, client):
     assert 50 < after.inodes_read - before.inodes_read < 60
     assert after.bytes_read == before.bytes_read
     assert "does not exist" in cluster.run("resync", "/absent", expected_exit_code=2).stderr
+    assert "not of the form" in cluster.run("resync", "0xzz", expected_exit_code=2).stderr
 
 
 def test_deregister_releases_source_and_resume_sends_only_differences(cluster, client):

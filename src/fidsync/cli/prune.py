@@ -46,10 +46,10 @@ def run_command(
     points = prune_points(repository, config.retention, dry_run=True)
     if not dry_run:
         expired_ids = {point.point_id for point in points}
+        if not is_confirmed:
+            _confirm_shorter_retention(repository, config.retention, expired_ids)
         if save_retention:
             repository.chain.commit(lambda base: replace(base, retention=config.retention))
-        elif not is_confirmed:
-            _confirm_shorter_retention(repository, config.retention, expired_ids)
         expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
         points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
     deleted_count = 0

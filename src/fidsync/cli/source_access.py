@@ -4,7 +4,7 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-from fidsync.changelog.fid import parse_fid
+from fidsync.changelog.fid import InvalidFidError, parse_fid
 from fidsync.config import Config
 from fidsync.errors import ConfigurationError
 from fidsync.sender.state import SourceState
@@ -21,7 +21,10 @@ def open_source_state(config: Config) -> Iterator[tuple[Source, SourceState]]:
 def resolve_target(source: Source, target: str) -> int:
     """Return the FID that `target` names, as a FID or as an absolute path in the source."""
     if target.startswith(("0x", "[0x")):
-        return parse_fid(target)
+        try:
+            return parse_fid(target)
+        except InvalidFidError as error:
+            raise ConfigurationError(str(error)) from None
     if not target.startswith("/"):
         raise ConfigurationError(f"{target!r} is neither a FID nor an absolute path in the source")
     if (fid := source.resolve_path(os.fsencode(target))) is None:
