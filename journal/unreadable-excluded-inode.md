@@ -14,3 +14,6 @@ count is unknown too, and Lustre lists only some links of a file that has many, 
 whose attributes are unknown in a complete point, which every reader would have to handle.
 
 **Test.** `test_unreadable_file_of_an_excluded_path_leaves_points_complete`, an expected failure.
+
+**A consequence.** If a new pattern matches a file while its attributes are unreadable, its earlier pending ranges stay, and a job
+reads them once it can. Seed 103314 of the simulation, with `--directed --add resync_deep_directory`, reports that read.

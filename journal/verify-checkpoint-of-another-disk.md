@@ -31,3 +31,6 @@ block-level clones are not distinguished, nor are read-only buckets of one name 
 ## Test
 
 `test_checkpoint_is_resumed_only_on_its_own_disk` in `tests/recovery/test_verify.py`
+
+**Regression.** A model tester of this fix found that each pass of `copy` deleted the marker at its destination, so that `verify`
+started again. `copy` now keeps markers, as `test_copy_keeps_the_marker_of_a_checkpoint_file` checks.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.transfer import _Transfer, copy_repository
+from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointFile
 from fidsync.repository.copy_fence import suspend_collection
 from fidsync.repository.format import catalog
 from fidsync.repository.format.catalog import set_last_point
@@ -88,6 +89,14 @@ def test_interrupted_copy_is_either_no_repository_or_complete(history, repositor
                 history.check_points(copy)
                 outcomes.append("complete")
     assert [outcome for outcome, _ in itertools.groupby(outcomes)] == ["no repository", "complete"]
+
+
+def test_copy_keeps_the_marker_of_a_checkpoint_file(history, repository, tmp_path):
+    copy_to(repository, tmp_path / "copy")
+    file = CheckpointFile(tmp_path / "checkpoint", Repository.open(str(tmp_path / "copy")).store)
+    file.write_checkpoint(checkpoint := Checkpoint(repository_id="id", point_id=None))
+    copy_to(repository, tmp_path / "copy")
+    assert file.is_same_storage(checkpoint)
 
 
 def test_repeated_copy_transfers_only_the_changes(history, repository, tmp_path):

@@ -21,7 +21,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.transfer_keys import list_key_objects, may_replace_keys
-from fidsync.recovery.verification.checkpoint import VERIFY_PREFIX
+from fidsync.recovery.verification.checkpoint import MARKER_SUFFIX, VERIFY_PREFIX
 from fidsync.repository.copy_fence import COPY_MARKER_KEY, suspend_collection
 from fidsync.repository.format.catalog import PointMissingError, get_point_ids
 from fidsync.repository.format.manifest import Manifest, parse_sequence
@@ -240,7 +240,8 @@ class _Transfer:
         self._replace_deleted_objects(renew_suspension)
 
     def delete_obsolete_objects(self) -> None:
-        self._backend.delete_objects(self._backend.list_keys(VERIFY_PREFIX))
+        keys = self._backend.list_keys(VERIFY_PREFIX)
+        self._backend.delete_objects([key for key in keys if not key.endswith(MARKER_SUFFIX)])
         collector = Collector(self._destination)
         collector.delete_unreferenced_data(threading.Event(), lists_all=True)
         collector.delete_old_manifests()

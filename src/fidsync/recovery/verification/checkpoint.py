@@ -17,6 +17,7 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 CHECKPOINT_INTERVAL_SECONDS = 10.0
 VERIFY_PREFIX = "verify/"  # Of the checkpoints and the mailboxes in the repository.
+MARKER_SUFFIX = ".marker"  # See `CheckpointFile`.
 
 # Nobody has asked to resume from a checkpoint in the repository, so it must not hide new damage.
 _MAX_STORED_AGE_SECONDS = 3600
@@ -119,7 +120,7 @@ class CheckpointFile(NamedTuple):
 
 
 def _get_marker_key(marker_id: str) -> str:
-    return f"{VERIFY_PREFIX}{marker_id}.marker"
+    return f"{VERIFY_PREFIX}{marker_id}{MARKER_SUFFIX}"
 
 
 class CheckpointObject(NamedTuple):
