@@ -12,3 +12,6 @@ check of the newest path. An inode without any name is unrestricted, because tha
 manifest. A shared file that another user has moved to a private trash directory needs its owner or root to restore it.
 
 **Test.** `test_move_into_a_private_directory_protects_older_paths` in `tests/recovery/test_revocation.py`.
+
+**First version.** A model tester of this fix found that a directory counted as reachable if the caller owned it, which exposed another
+user's file in it. Only a directory that has passed the check counts now.

@@ -203,3 +203,20 @@ def test_name_that_a_lost_run_removed_does_not_return(create_cluster, tmp_path):
         site.fail_back(live, 3)
         assert client.listdir("/").keys() == {b"moved", b"run", b"fidsync-unreplicated-1"}
         assert client.read_file("moved") == b"intact"
+
+
+def test_stale_mirror_of_a_damaged_point_deletes_no_newer_file(create_cluster, tmp_path):
+    def create_mirror():
+        client.write_file("old", DATA[::-1])
+        request_sync(cluster.config, 120)
+        cluster.run("mirror", "--once", "--workers=1", tmp_path / "live")
+
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    with SimulatorClient(cluster.config) as client:
+        site = Site(cluster, client, create_mirror)
+        corrupt_packs(Path(cluster.config.repository), DATA[::-1])
+        site.record_losses()
+        changes, _ = site.fail_back(tmp_path / "live", 0)
+        assert changes["/run/kept"] == "created"
+        assert client.read_file(f"{MOVED_PREFIX}/run/kept") == DATA
+        assert client.read_file("old") == DATA[::-1]

@@ -40,15 +40,16 @@ def select_readable(mountpoint, paths):
 def test_move_into_a_private_directory_protects_older_paths(
     model, repository_arguments, mountpoint
 ):
-    denied_paths = ["moved", "deleted", "directory/file", "nested"]
+    denied_paths = ["moved", "deleted", "directory/file", "nested", "owned/file"]
     permitted_paths = ["published", "linked", "own", "unmoved", "removed"]
     for path in ("private", "private/open", "directory", "public", "later-private"):
         model.add_directory(path, 0o700 if path == "private" else 0o755)
+    model.add_directory("owned", uid=NOBODY_UID)
     for path in denied_paths + permitted_paths:
         model.add_file(path, b"data", uid=NOBODY_UID if path == "own" else 0)
     model.publish(FIRST_TIME_NS)
     model.link("linked", "public/linked")
-    for path in ("moved", "deleted", "directory", "linked", "own"):
+    for path in ("moved", "deleted", "directory", "linked", "own", "owned"):
         model.rename(path, f"private/open/{path}")
     model.rename("published", "public/published")
     model.rename("nested", "later-private/nested")

@@ -79,11 +79,11 @@ class LaterPermissions:
                 newest = self._read_newest_inode(b"/" + b"/".join(names[:depth]))
                 if newest is None or not self._is_reachable(epoch, old.fid, caller, reachable_fids):
                     return False
+                reachable_fids.add(old.fid)
                 successors += [new for new in newest if not stat.S_IFMT(new.mode ^ old.mode)]
             bit, checked = last_bit if depth == len(names) else stat.S_IXOTH, _get_permissions(old)
             if not all(new == checked or caller.is_permitted(new, bit) for new in successors):
                 return False
-            reachable_fids.add(old.fid)
         return True
 
     def _is_reachable(self, epoch: int, fid: int, caller: Caller, reachable_fids: set[int]) -> bool:

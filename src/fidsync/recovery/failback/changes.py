@@ -24,7 +24,7 @@ from fidsync.recovery.failback.local import (
     read_xattrs,
     scan_directories,
 )
-from fidsync.recovery.point import Omission
+from fidsync.recovery.point import Omission, is_damaged
 from fidsync.recovery.syscalls import read_birth_time
 from fidsync.recovery.tree import Link
 from fidsync.repository.query.resolution import lookup_names, split_path
@@ -55,6 +55,8 @@ class DirectoryChanges:
     def __init__(self, view: View, scanned_root: int) -> None:
         self.view = view
         self.fallback_links: list[Link] = []  # Pending in the base. The tree had an older version.
+        # A later point, whose pending entries the tree lacks if it was restored from that.
+        self.partial_view: View | None = None
         self._root = scanned_root
         self.root_key = f"{type(self).__name__} {os.fstat(scanned_root).st_ino}"
         self.change_times = ChangeTimeValidator(scanned_root)
@@ -156,6 +158,7 @@ class MirrorChanges(DirectoryChanges):
 
     def __init__(self, view: View, root: int, index: DestinationIndex, update_time_ns: int) -> None:
         super().__init__(view, root)
+        self._is_base_damaged = is_damaged(view.manifest, view.point)
         self._update_time_ns = update_time_ns  # By the file system's clock. 0 if unknown.
         self._renamed_directories: dict[tuple[int, int], bool] = {}  # By FID and birth time.
         self.fallback_links = [link for link, _ in index.list_problems(ProblemKind.FALLBACK)]
@@ -172,6 +175,8 @@ class MirrorChanges(DirectoryChanges):
         return super().find_changes()
 
     def list_changed_names(self, path: bytes) -> set[bytes] | None:
+        if self._is_base_damaged:  # The mirror can have the only copy of an unchanged file.
+            return None
         with open_directory(self._root, path) as descriptor:
             key = self._get_key(os.fstat(descriptor))
         if path and self._scanned_keys.get(path) != key:  # It was renamed after the scan.

@@ -147,6 +147,7 @@ class Failback:
                 self._list_rewritten_files(tree) if base else None,
             )
             state.unreadable_fids = self._unreadable_fids
+            state.partial_view = tree.changes.partial_view if tree.changes else None
             writer.attempt_key = self._attempt_key = self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number

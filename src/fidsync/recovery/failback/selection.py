@@ -73,12 +73,14 @@ def open_local_tree(
                     "whole source; fail back from a point, and then copy it with rsync"
                 )
             version = state.base
-            view = open_base(state.repository_id, version.point_id, version.first_cut_time_ns)
-            if view and not is_damaged(manifest, view.point):
+            if view := open_base(state.repository_id, version.point_id, version.first_cut_time_ns):
                 index = stack.enter_context(open_index(mirror_index_path))
                 return MirrorChanges(view, root, index, state.change_time_ns)
         point_id = None if manifest.newest_point else manifest.last_point_id
-        return DirectoryChanges(repository.open_view(manifest, point_id), root)
+        changes = DirectoryChanges(repository.open_view(manifest, point_id), root)
+        if manifest.last_point_id > changes.view.point_id:
+            changes.partial_view = repository.open_view(manifest, manifest.last_point_id)
+        return changes
 
     directory = resolve_local_path(directory)
     with ExitStack() as stack:

@@ -25,6 +25,7 @@ from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_files, find_damaged_inodes, list_damage
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
+from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.source.errors import BatchTooLargeError
@@ -66,6 +67,8 @@ class SourceState:
         self.released_fids = BitMap64()  # Among the inodes that were read. They cannot be hashed.
         self.unreadable_fids = BitMap64()  # Hashing failed, so they are replaced by new inodes.
         self.damaged_fids = BitMap64()  # The backup has lost some of their data.
+        self.pending_fids = BitMap64()  # The subset that is only pending, or below what is.
+        self.partial_view: View | None = None  # See `DirectoryChanges`.
         self._archived_fids = BitMap64()  # The subset whose archived version the base has.
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()
@@ -74,6 +77,11 @@ class SourceState:
     def _unread_fids(self) -> BitMap64:
         """The base has the name of such a file, but not its inode if it is new."""
         return PendingTree(self.base.view).unread_fids if self.base else BitMap64()
+
+    @functools.cached_property
+    def _pending_trees(self) -> list[tuple[View, PendingTree]]:
+        views = filter(None, [self.base.view if self.base else None, self.partial_view])
+        return [(view, PendingTree(view)) for view in views if not view.point.is_complete]
 
     def read_inodes(self, fids: BitMap64) -> dict[int, Inode]:
         if not fids:
@@ -140,6 +148,10 @@ class SourceState:
             return
         view = self.base.view
         self.damaged_fids |= _select_lost_links(self.base, BitMap64(modes))
+        leaf_fids = BitMap64(fid for fid, mode in modes.items() if not stat.S_ISDIR(mode))
+        for partial_view, pending in self._pending_trees:
+            self.pending_fids |= _select_unrestorable(partial_view, pending, leaf_fids)
+            self.damaged_fids |= self.pending_fids
         if not (fids := BitMap64(fid for fid, mode in modes.items() if stat.S_ISREG(mode))):
             return
         # A recorded loss leaves no rows to read, and only files without a copy are compared.
@@ -267,6 +279,14 @@ def _select_lost_links(base: PointTree, fids: BitMap64) -> BitMap64:
     links = read_ancestor_links(functools.partial(read_links, base.view), fids)
     links = base.read_all_entries(links).filter(pl.col("mode").is_not_null())
     return fids - BitMap64(derive_values(links[ENTRY_SCHEMA.names()], None, lambda *_: None))
+
+
+def _select_unrestorable(view: View, pending: PendingTree, fids: BitMap64) -> BitMap64:
+    """Return the stored `fids` that are pending, or whose every path has a pending directory."""
+    fids = to_bitmap(view.read_inodes(fids)["fid"])
+    links = read_ancestor_links(functools.partial(read_links, view), fids)
+    links = links.remove(is_in_bitmap(pending.fids))
+    return fids - BitMap64(derive_values(links, None, lambda *_: None))
 
 
 def _index_inodes(rows: pl.DataFrame) -> dict[int, Inode]:

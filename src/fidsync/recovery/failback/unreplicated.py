@@ -33,6 +33,7 @@ class Change(enum.StrEnum):
     CREATED = "created"  # Moved aside.
     MODIFIED = "modified"  # Moved aside.
     DAMAGED = "damaged"  # Moved aside, because the backup has lost its data or its name.
+    PENDING = "pending"  # Moved aside, because a restore of a partial point omits it.
     ATTRIBUTES = "attributes"  # Reverted. The list has the attributes that the source had.
     RENAMED = "renamed"  # The new name or link of a replicated inode. Reverted.
     REMOVED = "removed"  # Reverted.
@@ -188,7 +189,7 @@ class UnreplicatedDirectory:
 
         def get_change(fid: int) -> Change:
             if fid in damaged_fids:
-                return Change.DAMAGED
+                return Change.PENDING if fid in self._state.pending_fids else Change.DAMAGED
             return Change.MODIFIED if fid in stored_fids else Change.CREATED
 
         self._index.commit_differences(

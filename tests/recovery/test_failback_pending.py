@@ -1,0 +1,42 @@
+"""A failback to the former primary, from a tree that lacks what a partial point has pending."""
+
+import pytest
+
+from fidsync.sender.client import request_sync
+from fidsync.sim.client import SimulatorClient
+from tests.recovery.test_failback import isolate_index  # noqa: F401
+from tests.recovery.test_failback_damage import MOVED_PREFIX
+from tests.support.backup import MANUAL_CUTS
+
+
+@pytest.mark.parametrize("is_mirror", [True, False])
+def test_files_below_a_pending_directory_are_not_deleted(create_cluster, tmp_path, is_mirror):
+    settings = {"replication": MANUAL_CUTS, "paths": {"exclude": ["/run/*/tmp"]}}
+    cluster, live = create_cluster(settings, shards=1, storage_nodes=1), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/output")
+        for parent in ("/run", "/current"):
+            for path in (parent, *(f"{parent}/{index}" for index in range(8))):
+                client.mkdir(path)
+        client.write_file("/run/7/old", b"old")
+        request_sync(cluster.config, 120)
+        if is_mirror:
+            cluster.run("mirror", "--once", "--workers=1", live)
+        cluster.kill_node("sender0")
+        cluster.update_settings({"replication": {"walk_inodes_per_window": 1}})
+        client.rename("/current", "/previous")
+        client.rename("/run", "/current")
+        client.write_file("/current/7/new", b"new")
+        cluster.start_nodes()
+        cluster.run("sync", "--path", "/output")
+        cluster.kill_node("sender0")
+        if is_mirror:
+            cluster.run("promote", "--yes", "--partial", "--mirror", live, expected_exit_code=3)
+        else:
+            cluster.run("promote", "--yes")
+            cluster.run("restore", "--partial", "--workers=1", live, expected_exit_code=3)
+        report = cluster.run_json("failback", "--from", live, "--allow-smaller")
+        changes = {item["path"]: item["change"] for item in report["unreplicated_changes"]}
+        assert changes["/current/7/old"] == "pending"
+        for name in ("old", "new"):
+            assert client.read_file(f"{MOVED_PREFIX}/current/7/{name}") == name.encode()
