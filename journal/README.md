@@ -143,6 +143,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
+- [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
@@ -151,6 +152,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback overwrote a lost file that had the tree's size and time](failback-equal-size-and-time.md)
 - [Output after a failed last pass was never copied](failback-failed-after-its-commit.md)
 - [One recorded loss stopped every failback from a writable mount](failback-from-a-damaged-overlay.md)
+- [A failback from a stale mirror of a damaged point deleted newer files](failback-from-a-mirror-of-a-damaged-point.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback kept damaged files without listing them](failback-kept-damaged-files-unlisted.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)

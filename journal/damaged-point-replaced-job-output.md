@@ -2,15 +2,15 @@
 
 **Found by** a model tester of recovery.
 
-**Symptom.** After a failback from the mirror, the pack with the jobs' output was lost, and then the primary.
-`promote --mirror` deleted the mirror's intact file.
+**Symptom.** After a failback from the mirror, the pack with the jobs' output was lost, and then the primary. `promote
+--mirror` deleted the mirror's intact file.
 
 **Cause.** The first update after a failback replaces the files of jobs. Only lost runs kept a mirror from updating.
 
-**Fix.** A mirror that jobs have used applies no point with any recorded damage. A promotion releases it as it is.
+**Fix.** A mirror that jobs have used applies no point with recorded damage, and a promotion releases it as it is. That first
+version missed a loss that nothing had found yet, so the update now also reads the files of its plan before it removes any.
 
-**Limit.** A loss that nothing has found yet is found by that update, after it has removed the file. Reading all new data
-beforehand would double the time of the update, which a promotion waits for.
+**Cost.** The first update after a failback reads its data twice, which a promotion can wait for. A pack that is lost between
+the two reads still takes the file with it.
 
 **Test.** `test_output_of_jobs_is_not_replaced_by_a_damaged_copy` in `tests/recovery/test_second_promotion.py`.
-`tests/known_issues/test_mirror.py` has an expected failure for the limit.

@@ -144,8 +144,9 @@ def test_second_failback_that_did_not_copy_the_mirror(model, mirror, promote_mir
             assert_trees_equal(mirror, successor.describe_tree())
 
 
+@pytest.mark.parametrize("is_recorded", [True, False])
 def test_output_of_jobs_is_not_replaced_by_a_damaged_copy(
-    model, mirror, promote_mirror, run_command, tmp_path
+    model, mirror, promote_mirror, run_command, tmp_path, is_recorded
 ):
     promote_mirror()
     (mirror / "result").write_bytes(data := model.random.randbytes(100))
@@ -153,7 +154,8 @@ def test_output_of_jobs_is_not_replaced_by_a_damaged_copy(
     model.add_file("result", data)
     model.publish()
     corrupt_packs(tmp_path / "repository", data)
-    run_command("verify", "--repair", "--workers=1", expected_exit_code=3)
+    if is_recorded:
+        run_command("verify", "--repair", "--workers=1", expected_exit_code=3)
     run_command("mirror", "--once", "--workers=1", mirror, expected_exit_code=3)
     assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
     assert (mirror / "result").read_bytes() == data

@@ -34,6 +34,7 @@ from fidsync.recovery.destination.index import (
     read_saved_state,
     summarize_status,
 )
+from fidsync.recovery.destination.readability import is_planned_data_intact
 from fidsync.recovery.destination.relocation import (
     Relocation,
     RelocationFinder,
@@ -91,6 +92,12 @@ _DELETE_SUBTREE_SIGNATURES = """
 class DamagedPointError(FidsyncError):
     """The newest point is damaged, so the mirror may have the only copy of some files."""
 
+    def __init__(self, point_id: int) -> None:
+        super().__init__(
+            f"point {point_id} is damaged, so the mirror stays as it is until a later point is "
+            "complete; `fidsync restore` copies all that is intact"
+        )
+
 
 class MirrorStatus(msgspec.Struct, frozen=True):
     point_id: int | None  # The point that the tree equals; None if it equals none.
@@ -118,6 +125,7 @@ class Mirror:
         self._warn = warn
         self._retries_lost_files = state.omitted_count + state.rejected_count > 0
         self._retries_rejections = True  # Only in the first update, because they rarely end.
+        self._unreadable_point_id: int | None = None  # Its damage may not be recorded yet.
         self.partial_point_id: int | None = None  # If set, updates go to this point.
         # Returns the pending links of that point, each with whether the file that a base has there
         # stays, outside the index.
@@ -177,13 +185,11 @@ class Mirror:
         ):
             return create_report(self._index, state, newest.point)
         # The files of jobs are replaced, so a lost pack would leave them without any copy.
-        if state.base and (
-            newest.damage or (state.was_released and is_damaged(manifest, newest.point))
-        ):
-            raise DamagedPointError(
-                f"point {newest.point.point_id} is damaged, so the mirror stays as it is until "
-                "a later point is complete; `fidsync restore` copies all that is intact"
-            )
+        lacks_data = state.was_released and (
+            is_damaged(manifest, newest.point) or newest.point.point_id == self._unreadable_point_id
+        )
+        if state.base and (newest.damage or lacks_data):
+            raise DamagedPointError(newest.point.point_id)
         report_progress("Listing changes", 0, None)
         if has_later_failback(state, manifest):
             accept_unmodified_tree(self._destination, self._index, state)
@@ -250,6 +256,11 @@ class Mirror:
                 index.connection.rollback()
                 self._plan_changes(tree, state.base, target, fids, relocations)
         if state.was_released:
+            handle = create_handle(self._repository, tree.view)
+            if not is_planned_data_intact(index, handle, self._pool):
+                index.connection.rollback()
+                self._state, self._unreadable_point_id = index.read_state() or state, point.point_id
+                raise DamagedPointError(point.point_id)
             accept_unexpected_entries(index)
         state.target, state.staging_name = target, generate_staging_name()
         index.commit_state(state)
