@@ -12,3 +12,8 @@ numbers each path of a directory separately, which the checker took for a lost l
 **Fix.** A pending file loses its version under both paths. One move satisfies both paths, and none still fails. In the
 overlay only the two planted directory links are expected to differ in number; the files in them must still share
 theirs. No seed, workload or limit changed.
+
+**Two later seeds.** In 105001, a restore kept one link to the directory and a failback to a new source the other. No document
+promises the same one, so the checker now expects the same subtree at either link. In 105004, a client had renamed a directory
+to an excluded name and created a file in it. The failback reverted the rename and moved the file aside, as documented, but from
+its new, included path. The checker now accepts that for a file that had only excluded paths.

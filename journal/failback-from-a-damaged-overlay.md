@@ -11,4 +11,7 @@ passes, which relies on the lost rows. An `EIO` in the tree names the path. A lo
 the pass, but the error names `verify --repair`. Omitting the run at once was rejected: an unmounted repository looks
 the same, and the pass would move intact files aside.
 
+**Remaining refusal.** A model tester of this fix found that the pass still stops if the primary has modified a file whose pack is
+lost. Neither site has the tree's version, so the source cannot equal the tree. The error now names the path and the remedy.
+
 **Tests.** `tests/recovery/test_failback_damage.py`.

@@ -24,6 +24,7 @@ class FailbackChecker:
         self.features = features
         self._unreplicated_files = []  # They must be moved aside.
         self._excluded_fids = set()
+        self._included_fids = set()  # They had a path that no pattern excludes.
         self._kept_paths = []  # They must stay.
         self._unique_versions = {}  # By former path. They must exist somewhere.
 
@@ -31,9 +32,8 @@ class FailbackChecker:
         """`live_versions` are of the point that jobs use, which lacks `omitted_paths`."""
         is_excluded = self.features.is_excluded
         self._kept_paths = [*omitted_paths, *filter(is_excluded, [EXCLUDED_PATH])]
-        self._excluded_fids |= {
-            fid for path, fid in read_fids(cluster).items() if is_excluded(path)
-        }
+        for path, fid in read_fids(cluster).items():
+            (self._excluded_fids if is_excluded(path) else self._included_fids).add(fid)
         versions = {path: live_versions[path] for path in live_versions if not is_excluded(path)}
         self.add_changed_files(cluster, versions)
 
@@ -63,12 +63,16 @@ class FailbackChecker:
         ]
         stale_paths = [path for path in left_paths if fids[path] not in self._excluded_fids]
         assert not stale_paths, f"only the source has {stale_paths}, but it did not before"
+        # Reverting a rename into an excluded path gives the new files there an included one.
         moved_files = [
             (old_path, tree[path])
             for path, old_path in map_moved_paths(tree).items()
-            if fids[path] in self._excluded_fids and self.features.is_excluded(old_path)
+            if fids[path] in self._excluded_fids
+            and (self.features.is_excluded(old_path) or fids[path] not in self._included_fids)
         ]
         # The former primary and a mount keep both links to a directory, and a copy gets one.
+        if len(links := {*DIRECTORY_LINKS} - tree.keys()) == 1 and links <= live_tree.keys():
+            live_tree = select_other_link(live_tree)
         links = find_second_links(tree, live_tree) or find_second_links(live_tree, tree)
         tree = omit_paths(tree, [*left_paths, *self._kept_paths, *links])
         # A file in such a directory has two paths but one entry, so it is moved aside only once.
@@ -87,6 +91,14 @@ def get_other_path(path):
         if path.startswith(link + b"/"):
             return other_link + path.removeprefix(link)
     return None
+
+
+def select_other_link(tree):
+    """A restore and a failback to a new source can each keep another link to the directory."""
+    if tree.keys() >= set(DIRECTORY_LINKS):
+        return tree
+    paths = {path: (get_other_path(path + b"/") or path).removesuffix(b"/") for path in tree}
+    return omit_paths({paths[path]: tree[path] for path in tree}, [])
 
 
 def read_fids(cluster, includes_directories=True):

@@ -9,6 +9,7 @@ import pytest
 from fidsync.recovery.cache import PointCache
 from fidsync.recovery.history import list_versions
 from fidsync.recovery.point import PointTree
+from fidsync.recovery.rules import match_path
 from tests.recovery.test_identity import diverged_model  # noqa: F401
 from tests.recovery.test_selection import SINCE_START, read_files
 
@@ -186,3 +187,7 @@ def test_diff_lists_the_selected_directory(model, run_command):
     assert list_changes(second_id, "--path=selected/") == [("attributes", "/selected")]
     assert list_changes(first_id, second_id, "--path=/selected") == [("added", "/selected")]
     assert list_changes(second_id, first_id, "--path=/selected") == [("deleted", "/selected")]
+
+
+def test_no_pattern_marks_the_root_as_excluded():
+    assert match_path(["/*"], b"/entry", True) and not match_path(["/*"], b"/", True)

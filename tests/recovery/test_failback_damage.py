@@ -159,6 +159,18 @@ def test_unreadable_file_of_the_tree_is_named(site, mount_overlay):
         run_failback(site.cluster, "--from", live)
 
 
+@requires_fuse
+def test_lost_file_that_the_primary_has_modified_is_named(site, mount_overlay):
+    live = mount_overlay()
+    site.lose_objects("pack")
+    site.client.write_file("run/kept", b"unreplicated")
+    with pytest.raises(FailbackError, match="lost data of /run/kept; replace or remove"):
+        run_failback(site.cluster, "--from", live)
+    (live / "run/kept").unlink()
+    run_failback(site.cluster, "--from", live)
+    assert site.client.read_file(f"{MOVED_PREFIX}/run/kept").startswith(b"unreplicated")
+
+
 @pytest.mark.parametrize("table", ["pack", "chunks"])
 def test_modified_file_is_not_listed_as_damaged(site, tmp_path, table):
     site.cluster.run("restore", "--workers=1", live := tmp_path / "live")

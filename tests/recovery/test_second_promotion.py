@@ -40,6 +40,22 @@ def end_failback(model, mirror=None):
         resume_mirror(get_default_index_path(mirror), model.repository.read_manifest())
 
 
+def test_point_from_before_a_manual_copy_does_not_replace_the_output(model, mirror, promote_mirror):
+    promote_mirror()
+    (mirror / "result").write_bytes(b"output")
+    end_failback(model)
+    model.add_file("other")
+    model.publish()
+    manifest = model.repository.read_manifest()
+    resume_mirror(get_default_index_path(mirror), manifest, is_copied_late=True)
+    update_mirror(model, mirror)
+    assert (mirror / "result").exists()
+    model.add_file("result", b"output")
+    model.publish()
+    update_mirror(model, mirror)
+    assert_trees_equal(mirror, model.describe_tree())
+
+
 def test_output_of_jobs_stays_until_a_complete_point_has_it(model, mirror, promote_mirror):
     promote_mirror()
     (mirror / "result").write_bytes(b"output")

@@ -142,7 +142,7 @@ def run_command(
             print_warning("the failback to this source is already complete; nothing was copied")
             if mirror_index_path and mirror_index_path.exists() and not directory:
                 # With --from, it could have uncopied output.
-                resume_mirror(mirror_index_path, manifest)
+                resume_mirror(mirror_index_path, manifest, is_copied_late=True)
             _release_indexes(index_path, mirror_index_path, manifest)
             _print_result(manifest, identity, report, as_json)
             return

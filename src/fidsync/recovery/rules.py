@@ -26,7 +26,9 @@ def derive_matcher(patterns: Sequence[str], directory_path: bytes) -> Matcher:
 
 def match_path(patterns: Sequence[str], path: bytes, is_directory: bool) -> bool:
     parent_path, name = posixpath.split(path)
-    return bool(patterns) and derive_matcher(patterns, parent_path).matches_name(name, is_directory)
+    if not (patterns and name):  # No pattern matches the root.
+        return False
+    return derive_matcher(patterns, parent_path).matches_name(name, is_directory)
 
 
 class PathRules:

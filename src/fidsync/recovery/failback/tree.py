@@ -26,8 +26,9 @@ from fidsync.recovery.destination.properties import (
 from fidsync.recovery.failback import local
 from fidsync.recovery.failback.changes import DirectoryChanges, Identity, get_base_identity
 from fidsync.recovery.failback.index import FailbackError
+from fidsync.recovery.paths import find_paths
 from fidsync.recovery.point import PointTree
-from fidsync.recovery.reader import read_extents
+from fidsync.recovery.reader import Extent, read_extents
 from fidsync.recovery.syscalls import read_birth_time
 from fidsync.recovery.tree import Inode, iterate_inodes
 from fidsync.repository.query.view import View
@@ -158,7 +159,16 @@ class BackupTree:
                 yield from self._read_local_file(node.local_path, node)
             else:
                 extents = next(files)[1] if node.inode.fid in unread_fids else iter(())
-                yield ((extent.offset, extent.get_intact_data()) for extent in extents)
+                yield map(self._get_intact_data, extents)
+
+    def _get_intact_data(self, extent: Extent) -> tuple[int, bytes]:
+        if extent.data is None and self.changes:
+            paths = find_paths(self.base.view, BitMap64([extent.fid])).get(extent.fid, {})
+            raise FailbackError(
+                f"the backup has lost data of {escape_text(min(paths.values(), default=b'a file'))}"
+                "; replace or remove it in the tree, and repeat the command"
+            )
+        return extent.offset, extent.get_intact_data()
 
     def _read_local_file(self, path: bytes, node: Node) -> Iterator[Extents | None]:
         """Yield once, and close the file afterwards."""
