@@ -156,6 +156,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback kept damaged files without listing them](failback-kept-damaged-files-unlisted.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
+- [A failback left an unreplicated directory below an excluded name](failback-left-a-directory-in-an-excluded-path.md)
 - [After a pre-copy, a failback still deleted a file that the backup had lost](failback-lost-file-after-a-pre-copy.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)

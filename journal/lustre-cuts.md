@@ -91,3 +91,6 @@ The tests were corrected later, from Lustre's source; none of the failures was r
 | The 21 MB | Unknown. It concerns only cost. | None; the bound is unchanged. |
 | The busy file | The previous test closed its descriptors only on success. | It always closes them. |
 | The added OST | The test waited for the connections that existed, and the MDT's did not yet. | It repeats `setstripe` for up to 200 s. |
+
+With the corrected tests, the whole suite passed once on Lustre 2.18.0, in eight guests of three emulated CPUs each, without any
+change to the polling. The overwrite test kept within its bound, so its one read of 21 MB stays unexplained.

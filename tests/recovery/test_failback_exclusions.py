@@ -158,3 +158,20 @@ def test_excluded_names_that_the_tree_had_are_removed(create_cluster, tmp_path, 
         assert tree.pop(path) == old_tree[path]
     del tree[b"merged.tmp"], tree[b"merged.tmp/inner"]
     assert_trees_equal(tree, live)
+
+
+def test_unreplicated_directory_is_removed_from_one_that_a_job_has_excluded(
+    create_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    cluster, live = create_cluster({"paths": {"exclude": ["*.tmp"]}}), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/run")
+        client.write_file("/run/file", b"replicated")
+        request_sync(cluster.config, 120)
+        cluster.run("mirror", "--once", "--workers", 1, live)
+        cluster.run("promote", "--yes", "--workers", 1, "--mirror", live)
+        client.mkdir("/run/unreplicated")
+        (live / "run").rename(live / "run.tmp")
+        run_failback(cluster, "--from", live)
+        assert list(client.listdir("/run.tmp")) == [b"file"]

@@ -112,9 +112,10 @@ class UnreplicatedDirectory:
                 self._index.commit_differences(lines)
             # The source has the only copy of an omitted file, which therefore keeps its name.
             kept_fids = state.select_replaceable(inodes) | omitted_fids
-            self._move_reachable_entries(
-                [entry for entry in entries if entry.inode.fid not in kept_fids]
-            )
+            entries = [entry for entry in entries if entry.inode.fid not in kept_fids]
+            # A directory stays for now, and must not count as excluded once its parent has moved.
+            self._index.commit_links(e[:2] for e in entries if stat.S_ISDIR(e.inode.mode))
+            self._move_reachable_entries(entries)
         self.write_list()
 
     def list_client_changes(
