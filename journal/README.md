@@ -218,7 +218,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
 - [`--skip-existing` and `--deleted-since` omitted the immutable and append flags](merge-locking-flags.md)
 - [A merge refused a stricter ACL](merge-with-stricter-acl.md)
-- [A mirror deleted output that was copied by hand, before any point had it](mirror-after-a-manual-copy.md)
+- [A mirror applied a point from before its output was copied](mirror-after-a-manual-copy.md)
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A failback from a point resumed a mirror that it had not copied](mirror-index-without-a-copy.md)
 - [A mirror equalled a point whose ACL it lacked](mirror-rejected-attributes.md)

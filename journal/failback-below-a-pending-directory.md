@@ -12,6 +12,9 @@ complete point, which has no pending rows.
 **Fix.** Before a file is deleted or overwritten, the pass checks that a restore can reach it in the base and, for an
 ordinary directory, in the last point. Otherwise it is moved aside as `pending`.
 
+**First version.** A model tester of this fix found that it missed the files that only the last point excludes, which a restore
+omits or empties too. They now count as pending.
+
 **Options.** Leaving such a file in place would undo a job's deletion if the directory was restored from the complete point,
 and nothing records which point that was.
 

@@ -40,3 +40,25 @@ def test_files_below_a_pending_directory_are_not_deleted(create_cluster, tmp_pat
         assert changes["/current/7/old"] == "pending"
         for name in ("old", "new"):
             assert client.read_file(f"{MOVED_PREFIX}/current/7/{name}") == name.encode()
+
+
+def test_files_that_only_the_last_point_excludes_are_not_deleted(create_cluster, tmp_path):
+    cluster = create_cluster({"replication": MANUAL_CUTS}, shards=1, storage_nodes=2)
+    names, live = ("file.tmp", "abandoned"), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/output")
+        for name in names:
+            client.write_file(name, name.encode())
+        request_sync(cluster.config, 120)
+        cluster.run("exclude", "/abandoned")
+        for name in ("sender0", "oss1"):
+            cluster.kill_node(name)
+        cluster.update_settings({"paths": {"exclude": ["*.tmp"]}})
+        cluster.start_nodes("sender0")
+        cluster.run("sync", "--path", "/output")
+        cluster.run("promote", "--yes")
+        cluster.run("restore", "--partial", "--workers=1", live, expected_exit_code=3)
+        cluster.start_nodes()
+        cluster.run("failback", "--from", live, "--allow-smaller")
+        for name in names:
+            assert client.read_file(f"{MOVED_PREFIX}/{name}") == name.encode()

@@ -13,8 +13,10 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import Mirror, get_default_index_path, open_mirror
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import SharedMirror, resume_mirror
+from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import corrupt_packs
 from tests.recovery.test_mirror import read_point_id, update_mirror
+from tests.support.backup import sync_cluster
 from tests.support.trees import assert_trees_equal, read_tree
 
 
@@ -46,14 +48,34 @@ def test_point_from_before_a_manual_copy_does_not_replace_the_output(model, mirr
     end_failback(model)
     model.add_file("other")
     model.publish()
-    manifest = model.repository.read_manifest()
-    resume_mirror(get_default_index_path(mirror), manifest, is_copied_late=True)
+    resume_mirror(get_default_index_path(mirror), model.repository.read_manifest(), 2 << 60)
+    update_mirror(model, mirror)
+    model.add_file("late")
+    model.publish((2 << 60) - 1)  # Its cut had no plan yet.
     update_mirror(model, mirror)
     assert (mirror / "result").exists()
     model.add_file("result", b"output")
-    model.publish()
+    model.publish(3 << 60)
     update_mirror(model, mirror)
     assert_trees_equal(mirror, model.describe_tree())
+
+
+def test_mirror_follows_an_idle_source_after_a_manual_copy(create_cluster, tmp_path):
+    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
+    options = "--index-directory", tmp_path, "--no-copy"
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("/input")
+    sync_cluster(cluster)
+    cluster.run("mirror", "--once", "--workers=1", live)
+    cluster.run("promote", "--yes", "--workers=1", "--mirror", live)
+    cluster.run("failback", *options)
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/result", b"output")
+    point_ids = [sync_cluster(cluster) for _ in range(3)]
+    cluster.run("failback", *options, "--mirror-index", get_default_index_path(live))
+    assert sync_cluster(cluster) == point_ids[-1]
+    cluster.run("mirror", "--once", "--workers=1", live)
+    assert (live / "result").read_bytes() == b"output"
 
 
 def test_output_of_jobs_stays_until_a_complete_point_has_it(model, mirror, promote_mirror):

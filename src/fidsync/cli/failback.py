@@ -1,6 +1,7 @@
 """`fidsync failback`."""
 
 import os
+import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Annotated
@@ -142,7 +143,7 @@ def run_command(
             print_warning("the failback to this source is already complete; nothing was copied")
             if mirror_index_path and mirror_index_path.exists() and not directory:
                 # With --from, it could have uncopied output.
-                resume_mirror(mirror_index_path, manifest, is_copied_late=True)
+                resume_mirror(mirror_index_path, manifest, time.time_ns())
             _release_indexes(index_path, mirror_index_path, manifest)
             _print_result(manifest, identity, report, as_json)
             return

@@ -139,16 +139,18 @@ def release_mirror(
     return state.base.point_id
 
 
-def resume_mirror(index_path: Path, manifest: Manifest, *, is_copied_late: bool = False) -> None:
-    """Permit updates again, from the first complete point after the failback of `manifest`.
-
-    With `is_copied_late`, the points and the plan that `manifest` has can precede the copy.
-    """
+def resume_mirror(index_path: Path, manifest: Manifest, copy_time_ns: int = 0) -> None:
+    """Permit updates again, from the first complete point whose cut `manifest` lacks."""
     _get_request_path(index_path).unlink(missing_ok=True)
     if (state := read_mirror_state(index_path)).is_released or state.was_released:
-        if is_copied_late and state.is_released and state.release:
-            point_id = manifest.plan.point_id if manifest.plan else manifest.last_point_id
-            state.release = Release(point_id, state.release.failback_count)
+        if state.is_released:
+            windows = [item for item in (manifest.position, manifest.plan) if item]
+            state.release = Release(
+                max([manifest.last_point_id, *(window.point_id for window in windows)]),
+                state.release.failback_count if state.release else 0,
+                max((window.cut.time_ns for window in windows), default=None),
+                copy_time_ns,
+            )
         state.is_released, state.was_released = False, True
         state.copied_failback_count = manifest.failback_count
         with open_index(index_path) as index:

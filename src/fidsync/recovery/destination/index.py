@@ -6,6 +6,7 @@ That is the order of the inode table, the chunk table and the packs, and it grou
 
 import enum
 import itertools
+import math
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -135,10 +136,18 @@ class Release(msgspec.Struct, frozen=True):
 
     last_point_id: int
     failback_count: int
+    # Once a failback has copied the tree, this and `last_point_id` are of the last earlier cut.
+    cut_time_ns: int | None = None
+    copy_time_ns: int = 0  # Of a copy beside running senders, whose last cut can have no plan yet.
 
     def has_later_point(self, manifest: Manifest) -> bool:
-        """Only a complete point counts."""
-        return bool(manifest.newest_point and manifest.newest_point.point_id > self.last_point_id)
+        """Only a complete point counts. On an idle source, a later cut refreshes the last one."""
+        if not (point := manifest.newest_point) or point.cut_time_ns < self.copy_time_ns:
+            return False
+        is_refreshed = point.point_id == manifest.last_point_id and point.cut_time_ns > (
+            math.inf if self.cut_time_ns is None else self.cut_time_ns
+        )
+        return point.point_id > self.last_point_id or is_refreshed
 
     def is_outdated(self, manifest: Manifest) -> bool:
         return manifest.failback_count > self.failback_count and self.has_later_point(manifest)

@@ -151,7 +151,11 @@ class SourceState:
         leaf_fids = BitMap64(fid for fid, mode in modes.items() if not stat.S_ISDIR(mode))
         for partial_view, pending in self._pending_trees:
             self.pending_fids |= _select_unrestorable(partial_view, pending, leaf_fids)
-            self.damaged_fids |= self.pending_fids
+        if self.partial_view:
+            self.pending_fids |= _select_excluded(self.partial_view, leaf_fids) - _select_excluded(
+                view, leaf_fids
+            )
+        self.damaged_fids |= self.pending_fids
         if not (fids := BitMap64(fid for fid, mode in modes.items() if stat.S_ISREG(mode))):
             return
         # A recorded loss leaves no rows to read, and only files without a copy are compared.
@@ -287,6 +291,11 @@ def _select_unrestorable(view: View, pending: PendingTree, fids: BitMap64) -> Bi
     links = read_ancestor_links(functools.partial(read_links, view), fids)
     links = links.remove(is_in_bitmap(pending.fids))
     return fids - BitMap64(derive_values(links, None, lambda *_: None))
+
+
+def _select_excluded(view: View, fids: BitMap64) -> BitMap64:
+    paths = LinkedPaths(functools.partial(read_links, view), fids)
+    return (fids & view.point.excluded_fids) | paths.select_excluded(view.point.exclude_patterns)
 
 
 def _index_inodes(rows: pl.DataFrame) -> dict[int, Inode]:
