@@ -102,6 +102,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`status` did not name the audit](audit-in-status.md)
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
+- [A backfill job stalls on a slow link that keeps failing](backfill-on-a-flapping-link.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)

@@ -10,7 +10,11 @@
 **Fix.** A mirror that jobs have used applies no point with recorded damage, and a promotion releases it as it is. That first
 version missed a loss that nothing had found yet, so the update now also reads the files of its plan before it removes any.
 
-**Cost.** The first update after a failback reads its data twice, which a promotion can wait for. A pack that is lost between
+**Regressions.** A model tester found that the refusal lasted until the next point even if the pack had returned, and that it moved
+the mirror's hold off its base. The read is now repeated after a delay, and the hold moves only once it has passed.
+
+**Cost.** The first update after a failback first reads every file that it touches in full, even for a new mode,
+ which a promotion can wait for. A pack that is lost between
 the two reads still takes the file with it.
 
 **Test.** `test_output_of_jobs_is_not_replaced_by_a_damaged_copy` in `tests/recovery/test_second_promotion.py`.

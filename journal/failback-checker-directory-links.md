@@ -16,4 +16,5 @@ theirs. No seed, workload or limit changed.
 **Two later seeds.** In 105001, a restore kept one link to the directory and a failback to a new source the other. No document
 promises the same one, so the checker now expects the same subtree at either link. In 105004, a client had renamed a directory
 to an excluded name and created a file in it. The failback reverted the rename and moved the file aside, as documented, but from
-its new, included path. The checker now accepts that for a file that had only excluded paths.
+its new, included path. The checker now accepts that. A second model found both exceptions too broad. The first now applies only to a
+new source and a point with both links, and the second only to the path below that renamed, replicated directory.

@@ -24,16 +24,26 @@ class FailbackChecker:
         self.features = features
         self._unreplicated_files = []  # They must be moved aside.
         self._excluded_fids = set()
-        self._included_fids = set()  # They had a path that no pattern excludes.
+        self._is_former = False
+        self._renamed_paths = {}  # By FID: below a directory that was renamed to an excluded path.
         self._kept_paths = []  # They must stay.
         self._unique_versions = {}  # By former path. They must exist somewhere.
 
-    def add_former_primary(self, cluster, live_versions, omitted_paths):
-        """`live_versions` are of the point that jobs use, which lacks `omitted_paths`."""
+    def add_former_primary(self, cluster, live_versions, omitted_paths, live_fids=()):
+        """`live_versions` and `live_fids` are of the point of jobs, which lacks `omitted_paths`."""
+        self._is_former = True
         is_excluded = self.features.is_excluded
         self._kept_paths = [*omitted_paths, *filter(is_excluded, [EXCLUDED_PATH])]
-        for path, fid in read_fids(cluster).items():
-            (self._excluded_fids if is_excluded(path) else self._included_fids).add(fid)
+        fids = read_fids(cluster)
+        self._excluded_fids |= {fids[path] for path in fids if is_excluded(path)}
+        included_fids = {fids[path] for path in fids if not is_excluded(path)}
+        replicated_fids = {live_fids[path] for path in live_fids if not is_excluded(path)}
+        for parent in fids:
+            if is_excluded(parent) and fids[parent] in replicated_fids:
+                for path in fids:
+                    if path.startswith(parent + b"/") and fids[path] not in included_fids:
+                        paths = self._renamed_paths.setdefault(fids[path], set())
+                        paths.add((fids[parent], path.removeprefix(parent)))
         versions = {path: live_versions[path] for path in live_versions if not is_excluded(path)}
         self.add_changed_files(cluster, versions)
 
@@ -50,7 +60,15 @@ class FailbackChecker:
     def _is_listed(self, path, moved_paths):
         return path in moved_paths and path in dict(self._unreplicated_files)
 
-    def check_source(self, cluster, live_tree):
+    def _is_reverted(self, fids, path, old_path):
+        """Whether `old_path` is where the file's renamed directory is now."""
+        return any(
+            old_path.endswith(suffix) and fids.get(old_path.removesuffix(suffix)) == parent_fid
+            for parent_fid, suffix in self._renamed_paths.get(fids[path], ())
+        )
+
+    def check_source(self, cluster, live_tree, has_two_links=False):
+        """With `has_two_links`, the failback has copied a point with both `DIRECTORY_LINKS`."""
         tree, fids = read_source(cluster), read_fids(cluster)
         versions = set(read_versions(cluster).values())
         lost_paths = [path for (path, _), v in self._unique_versions.items() if v not in versions]
@@ -68,10 +86,10 @@ class FailbackChecker:
             (old_path, tree[path])
             for path, old_path in map_moved_paths(tree).items()
             if fids[path] in self._excluded_fids
-            and (self.features.is_excluded(old_path) or fids[path] not in self._included_fids)
+            and (self.features.is_excluded(old_path) or self._is_reverted(fids, path, old_path))
         ]
         # The former primary and a mount keep both links to a directory, and a copy gets one.
-        if len(links := {*DIRECTORY_LINKS} - tree.keys()) == 1 and links <= live_tree.keys():
+        if has_two_links and not self._is_former and get_links(tree) != get_links(live_tree):
             live_tree = select_other_link(live_tree)
         links = find_second_links(tree, live_tree) or find_second_links(live_tree, tree)
         tree = omit_paths(tree, [*left_paths, *self._kept_paths, *links])
@@ -93,10 +111,12 @@ def get_other_path(path):
     return None
 
 
+def get_links(tree):
+    return tree.keys() & set(DIRECTORY_LINKS)
+
+
 def select_other_link(tree):
     """A restore and a failback to a new source can each keep another link to the directory."""
-    if tree.keys() >= set(DIRECTORY_LINKS):
-        return tree
     paths = {path: (get_other_path(path + b"/") or path).removesuffix(b"/") for path in tree}
     return omit_paths({paths[path]: tree[path] for path in tree}, [])
 

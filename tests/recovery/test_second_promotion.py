@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fidsync import watchdog
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import Mirror, get_default_index_path, open_mirror
+from fidsync.recovery.mirror import DamagedPointError, Mirror, get_default_index_path, open_mirror
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import SharedMirror, resume_mirror
 from fidsync.sim.client import SimulatorClient
@@ -58,6 +58,25 @@ def test_point_from_before_a_manual_copy_does_not_replace_the_output(model, mirr
     model.publish(3 << 60)
     update_mirror(model, mirror)
     assert_trees_equal(mirror, model.describe_tree())
+
+
+def test_running_mirror_applies_a_point_whose_pack_has_returned(
+    model, mirror, promote_mirror, tmp_path, monkeypatch
+):
+    promote_mirror()
+    end_failback(model, mirror)
+    model.add_file("result", b"output")
+    model.publish()
+    monkeypatch.setattr("fidsync.recovery.mirror._MIN_REREAD_DELAY_SECONDS", -3600)
+    index_path = get_default_index_path(mirror)
+    with open_mirror(model.repository, mirror, index_path, worker_count=1) as running:
+        path = max((tmp_path / "repository/data").rglob("*.pack"))
+        path.rename(tmp_path / "pack")
+        with pytest.raises(DamagedPointError):
+            running.update_tree()
+        (tmp_path / "pack").rename(path)
+        running.update_tree()
+    assert (mirror / "result").read_bytes() == b"output"
 
 
 def test_mirror_follows_an_idle_source_after_a_manual_copy(create_cluster, tmp_path):
@@ -117,7 +136,8 @@ def test_point_from_before_the_failback_is_not_applied(model, mirror, promote_mi
     model.publish()
     with monkeypatch.context() as patch:  # As if that point were damaged until the failback.
         patch.setattr(Mirror, "is_current", lambda _mirror: True)
-        assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
+        assert set(model.repository.read_manifest().holds.values()) == {1}
+    assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
     (mirror / "result").write_bytes(b"output")
     end_failback(model, mirror)
     update_mirror(model, mirror)

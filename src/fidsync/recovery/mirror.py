@@ -6,6 +6,7 @@ The index is outside the destination, so that between updates the tree is exactl
 import functools
 import os
 import stat
+import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -80,6 +81,7 @@ from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
 
 _TARGET_LABEL_SUFFIX = ":next"
+_MIN_REREAD_DELAY_SECONDS = 5.0
 # Without its signature, a file is replaced and not patched, so its other links keep their data.
 _DELETE_SUBTREE_SIGNATURES = """
     DELETE FROM signatures WHERE fid IN (WITH RECURSIVE subtree (fid) AS (
@@ -125,7 +127,7 @@ class Mirror:
         self._warn = warn
         self._retries_lost_files = state.omitted_count + state.rejected_count > 0
         self._retries_rejections = True  # Only in the first update, because they rarely end.
-        self._unreadable_point_id: int | None = None  # Its damage may not be recorded yet.
+        self._next_read_time = 0.0  # After a failed read of a plan's data. On the monotonic clock.
         self.partial_point_id: int | None = None  # If set, updates go to this point.
         # Returns the pending links of that point, each with whether the file that a base has there
         # stays, outside the index.
@@ -186,7 +188,7 @@ class Mirror:
             return create_report(self._index, state, newest.point)
         # The files of jobs are replaced, so a lost pack would leave them without any copy.
         lacks_data = state.was_released and (
-            is_damaged(manifest, newest.point) or newest.point.point_id == self._unreadable_point_id
+            is_damaged(manifest, newest.point) or time.monotonic() < self._next_read_time
         )
         if state.base and (newest.damage or lacks_data):
             raise DamagedPointError(newest.point.point_id)
@@ -245,7 +247,8 @@ class Mirror:
             plan_by_path(self._repository, index, tree, state.base, target, drift, relocations)
             state.base = target
         else:
-            self._hold_point(tree, state.hold_label)
+            # After a refusal, a failback still needs the base.
+            self._hold_point(tree, state.hold_label + _TARGET_LABEL_SUFFIX * state.was_released)
             relocations = self._list_relocations(tree, state.base, has_same_fids=True)
             drift = self._plan_changes(tree, state.base, target, BitMap64(), relocations)
             path, root_fid = self._destination.path, state.base.root_fid
@@ -256,16 +259,26 @@ class Mirror:
                 index.connection.rollback()
                 self._plan_changes(tree, state.base, target, fids, relocations)
         if state.was_released:
-            handle = create_handle(self._repository, tree.view)
-            if not is_planned_data_intact(index, handle, self._pool):
-                index.connection.rollback()
-                self._state, self._unreadable_point_id = index.read_state() or state, point.point_id
-                raise DamagedPointError(point.point_id)
+            self._check_planned_data(tree)
             accept_unexpected_entries(index)
         state.target, state.staging_name = target, generate_staging_name()
         index.commit_state(state)
         if state.base is None:
             self._claim_destination()
+
+    def _check_planned_data(self, tree: PointTree) -> None:
+        """Discard the plan if it would replace a file with one that cannot be read."""
+        index, start_time = self._index, time.monotonic()
+        if not is_planned_data_intact(
+            index, create_handle(self._repository, tree.view), self._pool
+        ):
+            index.connection.rollback()
+            self._state = index.read_state() or self._state
+            release_point(
+                self._repository, self._state.hold_label + _TARGET_LABEL_SUFFIX, self._warn
+            )
+            self._next_read_time = 2 * time.monotonic() - start_time + _MIN_REREAD_DELAY_SECONDS
+            raise DamagedPointError(tree.point.point_id)
 
     def _claim_destination(self) -> None:
         """Of two commands that start together, the later sees the other's staging directory."""

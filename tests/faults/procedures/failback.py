@@ -20,6 +20,7 @@ from tests.faults.failback_checker import (
     EXCLUDED_PATH,
     FailbackChecker,
     get_other_path,
+    read_fids,
     read_versions,
 )
 from tests.faults.features import check_pending_paths, get_exit_code, read_source
@@ -60,10 +61,11 @@ def run_scenario(procedure):
     last_point_id = request_sync(old.config, 120)
     old.kill_node("sender0")
     live_tree = last_tree = read_source(old)
-    live_versions = read_versions(old)
+    live_versions, live_fids = read_versions(old), read_fids(old)
     cause = publish_partial_points(procedure, old, old_mount)
     if is_partial:
         live_tree, live_versions = read_source(old), read_versions(old)
+        live_fids = read_fids(old)
         del live_tree[PENDING_PATH]
         live_tree |= {path: last_tree[path] for path in last_tree.keys() & {PENDING_PATH}}
     modify_tree(old_mount, generator, 20)
@@ -82,7 +84,7 @@ def run_scenario(procedure):
     checker = FailbackChecker(features)
     if is_former:
         is_omitted = is_partial and PENDING_PATH not in live_tree
-        checker.add_former_primary(old, live_versions, [PENDING_PATH] * is_omitted)
+        checker.add_former_primary(old, live_versions, [PENDING_PATH] * is_omitted, live_fids)
     old.start_nodes()
     target = (
         old
@@ -116,6 +118,8 @@ def run_scenario(procedure):
             for _ in range(generator.randint(0, 3)):
                 writer.kill_during_pass(procedure, command)
         run_passes(procedure, target, command, live, operation_count, checker)
+        has_two_links = kind == "point" and live_tree.keys() >= set(DIRECTORY_LINKS)
+        checker.check_source(target, read_live_tree(live), has_two_links)
 
     request_sync(target.config, 120)
     source_tree = read_source(target)
@@ -162,7 +166,6 @@ def run_passes(procedure, target, command, live, operation_count, checker):
         overwrite_source_file(target, generator, checker)
         modify_tree(live, generator, generator.randint(0, operation_count))
     repeat_with_kills(procedure, *command)
-    checker.check_source(target, read_live_tree(live))
 
 
 def separate_directory_links(tree):
