@@ -136,8 +136,7 @@ def test_point_from_before_the_failback_is_not_applied(model, mirror, promote_mi
     model.publish()
     with monkeypatch.context() as patch:  # As if that point were damaged until the failback.
         patch.setattr(Mirror, "is_current", lambda _mirror: True)
-        assert set(model.repository.read_manifest().holds.values()) == {1}
-    assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
+        assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
     (mirror / "result").write_bytes(b"output")
     end_failback(model, mirror)
     update_mirror(model, mirror)
@@ -215,6 +214,7 @@ def test_output_of_jobs_is_not_replaced_by_a_damaged_copy(
     if is_recorded:
         run_command("verify", "--repair", "--workers=1", expected_exit_code=3)
     run_command("mirror", "--once", "--workers=1", mirror, expected_exit_code=3)
+    assert set(model.repository.read_manifest().holds.values()) == {1}
     assert "lacks the changes of point 2" in promote_mirror(expected_exit_code=3).stdout
     assert (mirror / "result").read_bytes() == data
 
