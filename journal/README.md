@@ -142,6 +142,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
+- [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
