@@ -91,6 +91,10 @@ def test_released_mirror_is_finished_and_then_refuses_updates(model, run_command
     assert_trees_equal(mirror, expected)
     resume_mirror(index_path, model.repository.read_manifest())
     run_command("mirror", "--once", mirror)
+    assert_trees_equal(mirror, expected)  # That point precedes the failback.
+    model.add_file("later")
+    model.publish()
+    run_command("mirror", "--once", mirror)
     assert_trees_equal(mirror, model.describe_tree())
 
 
