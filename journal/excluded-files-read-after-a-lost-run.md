@@ -1,15 +1,19 @@
-# Excluded files are read after the loss of a run with names
+# Excluded files were read after the loss of a run with names
 
-**Found by** the fault campaign, with seed 120009. Open.
+**Found by** the fault campaign, with seed 120009.
 
 **Symptom.** A few windows read files that `paths.exclude` matches, after the loss of an `entries` run that followed the
 restore of a shard. No point lacked data.
 
-**Cause.** No pattern applies to an inode whose names in the parent index differ from its links in the source, and an
-unreadable index counts as differing. A script shows that with a lost `parents` run. For the seed it is only the probable
-cause: the index keeps outdated links until some time after the rebuild.
+**Cause.** No pattern applies to an inode with a name that its links in the source omit. The names came from the parent
+index alone. That keeps the links of lost entries until some time after the rebuild, and an unreadable index counted as
+differing for every inode. Scripts show both; for the seed the first is only probable.
 
-**Options.** None was tried. Trusting the source's links meanwhile could omit the data of an included file, which is worse.
+**Wrong guess.** The only alternative seemed to be trusting the source's links meanwhile, which could omit included data.
 
-**Test.** The expected failure `test_excluded_file_is_not_read_after_a_lost_parent_index` in
-`tests/known_issues/test_windows.py`.
+**Fix.** The index gives only hints, as in every other query. A name counts if `entries` has it, and without an index the
+hints come from `entries`. An index that was being rebuilt could also have hidden a mislinked inode.
+
+**Cost.** Until a lost index is rebuilt, each such check scans the FID column of `entries`.
+
+**Test.** `test_excluded_file_is_not_read_after_a_lost_run` in `tests/faults/test_missing_data.py`.

@@ -172,3 +172,27 @@ def test_outdated_entry_of_an_unlisted_directory_is_no_lost_link(simulation):
     position = simulation.run_cycle().position
     assert position.walk.pending_directories
     assert (position.mislinked_fids, position.next_audited_fid) == (BitMap64(), None)
+
+
+def destroy_newest_runs(simulation, manifest, table_name):
+    for run in simulation.open_repository().catalog.list_runs(manifest):
+        if run.table == table_name and run.min_point_id == manifest.last_point_id:
+            simulation.damager.destroy_object(run.object_key, has_idle_files=False)
+
+
+@pytest.mark.parametrize("table_name", ["parents", "entries"])
+def test_excluded_file_is_not_read_after_a_lost_run(simulation, table_name):
+    """The parent index is then unreadable, or keeps the link of the lost entry."""
+    simulation.change_path_rules({"exclude": ["*.tmp"]})
+    simulation.finish_replication()
+    write_blocks(simulation, "old.tmp", data_seed=1, block_count=1)
+    destroy_newest_runs(simulation, simulation.run_cycle(), table_name)
+    if table_name == "entries":
+        simulation.scrub_repository()
+    rename_path(simulation, "old.tmp", "new.tmp")
+    simulation.source.shards[0].boot_id += "0"
+    for data_seed in (2, 3, 4):
+        write_blocks(simulation, "new.tmp", data_seed, block_count=1)
+        simulation.run_cycle()
+    simulation.finish_replication()
+    assert "path_rules" not in simulation.find_violations()

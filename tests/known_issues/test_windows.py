@@ -42,23 +42,3 @@ def test_file_of_another_server_stays_exact_despite_lost_records(simulation, is_
         is_exact = test_outages.is_exact_without_server(simulation, other_name)
     with check_promise():
         assert is_exact
-
-
-@parametrize_trigger(
-    "is_lost", "without the parent index, links are doubted and no pattern applies"
-)
-def test_excluded_file_is_not_read_after_a_lost_parent_index(simulation, is_lost):
-    simulation.change_path_rules({"exclude": ["*.tmp"]})
-    simulation.finish_replication()
-    write_blocks(simulation, "file.tmp", data_seed=1, block_count=1)
-    manifest = simulation.run_cycle()
-    for run in simulation.open_repository().catalog.list_runs(manifest) if is_lost else ():
-        if run.table == "parents" and run.min_point_id == manifest.last_point_id:
-            simulation.damager.destroy_object(run.object_key, has_idle_files=False)
-    simulation.source.shards[0].boot_id += "0"
-    for data_seed in (2, 3):
-        write_blocks(simulation, "file.tmp", data_seed, block_count=1)
-        simulation.run_cycle()
-    simulation.finish_replication()
-    with check_promise():
-        assert "path_rules" not in simulation.find_violations()

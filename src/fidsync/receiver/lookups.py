@@ -2,7 +2,6 @@
 
 import stat
 import threading
-from collections.abc import Callable
 
 import polars as pl
 from blake3 import blake3
@@ -16,7 +15,7 @@ from fidsync.receiver import messages
 from fidsync.receiver.messages import PendingPage
 from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, PARENTS, PENDING
-from fidsync.repository.query.links import read_links, select_miscounted_fids
+from fidsync.repository.query.links import read_link_hints, read_links, select_miscounted_fids
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
@@ -60,32 +59,30 @@ def lookup_ancestors(repository: Repository, request: messages.LookupAncestors) 
 
 
 def check_link_counts(repository: Repository, request: messages.CheckLinkCounts) -> BitMap64:
-    return _check_names(repository, request, select_miscounted_fids)
+    view = _open_window_view(repository, request)
+    try:
+        return select_miscounted_fids(view, request.fids)
+    except LOSS_ERRORS:  # A lost parent index must not stop replication.
+        return request.fids
 
 
 def check_links(repository: Repository, request: messages.CheckLinks) -> BitMap64:
-    def select_mislinked_fids(view: View, fids: BitMap64) -> BitMap64:
-        names, links = view.read_rows(PARENTS, fids), decode_frame(request.links)
-        names = names.remove(is_in_bitmap(request.ignored_directories, "parent_fid"))
-        return to_bitmap(names.join(links, PARENTS.key_columns, "anti")["fid"])
+    view = _open_window_view(repository, request)
+    hints = read_link_hints(view, request.fids).select(PARENTS.key_columns)
+    hints = hints.remove(is_in_bitmap(request.ignored_directories, "parent_fid"))
+    hints = hints.join(decode_frame(request.links), PARENTS.key_columns, "anti")
+    return to_bitmap(hints.join(view.lookup_entries(hints), PARENTS.key_columns, "semi")["fid"])
 
-    return _check_names(repository, request, select_mislinked_fids)
 
-
-def _check_names(
-    repository: Repository,
-    request: messages.CheckLinkCounts | messages.CheckLinks,
-    select_invalid_fids: Callable[[View, BitMap64], BitMap64],
-) -> BitMap64:
+def _open_window_view(
+    repository: Repository, request: messages.CheckLinkCounts | messages.CheckLinks
+) -> View:
     base = repository.open_plan_view(request.window.plan_id).manifest
     runs = [replace(run, epoch=base.epoch) for run in request.runs]
     manifest = replace(base, inline_runs=[*base.inline_runs, *runs])
-    point_id = request.window.point_id
-    view = View(repository.catalog, repository.scanner, manifest, base.epoch, point_id)
-    try:
-        return select_invalid_fids(view, request.fids)
-    except LOSS_ERRORS:  # A lost parent index must not stop replication.
-        return request.fids
+    return View(
+        repository.catalog, repository.scanner, manifest, base.epoch, request.window.point_id
+    )
 
 
 def list_window_ranges(repository: Repository, request: messages.ListWindowRanges) -> PendingPage:

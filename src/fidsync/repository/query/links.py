@@ -21,7 +21,7 @@ from fidsync.repository.store.base import ObjectMissingError
 
 def read_links(view: View, fids: BitMap64) -> pl.DataFrame:
     """Return the `ENTRY_SCHEMA` rows of all links to `fids`."""
-    links = view.lookup_entries(_read_hints(view, fids))
+    links = view.lookup_entries(read_link_hints(view, fids))
     return links.filter(is_in_bitmap(fids)).select(ENTRY_SCHEMA.names())
 
 
@@ -36,7 +36,7 @@ def select_miscounted_fids(view: View, fids: BitMap64) -> BitMap64:
     return to_bitmap(counts["fid"]) - select_fids(inodes, is_valid)
 
 
-def _read_hints(view: View, fids: BitMap64) -> pl.DataFrame:
+def read_link_hints(view: View, fids: BitMap64) -> pl.DataFrame:
     """Return the keys of at least the entries that link to `fids`."""
     if view.manifest.has_parent_index or not fids:
         with contextlib.suppress(CorruptDataError, ObjectMissingError):  # The scrub reports it.

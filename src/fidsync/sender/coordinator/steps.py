@@ -36,7 +36,7 @@ from fidsync.receiver.messages import (
 from fidsync.receiver.tasks import TaskResult, WindowId, decode_frame, encode_frame
 from fidsync.repository.format.position import Entry, Plan
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import INODES, PARENTS
+from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS
 from fidsync.rpc.protocol import Request
 from fidsync.sender.backlog.segments import split_range
 from fidsync.sender.backlog.summaries import IndexRange
@@ -170,11 +170,12 @@ class WindowSteps:
         self, fids: BitMap64, runs: list[Run], read_links: LinkReader, ignored_directories: BitMap64
     ) -> BitMap64:
         """Return the `fids` with a name in the point that `runs` create that `read_links` omits."""
+        entry_runs = [run for run in runs if run.table == ENTRIES.name]
         runs = [run for run in runs if run.table == PARENTS.name]
         requests = (
             CheckLinks(
                 self.window,
-                [run for run in runs if run.overlaps_fids(part)],
+                [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
                 part,
                 encode_frame(read_links(part)),
                 ignored_directories,
