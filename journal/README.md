@@ -271,6 +271,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A resumed `--skip-existing` mixed two points](resumed-merge-point.md)
 - [A resumed `--skip-existing` left a new destination private](resumed-merge-root.md)
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
+- [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)

@@ -17,5 +17,10 @@ ordinary retirement, and only a comparison of the whole share would tell them ap
 server undoes a deletion, the record is gone and the storage server no longer knows the FID of the destroyed objects. The
 backup keeps the data in both cases, and `verify --against-source` shows the difference.
 
+**Failed attempt.** A prototype treated each newly retired storage server as rolled back. Receivers refused its plan, because
+no failback had accepted a rollback, so points stopped after an ordinary retirement. Without that check they resumed, but the
+expected failure remained: only a failback adds the hold. A hold at every retirement would keep all migrated data for good, and on
+Lustre finding the share reads the layout of every file, against the promise that a retirement causes no walk.
+
 **Test.** `test_lost_stripes_of_a_retired_server_are_compared` in `tests/regressions/test_retired_rollback.py`.
 `tests/known_issues/test_servers.py` has the other two cases.

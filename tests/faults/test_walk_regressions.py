@@ -155,3 +155,20 @@ def test_unreadable_directory_that_the_walk_has_found_is_read_again():
         for _ in range(3):  # The first windows recheck the directory.
             simulation.run_cycle()
         assert_replicated(simulation)
+
+
+def test_resync_descends_into_a_directory_that_each_window_lists():
+    with create_simulation(1, **OPTIONS) as simulation:
+        create_directories(simulation, "a/b")
+        simulation.finish_replication()
+        request_resync(simulation, "a")
+        spy = {"autospec": True, "side_effect": WindowSteps.compare_inodes}
+        with mock.patch.object(WindowSteps, "compare_inodes", **spy) as compare_inodes:
+            for index in range(6):
+                for name in ("first", "second"):
+                    write_blocks(simulation, f"a/{name}{index}", data_seed=index, block_count=1)
+                simulation.enforce_cap()
+                position = simulation.run_cycle().position
+        assert position.walk is None
+        assert any(get_fid(simulation, "a/b") in call.args[3] for call in compare_inodes.mock_calls)
+        assert_replicated(simulation)

@@ -270,9 +270,8 @@ class WindowSteps:
             )
         return tasks
 
-    def _replace_entries(
-        self, directories: BitMap64, dangling_fids: BitMap64
-    ) -> tuple[ReduceResult, ListResult]:
+    def list_directories(self, directories: BitMap64, dangling_fids: BitMap64) -> ListResult:
+        """Return the listing of the listable `directories`. It changes no entry."""
         unlistable_fids = BitMap64()
         while True:
             parts = self._partition_fids(directories - unlistable_fids, _DIRECTORIES_PER_TASK)
@@ -282,8 +281,13 @@ class WindowSteps:
                 break
             unlistable_fids |= listing.unlistable_fids
         unlistable_fids -= self.plan.excluded_fids  # These are files, and have no entries.
-        listing = replace(listing, unlistable_fids=unlistable_fids)
-        tasks = self.create_reduce_tasks(listing, BitMap64(), directories - unlistable_fids)
+        return replace(listing, unlistable_fids=unlistable_fids)
+
+    def _replace_entries(
+        self, directories: BitMap64, dangling_fids: BitMap64
+    ) -> tuple[ReduceResult, ListResult]:
+        listing = self.list_directories(directories, dangling_fids)
+        tasks = self.create_reduce_tasks(listing, BitMap64(), directories - listing.unlistable_fids)
         entries = ReduceResult(stats=listing.stats)
         entries = entries.merge_results(collect_results(self.executor, tasks))
         return entries, listing

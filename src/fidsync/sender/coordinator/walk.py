@@ -136,10 +136,14 @@ def advance_walk(
             break
         copied_count = len(metadata.inodes.fids)
         metadata = steps.compare_inodes(hints, metadata, compared_fids)
+        # The window has already replaced the entries of these, so only their children are needed.
+        listed = directories & metadata.listed_directories
+        listing = steps.list_directories(listed, BitMap64())
         metadata, children = steps.compare_directories(
-            hints, metadata, directories, round_size - len(compared_fids)
+            hints, metadata, directories - listed, round_size - len(compared_fids)
         )
-        walked = directories - metadata.unlistable_fids
+        children |= listing.child_fids
+        walked = directories - metadata.unlistable_fids - listing.unlistable_fids
         metadata = metadata._replace(
             walked_directories=metadata.walked_directories | walked,
             background_directories=metadata.background_directories | (walked - walk.missing_fids),
@@ -165,7 +169,8 @@ def advance_walk(
 
 def _select_candidates(walk: Walk, metadata: Metadata) -> tuple[BitMap64, BitMap64]:
     """Return inodes to compare and directories to list. Missing ones delay a complete point."""
-    directories = walk.pending_directories - metadata.listed_directories - metadata.unlistable_fids
+    directories = walk.pending_directories - metadata.walked_directories - metadata.unlistable_fids
+    directories -= metadata.listed_directories & walk.missing_fids  # The next window walks these.
     missing = walk.pending_fids & walk.missing_fids, directories & walk.missing_fids
     return missing if any(missing) else (walk.pending_fids, directories)
 
