@@ -106,6 +106,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
+- [Two commands depend on changes that pruning discards](changes-in-pruned-points.md)
 - [The record of a rename was cleared while its subtree was pending](clear-beside-a-missing-subtree.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
@@ -265,6 +266,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
+- [`restore` of the newest point continued a cancelled restore of an older one](restore-resumed-a-selected-point.md)
 - [One host without its repository made a restore omit intact files](restore-with-unmounted-repository.md)
 - [A resumed `--deleted-since` restored nothing](resumed-deleted-since.md)
 - [A resumed merge silently omitted deleted directories](resumed-merge-deleted-entries.md)

@@ -44,3 +44,20 @@ def test_at_selects_no_later_point(model, run_command, output, is_clock_behind):
     report = json.loads(run_command("restore", "--at=1h ago", "--json", output).stdout)
     with check_promise():
         assert report["point_id"] == point_id
+
+
+@parametrize_trigger("is_pruned", "pruning discards the time of a deletion")
+def test_deleted_since_omits_an_earlier_deletion(model, run_command, output, is_pruned):
+    model.add_file("earlier", b"1")
+    model.add_file("later", b"2")
+    model.publish(time_ns=60 * 10**9)
+    model.unlink("earlier")
+    point_id = model.publish(time_ns=120 * 10**9)
+    model.unlink("later")
+    model.publish(time_ns=240 * 10**9)
+    if is_pruned:
+        model.prune_points(point_id)
+    result = run_command("restore", "--deleted-since=1970-01-01T00:03:00Z", output)
+    assert ("were pruned" in result.stderr) == is_pruned
+    with check_promise():
+        assert read_files(output) == {"later": "2"}

@@ -87,6 +87,22 @@ def test_interrupted_restore_resumes_its_own_point(model, tmp_path, small_tasks,
     assert_trees_equal(output, expected)
 
 
+def test_restore_of_the_newest_point_does_not_resume_a_selected_one(
+    model, tmp_path, small_tasks, crash_after
+):
+    for index in range(40):
+        model.add_file(f"file-{index}", b"%d" % index)
+    point_id, expected, output = model.publish(), model.describe_tree(), tmp_path / "output"
+    model.unlink("file-39")
+    model.publish()
+    with crash_after(61):
+        restore_point(model.repository, output, point_id, worker_count=1)
+    with pytest.raises(DestinationError, match=f"interrupted restore of --point {point_id}"):
+        restore_point(model.repository, output, worker_count=1)
+    restore_point(model.repository, output, point_id, worker_count=1)
+    assert_trees_equal(output, expected)
+
+
 @pytest.mark.parametrize("path", [b"/", b"/directory/excluded"])
 def test_restore_resumes_after_a_crash_at_each_call(
     model, tmp_path, small_tasks, crash_after, path

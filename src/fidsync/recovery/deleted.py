@@ -8,6 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,6 +26,7 @@ from fidsync.recovery.point import IS_EXCLUDED, Omission, PointTree, is_damaged
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.rules import PathRules
 from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.times import format_time, parse_time, to_datetime
 from fidsync.recovery.tree import Inode, PathNotFoundError, get_directory_fids
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Point
@@ -65,6 +67,7 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     points = _list_points(restore, time_text)
     if damaged_ids := [point.point_id for point in points if is_damaged(restore.manifest, point)]:
         restore.warn(f"point {damaged_ids[0]} is damaged, so some deleted files may not be found")
+    _warn_of_pruned_start(restore, time_text, points)
     restore.report_progress("Listing deleted files", 0, None)
     read_last_root(restore, time_text)
     patterns = restore.selection.list_required_patterns()
@@ -88,6 +91,17 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
         total.outdated_files += (_get_relative_path(restore, path) for path in outdated_paths)
     restore.set_flags(destination_path, total)
     return total
+
+
+def _warn_of_pruned_start(restore: Restore, time_text: str, points: list[Point]) -> None:
+    """Pruning discards the times that would separate earlier deletions from later ones."""
+    first_id, cut_time_ns = points[0].point_id, points[0].cut_time_ns
+    is_earlier = to_datetime(cut_time_ns) < parse_time(time_text, datetime.now(UTC))
+    if is_earlier and len(points) > 1 and points[1].point_id > first_id + 1:
+        restore.warn(
+            f"the points after point {first_id} were pruned, so this restores what was deleted "
+            f"since {format_time(cut_time_ns)}, which precedes --deleted-since"
+        )
 
 
 def _get_relative_path(restore: Restore, path: bytes) -> bytes:

@@ -318,9 +318,9 @@ class Restore:
         restarts: bool,
     ) -> WrittenTree:
         if state := marker.state if marker else read_saved_state(index_path):
-            tree = self._open_tree(
-                PointSelector(self._check_resumption(state), allows_pending=True)
-            )
+            remedy = f"delete {existing.staging_path}" if existing else "choose an empty directory"
+            point_id = self._check_resumption(state, remedy)
+            tree = self._open_tree(PointSelector(point_id, allows_pending=True))
         elif existing:
             _remove_entries(destination)  # Left by an interrupted merge.
         else:
@@ -377,6 +377,7 @@ class Restore:
             listing=create_listing(root_fid),
             hold_label=hold_label,
             time_text=self.selector.time_text,
+            has_point_option=self.selector.point_id is not None,
             selection_digest=self._digest_selection(),
             unmatched_patterns=self.selection.list_required_patterns(),
         )
@@ -447,13 +448,15 @@ class Restore:
         values = [os.fsencode(p) if re.search(r"[\udc80-\udcff]", p) else p for p in patterns]
         return compute_checksum(encode_msgpack([sorted(paths), values])) if paths or values else ""
 
-    def _check_resumption(self, state: DestinationState) -> int:
+    def _check_resumption(self, state: DestinationState, remedy: str) -> int:
         """Return the point of the interrupted restore, if this command selects the same tree."""
         assert state.target is not None
         selector, point_id = self.selector, state.target.point_id
         selected = self.manifest.repository_id, self.selection.root, self._digest_selection()
         is_same_point = selector.point_id in (None, point_id)
-        if selector.time_text not in (None, state.time_text):
+        if selector.point_id is None and (
+            selector.time_text != state.time_text or state.has_point_option
+        ):
             paths = self.selection.paths or [self.selection.root]
             view = selector.open_view(self.repository, self.manifest, paths, ignore_warning)
             is_same_point = view.point_id == point_id
@@ -465,13 +468,13 @@ class Restore:
             raise DestinationError(
                 f"the destination holds an interrupted restore of --point {point_id} "
                 f"{scope} {escape_text(state.path)} of repository {state.repository_id}; "
-                "repeat that command, or choose an empty directory"
+                f"repeat that command, or {remedy}"
             )
         cut_time_ns = state.target.first_cut_time_ns
         if is_rolled_back(self.repository.catalog, self.manifest, point_id, cut_time_ns):
             raise DestinationError(
                 f"the destination holds an interrupted restore of point {point_id}, but the "
-                "repository was rolled back to an earlier point; choose an empty directory"
+                f"repository was rolled back to an earlier point; {remedy}"
             )
         return point_id
 
