@@ -262,6 +262,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
+- [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)

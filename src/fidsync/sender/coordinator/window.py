@@ -265,6 +265,10 @@ def _compare_changed_directories(
     if deleted_fids:
         links = steps.lookup_ancestors(deleted_fids).filter(is_in_bitmap(deleted_fids))
         directories |= to_bitmap(links["parent_fid"])
+    # A client can rename the name of a lost inode before the comparison has omitted that name.
+    moved_fids = changes.dirty.renamed - changes.dirty.removed
+    if is_comparing_shard(changes) and moved_fids.intersect(inodes.absent_fids):
+        directories |= changes.dirty.directories
     # A rolled-back shard allocates its FIDs again, which gives an omitted name an inode.
     if base and (
         fids := (base.dangling_fids & inodes.fids) - inodes.absent_fids - inodes.unread_fids
