@@ -172,3 +172,20 @@ def test_resync_descends_into_a_directory_that_each_window_lists():
         assert position.walk is None
         assert any(get_fid(simulation, "a/b") in call.args[3] for call in compare_inodes.mock_calls)
         assert_replicated(simulation)
+
+
+def test_slow_rounds_of_a_deep_subtree_do_not_delay_the_window():
+    def compare_slowly(original, *arguments):
+        simulation.clock.advance_time(4)
+        return original(*arguments)
+
+    with create_simulation(1, **OPTIONS) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        create_directories(simulation, "job.tmp" + "/a" * 10)
+        simulation.finish_replication()
+        rename_path(simulation, "job.tmp", "job")
+        start_time = simulation.clock.read_seconds()
+        with patch_function(WindowSteps, "compare_directories", compare_slowly):
+            point = simulation.run_cycle().last_point
+        assert not point.is_complete and simulation.clock.read_seconds() - start_time < 20
+        assert_replicated(simulation)

@@ -21,10 +21,11 @@ _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
 # Per sender, between two checks of the time. A comparison has a fraction of a second in all.
 _INODES_PER_ROUND = 50_000
 _BACKGROUND_INODES_PER_ROUND = 10_000
-# Whatever the time, a walk with pending inodes continues up to one of these. A round descends one
+# Whatever its budget, a walk with pending inodes continues up to one of these. A round descends one
 # level, so a steady flow of subtrees out of an excluded path could prevent every complete point.
 _MIN_INODE_COUNT = 5000
 _MIN_ROUND_COUNT = 64
+_MIN_SECONDS = 10.0  # With path rules, each round in a deep tree takes one call per ancestor.
 
 
 def get_walk(plan: Plan, walk: Walk | None) -> Walk:
@@ -160,7 +161,7 @@ def advance_walk(
         is_delaying_job = found_bytes >= settings.walk_bytes_per_window and not budget.has_job
         visited_count = settings.walk_inodes_per_window - inode_budget
         has_minimum_share = visited_count >= _MIN_INODE_COUNT or round_count >= _MIN_ROUND_COUNT
-        may_stop = has_minimum_share or not walk.missing_fids
+        may_stop = has_minimum_share or elapsed_seconds >= _MIN_SECONDS or not walk.missing_fids
         is_late = elapsed_seconds > budget.get_walk_seconds(not walk.missing_fids)
         if inode_budget <= 0 or is_delaying_job or (is_late and may_stop):
             break
