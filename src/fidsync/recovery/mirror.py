@@ -185,7 +185,7 @@ class Mirror:
         if has_unreplicated_output(state, manifest) or (
             not newest.point.is_complete and (is_applied or state.was_released)
         ):
-            return create_report(self._index, state, newest.point)
+            return create_report(self._index, state, newest.view)
         # The files of jobs are replaced, so a lost pack would leave them without any copy.
         lacks_data = state.was_released and (
             is_damaged(manifest, newest.point) or time.monotonic() < self._next_read_time
@@ -377,7 +377,7 @@ class Mirror:
                 runner.run_walk(CopyPlanner(index, tree, state, Selection(state.path)))
             runner.run_steps(STEPS)
         self._remove_staging()
-        report = create_report(index, state, tree.point)
+        report = create_report(index, state, tree.view)
         root_report_start = len(report.rejected_attributes)
         self._destination.write_root_attributes(root, report)
         root_reasons = [item.reason for item in report.rejected_attributes[root_report_start:]]

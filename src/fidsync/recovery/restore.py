@@ -33,7 +33,12 @@ from fidsync.recovery.destination.index import (
     read_saved_state,
 )
 from fidsync.recovery.destination.merge import merge_directory, read_permissions
-from fidsync.recovery.destination.report import PathProblem, Report, create_report
+from fidsync.recovery.destination.report import (
+    PathProblem,
+    Report,
+    create_report,
+    read_emptied_fids,
+)
 from fidsync.recovery.destination.resumption import clear_plan, record_deleted_entries
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import (
@@ -429,7 +434,7 @@ class Restore:
         self, index: DestinationIndex, state: DestinationState, tree: PointTree
     ) -> Report:
         assert state.target is not None
-        report = create_report(index, state, tree.point)
+        report = create_report(index, state, tree.view)
         finder, points = ExactPointFinder(self.repository, self.manifest), {}
         is_single_entry = state.target.root_fid == SYNTHETIC_ROOT_FID
         for file in report.pending_files:
@@ -546,7 +551,9 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
         unchecked_servers=point.unchecked_servers,
         written_entry_count=marker.entry_count,
         open_files=list_paths(point.open_fids),
-        excluded_files=list_paths(point.excluded_fids) if marker.has_excluded_files else [],
+        excluded_files=list_paths(read_emptied_fids(tree.view))
+        if marker.has_excluded_files
+        else [],
         excluded_entry_count=marker.state.excluded_entry_count,
         unmatched_patterns=marker.state.unmatched_patterns,
         lost_files=[PathProblem(b".", reason)] if marker.state.omitted_count else [],

@@ -2,15 +2,19 @@
 
 import posixpath
 from collections import Counter
+from contextlib import suppress
 from os import geteuid
 
 import msgspec
+import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import select_fids
 from fidsync.recovery.destination.attributes import OWNER_ACTION
 from fidsync.recovery.destination.index import DestinationIndex, DestinationState, ProblemKind
-from fidsync.repository.format.manifest import Point
+from fidsync.repository.query.view import View
+from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 
 class PathProblem(msgspec.Struct, frozen=True, order=True):
@@ -100,7 +104,15 @@ def is_expected_refusal(reason: str) -> bool:
     return OWNER_ACTION in reason and geteuid() != 0
 
 
-def create_report(index: DestinationIndex, state: DestinationState, point: Point) -> Report:
+def read_emptied_fids(view: View) -> BitMap64:
+    """`fidsync exclude` can also name a symlink or a special file, which stays intact."""
+    fids = view.point.excluded_fids
+    with suppress(*LOSS_ERRORS):
+        return fids - select_fids(view.read_inodes(fids), pl.col("data_version").is_not_null())
+    return fids
+
+
+def create_report(index: DestinationIndex, state: DestinationState, view: View) -> Report:
     def count_rows(rows: str) -> int:
         return int(index.connection.execute(f"SELECT count(*) FROM {rows}").fetchone()[0])
 
@@ -112,6 +124,7 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
         problems = (problem for kind in kinds for problem in index.list_problems(kind))
         return sorted(PathProblem(index.get_path(link), reason) for link, reason in problems)
 
+    point = view.point
     lost_links = f"SELECT parent_fid, name FROM problems WHERE kind = {ProblemKind.LOST}"
     return Report(
         point_id=point.point_id,
@@ -126,7 +139,7 @@ def create_report(index: DestinationIndex, state: DestinationState, point: Point
         ),
         open_files=list_paths(point.open_fids),
         unverified_files=[problem.path for problem in list_problems(ProblemKind.UNVERIFIED)],
-        excluded_files=list_paths(point.excluded_fids),
+        excluded_files=list_paths(read_emptied_fids(view)),
         excluded_entry_count=state.excluded_entry_count,
         unmatched_patterns=state.unmatched_patterns,
         pending_files=[PendingFile(problem.path) for problem in list_problems(ProblemKind.PENDING)],
