@@ -126,6 +126,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
+- [A deep tree that left `paths.exclude` delayed every point](deep-tree-delayed-points.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
@@ -144,6 +145,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
+- [`restore` called an intact symlink empty](excluded-symlink.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)

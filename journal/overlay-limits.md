@@ -7,7 +7,8 @@
 `fuse_encode_fh` builds that handle from the node ID and the generation, not from `st_ino`. libfuse's path interface
 gives each name its own node, and other nodes after a remount. So no mount option fixes it. A server on the low-level
 interface, with FIDs as node IDs, could, but would replace the mount's implementation. Linking all such files in the upper
-layer beforehand needs a scan of every inode before the mount. Neither was built.
+layer beforehand needs a scan of every inode before the mount. Neither was built. An attempt with `index=on` and the point as the only
+lower layer mounted, but the other link still had the old data.
 
 **Renames.** A rename to another directory stores the old path as an absolute redirect (`ovl_need_absolute_redirect` in
 `fs/overlayfs/dir.c`). `ovl_get_redirect` builds it in a buffer of `ovl_redirect_max + 1` bytes, and returns `EXDEV` if it

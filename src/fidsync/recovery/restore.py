@@ -543,6 +543,7 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
             for file_path in links.values()
         )
 
+    emptied_fids = read_emptied_fids(tree.view) if marker.has_excluded_files else BitMap64()
     reason = f"lacks {marker.state.omitted_count:,} entries; --skip-existing lists them again"
     return Report(
         point_id=point.point_id,
@@ -551,9 +552,7 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
         unchecked_servers=point.unchecked_servers,
         written_entry_count=marker.entry_count,
         open_files=list_paths(point.open_fids),
-        excluded_files=list_paths(read_emptied_fids(tree.view))
-        if marker.has_excluded_files
-        else [],
+        excluded_files=list_paths(emptied_fids),
         excluded_entry_count=marker.state.excluded_entry_count,
         unmatched_patterns=marker.state.unmatched_patterns,
         lost_files=[PathProblem(b".", reason)] if marker.state.omitted_count else [],
