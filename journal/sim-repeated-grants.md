@@ -17,9 +17,9 @@ The first version dropped all of that client's sequences, so it could be granted
 
 ## Cost and limit
 
-One row for each used sequence. A new file can still get the FID of a lost one, and start with its data. Random
-or time-based grants would end that, but also the reuse of FIDs that Lustre has and that the regression tests of
-the backup need. Destroying the old objects at each grant would block creations while any storage server is down.
+One row for each used sequence. A new file can still get the FID of a lost one, and start with its data. An attempt
+with random grants ended that, but also the reuse of FIDs that Lustre has: three tests of the backup in
+`test_reused_fids.py` could no longer set up their case, so it was undone. Destroying the old objects at each grant would block creations while any storage server is down.
 
 ## Tests
 
