@@ -47,3 +47,14 @@ def test_stall_timeout_is_bounded(sender, advance_clock):
         advance_clock(3 * 3600)
         sender._watch_coordinator()
         assert sender._source.list_snapshots.call_count == stall_count
+
+
+@pytest.mark.parametrize("saves_results", [False, True])
+def test_repeated_calls_of_a_failing_plan_are_no_progress(sender, advance_clock, saves_results):
+    for attempt in range(8):
+        saved_keys = [f"result.{index}.checksum" for index in range(attempt * saves_results)]
+        sender._uplink.call.return_value = saved_keys
+        sender._coordinator._create_executor(1, True).call(GetManifest())
+        sender._watch_coordinator()
+        advance_clock(100)
+    assert sender._source.list_snapshots.called != saves_results

@@ -128,7 +128,7 @@ class Sender:
             if not self._lease.is_held:
                 self._cycle_error, self._cycle_count = None, 0
                 self._lease.wait_until_held()
-                self._progress.completion_time = time.monotonic()
+                self._progress.reset_timeout()
             self._coordinate_once()
 
     def get_status(self) -> messages.SenderStatus:
@@ -179,13 +179,14 @@ class Sender:
             self._recover_from_failure()
         else:
             self._cycle_error, self._stall_seconds = None, _STALLED_SNAPSHOT_SECONDS
-            self._progress.completion_time = time.monotonic()
+            self._progress.reset_timeout()
 
     def _watch_coordinator(self) -> None:
         """End work that must not continue, even if its calls never return."""
         timeout_seconds = self._stall_seconds + self._coordinator.controller.cut_interval_seconds
         cutoff_time = time.monotonic() - timeout_seconds
         is_stalled = self._progress.completion_time < cutoff_time
+        is_stalled |= self._progress.repeated_seconds > timeout_seconds
         must_stop = self._is_paused or not self._lease.is_held
         if is_stalled and self._cycle_lock.locked() and self._uplink.receivers.has_idle_server():
             # One call, such as the source's list of changes, may simply need more time.
@@ -196,7 +197,7 @@ class Sender:
             self._coordinator.jobs.cancel_job()
         if is_stalled and self._lease.is_held:
             self._coordinator.release_stalled_snapshots()
-            self._progress.completion_time = time.monotonic()
+            self._progress.reset_timeout()
 
     def _probe_if_stalled(self) -> None:
         """Show the peers whether a cycle without progress is merely long, or this node hangs."""

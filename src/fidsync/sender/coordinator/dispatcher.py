@@ -42,6 +42,18 @@ _ACTIVITIES: dict[type, str] = {
 class Progress:
     activity: str | None = None
     completion_time: float = dataclasses.field(default_factory=time.monotonic)  # Of any call.
+    repeated_seconds: float = 0.0  # For which a plan has been resumed without a new saved result.
+    _attempt: tuple[int, int] | None = None  # The plan's ID, and the number of those results.
+    _attempt_time: float = 0.0
+
+    def reset_timeout(self) -> None:
+        self.completion_time, self.repeated_seconds, self._attempt = time.monotonic(), 0, None
+
+    def record_attempt(self, plan_id: int, saved_count: int) -> None:
+        """Each attempt of a plan that keeps failing completes the same calls again."""
+        if self._attempt != (plan_id, saved_count):
+            self._attempt, self._attempt_time = (plan_id, saved_count), time.monotonic()
+        self.repeated_seconds = time.monotonic() - self._attempt_time
 
 
 class Dispatcher:
@@ -62,6 +74,7 @@ class Dispatcher:
         self._start_time = time.monotonic()
         saved_keys = uplink.call(ListKeys(self._prefix)) if is_resumed else []
         self._saved_keys = {key.split(".")[-2]: key for key in saved_keys}
+        progress.record_attempt(plan_id, len(self._saved_keys))
         self._unsaved_results: dict[str, TaskResult] = {}
         self._is_saving = False
         self._lock = threading.Lock()
