@@ -298,3 +298,17 @@ def test_every_arrangement_of_zero_blocks_restores_exactly(model, tmp_path):
     model.publish()
     restore_point(model.repository, tmp_path / "output")
     assert {path.name: path.read_bytes() for path in (tmp_path / "output").iterdir()} == expected
+
+
+def test_time_that_the_destination_clamps_is_reported(model, tmp_path, monkeypatch):
+    set_times = os.utime
+
+    def clamp_times(target, ns, **options):
+        set_times(target, ns=tuple(max(value, 0) for value in ns), **options)
+
+    model.add_file("old", mtime_ns=-(10**18))
+    model.add_file("future", mtime_ns=(1 << 31) * 10**9)
+    model.publish()
+    monkeypatch.setattr(os, "utime", clamp_times)
+    report = restore_point(model.repository, tmp_path / "output", worker_count=1)
+    assert [problem.path for problem in report.rejected_attributes] == [b"old"]

@@ -218,6 +218,11 @@ def _change_mode(target: int | bytes, mode: int, *, follow_symlinks: bool) -> No
 
 def _change_times(target: int | bytes, inode: Inode, *, follow_symlinks: bool) -> None:
     os.utime(target, ns=(inode.atime_ns, inode.mtime_ns), follow_symlinks=follow_symlinks)
+    if 0 <= (seconds := inode.mtime_ns // 10**9) < 1 << 31:
+        return
+    # The kernel silently clamps a time that the file system cannot store.
+    if os.stat(target, follow_symlinks=follow_symlinks).st_mtime_ns // 10**9 != seconds:
+        raise OSError(errno.EOVERFLOW, os.strerror(errno.EOVERFLOW))
 
 
 def _set_xattr(target: int | bytes, name: bytes, value: bytes, *, follow_symlinks: bool) -> None:
