@@ -107,6 +107,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
 - [Two commands depend on changes that pruning discards](changes-in-pruned-points.md)
+- [A time that the destination cannot store was not reported](clamped-times.md)
 - [The record of a rename was cleared while its subtree was pending](clear-beside-a-missing-subtree.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
@@ -134,6 +135,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--deleted-since` restored a version from before an exclusion without saying so](deleted-since-outdated-files.md)
 - [`--deleted-since` refused its own directory](deleted-since-own-directory.md)
 - [`--deleted-since` restored its own staging files](deleted-since-staging-files.md)
+- [`restore` exited with 0 after its staging directory was deleted](deleted-staging-directory.md)
 - [`deregister` silently left the snapshots of a stopped server](deregister-beside-a-stopped-server.md)
 - [Any reader of a destination could block its recovery](destination-lock.md)
 - [`diff` and `history` omitted data that a resync had repaired](diff-of-repaired-data.md)
@@ -178,6 +180,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A lost `chunks` run aborted a failback](failback-with-a-lost-chunks-run.md)
 - [A failback deleted the files whose names the backup had lost](failback-with-a-lost-entries-run.md)
 - [`failback --no-copy` needed a complete point](failback-without-a-complete-point.md)
+- [A window that kept failing kept its snapshot](failing-plan-kept-its-snapshot.md)
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)

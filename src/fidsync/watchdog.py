@@ -30,10 +30,22 @@ class _SignalEvent(ctypes.Structure):
 class Watchdog:
     """The deadline of a command and of its workers, which receive this object when they start."""
 
-    def __init__(self, start_time_ns: int, restart_count: int) -> None:
+    def __init__(self, start_time_ns: int, restart_count: int, was_removed: bool = False) -> None:
         self.start_time_ns = start_time_ns
         self.restart_count = restart_count
+        # Only then can other hosts have finished the command without this one.
+        self.follows_pause = restart_count > 0 and not was_removed
         self._deadline = RawValue(ctypes.c_double)
+        self._is_removed = RawValue(ctypes.c_bool)
+
+    def create_successor(self) -> "Watchdog":
+        """The workers of the last child must keep its deadline."""
+        return Watchdog(self.start_time_ns, self.restart_count + 1, self._is_removed.value)
+
+    def restart_after_removal(self) -> None:
+        """End this process, whose record was deleted before its deadline."""
+        self._is_removed.value = True
+        self.set_deadline(read_clock())
 
     def set_deadline(self, deadline: float) -> None:
         """`deadline` is a value of `read_clock`, or 0 for none."""
@@ -108,8 +120,7 @@ def start_supervisor() -> None:
     while child_pid := os.fork():
         exit_code = _wait_for_child(child_pid, interrupts)
         if exit_code == -signal.SIGKILL and _watchdog.has_expired():
-            # The workers of the last child must keep its deadline.
-            _watchdog = Watchdog(_watchdog.start_time_ns, _watchdog.restart_count + 1)
+            _watchdog = _watchdog.create_successor()
             continue
         if exit_code == -signal.SIGKILL:
             signal.raise_signal(signal.SIGKILL)

@@ -1,10 +1,15 @@
 """Open bugs of commands that run on several hosts."""
 
 import contextlib
+import errno
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from fidsync.errors import FidsyncError
+from fidsync.recovery import shared_restore
 from fidsync.recovery.destination import files, tasks
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.hosts.command import _Host
@@ -14,7 +19,9 @@ from fidsync.recovery.restore import Restore
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_restore import SharedRestore
 from fidsync.recovery.workers import WorkerPool
+from fidsync.watchdog import Watchdog
 from tests.known_issues.support import check_promise, parametrize_trigger
+from tests.recovery.model import create_failure
 from tests.support.waiting import wait_until
 
 
@@ -73,3 +80,21 @@ def test_expired_host_does_not_overwrite_newer_data(model, output, monkeypatch, 
             path.write_bytes(b"newer")
     with check_promise():
         assert {path.read_bytes() for path in paths} == {b"newer"}
+
+
+@parametrize_trigger("is_deleted", "a paused host takes a deleted staging directory for the end")
+def test_paused_merge_succeeds_only_with_its_files(
+    model, run_command, output, monkeypatch, is_deleted
+):
+    model.add_file("file", b"data")
+    model.publish()
+    arguments = "restore", "--workers=1", "--skip-existing", output
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(Restore, "add_missing_entries", create_failure(errno.EIO))
+        run_command(*arguments)
+    if is_deleted:
+        shutil.rmtree(*output.glob(".fidsync-staging-*"))
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
+    run_command(*arguments)
+    with check_promise():
+        assert (output / "file").exists()

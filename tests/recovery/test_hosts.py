@@ -20,7 +20,7 @@ from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import release_mirror, resume_mirror
 from fidsync.recovery.shared_restore import SharedRestore
 from fidsync.recovery.workers import WorkerPool
-from fidsync.watchdog import read_clock
+from fidsync.watchdog import Watchdog, read_clock
 from tests.support.trees import assert_trees_equal
 from tests.support.waiting import wait_until
 
@@ -101,12 +101,14 @@ def test_released_mirror_is_finished_and_then_refuses_updates(model, run_command
 def test_host_that_the_others_have_removed_does_not_rejoin(tmp_path, monkeypatch):
     """Its timer has not fired if its clock was stopped, as in a suspended virtual machine."""
     monkeypatch.setattr(membership, "get_watchdog", lambda: watchdog)
-    watchdog = mock.Mock(restart_count=0)
+    monkeypatch.setattr("fidsync.watchdog._set_timer", set_timer := mock.Mock())
+    watchdog = Watchdog(0, restart_count=0)
     with open_mailbox_directory(tmp_path / "hosts") as mailbox:
         member = membership.Membership(mailbox, "digest")
         with member.hold_lease():
             with member._lock:
                 mailbox.delete(f"members/{member.member_id}")
             member.announce_leader(None)
-            assert 0 < watchdog.set_deadline.call_args.args[0] <= read_clock()
+            assert 0 < set_timer.call_args.args[0] <= read_clock()
+            assert not watchdog.create_successor().follows_pause
             assert not mailbox.list_names("members")

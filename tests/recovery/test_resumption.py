@@ -12,6 +12,7 @@ import pytest
 
 from fidsync.recovery import restore, selector, shared_restore
 from fidsync.recovery.destination import files
+from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.restore import Restore
@@ -227,5 +228,42 @@ def test_merge_of_a_missing_point_leaves_no_staging_directory(run_restore, outpu
     output.mkdir()
     with pytest.raises(PointMissingError):
         run_restore("--skip-existing", "--point=999")
+    run_restore("--skip-existing")
+    assert sorted(os.listdir(output)) == ["a", "b", "deep"]
+
+
+@pytest.mark.parametrize("path", ["/run", "/run/a"])
+def test_deleted_staging_directory_is_no_finished_restore(
+    run_command, run_restore, output, monkeypatch, path
+):
+    arguments = "restore", "--workers", 1, "--path", path, output
+    with monkeypatch.context() as patch, pytest.raises(DestinationError):
+        patch.setattr(AttributeWriter, "write_attributes", create_failure(errno.EIO))
+        run_command(*arguments)
+    shutil.rmtree(*output.glob(".fidsync-staging-*"))
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
+    with pytest.raises(DestinationError, match="its staging directory was deleted"):
+        run_command(*arguments)
+
+
+@pytest.mark.parametrize("path", ["/run", "/run/a"])
+def test_paused_host_accepts_a_finished_restore(
+    run_command, run_restore, output, monkeypatch, path
+):
+    run_command(*(arguments := ("restore", "--workers", 1, "--path", path, output)))
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
+    assert "other hosts have finished" in run_command(*arguments).stderr
+
+
+def test_merge_starts_again_if_its_staging_directory_is_deleted(run_restore, output, monkeypatch):
+    run_on_hosts = shared_restore.SharedRestore._run_on_hosts
+
+    def delete_staging(*arguments):
+        monkeypatch.setattr(shared_restore.SharedRestore, "_run_on_hosts", run_on_hosts)
+        shutil.rmtree(*output.glob(".fidsync-staging-*"))
+        return run_on_hosts(*arguments)
+
+    monkeypatch.setattr(shared_restore.SharedRestore, "_run_on_hosts", delete_staging)
+    output.mkdir()
     run_restore("--skip-existing")
     assert sorted(os.listdir(output)) == ["a", "b", "deep"]

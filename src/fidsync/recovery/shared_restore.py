@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import os
+import posixpath
 import stat
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -17,7 +18,12 @@ from fidsync.recovery.destination.deferred_flags import FLAGS_FILE_NAME
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.destination.sharing import update_on_hosts
-from fidsync.recovery.destination.update import Destination, open_root, resolve_local_path
+from fidsync.recovery.destination.update import (
+    UNFINISHED_MODE,
+    Destination,
+    open_root,
+    resolve_local_path,
+)
 from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
 from fidsync.recovery.hosts.mailbox import MailboxRemovedError
 from fidsync.recovery.restore import NOT_EMPTY_REMEDY, Restore, WrittenTree, can_restore_into
@@ -30,7 +36,6 @@ from fidsync.watchdog import get_watchdog
 _STATE_PREFIX = "command-"  # Of the files in the staging directory that last as long as a command.
 _NEW_ROOT_NAME = f"{_STATE_PREFIX}new-root"  # The command has created the destination.
 _SUPERSEDED_SUFFIX = ".superseded"
-_NEW_ROOT_MODE = stat.S_ISVTX | stat.S_IRWXU  # Means the same, until that file exists.
 _REFUSAL_ERRORS = ConfigurationError, OtherCommandError, PathNotFoundError, PointMissingError
 
 
@@ -40,11 +45,8 @@ class _Merge(msgspec.Struct):
 
 
 def _is_new_root(destination: Destination) -> bool:
-    status = os.fstat(destination.descriptor)
-    mode = stat.S_IMODE(status.st_mode) & ~stat.S_ISGID  # It can be inherited.
-    return (status.st_uid, mode) == (os.geteuid(), _NEW_ROOT_MODE) and destination.is_empty(
-        destination.staging_path.name
-    )
+    """This stands for `_NEW_ROOT_NAME` until that file exists."""
+    return destination.has_unfinished_root() and destination.is_empty(destination.staging_path.name)
 
 
 def _supersede_point_ranges(staging_path: Path) -> None:
@@ -80,6 +82,11 @@ class SharedRestore:
                     self._remove_empty_staging(destination)
             if not has_joined and not self._has_missed_restore(destination):
                 destination.check_empty(NOT_EMPTY_REMEDY)
+            if self._is_unfinished(destination):
+                raise DestinationError(
+                    f"the restore to {self.path} is unfinished, and its staging directory was "
+                    "deleted; empty the destination, and repeat the command"
+                )
             return None
 
     def add_entries(
@@ -94,15 +101,30 @@ class SharedRestore:
         A destination that is absent gets the attributes that `read_root` returns. A repeated
         command keeps the first result of `find_point_range`.
         """
+        while True:
+            try:
+                return self._merge_entries(description, run, read_root, find_point_range)
+            except MailboxRemovedError:
+                # Otherwise this host has only just started, or a program has deleted the state.
+                if (watchdog := get_watchdog()) and watchdog.follows_pause:
+                    return None
+
+    def _merge_entries(
+        self,
+        description: str,
+        run: Callable[[Restore], Report],
+        read_root: Callable[[Restore], Inode | None],
+        find_point_range: Callable[[Restore], tuple[int, int]] | None,
+    ) -> Report:
         state_name = _STATE_PREFIX + self._digest_command(description)
         running_name, watchdog = f"{state_name}-running", get_watchdog()
         self._check_new_destination(read_root)
         with suppress(FileExistsError):
-            resolve_local_path(self.path).mkdir(_NEW_ROOT_MODE, parents=True)
+            resolve_local_path(self.path).mkdir(UNFINISHED_MODE, parents=True)
 
         def check_unfinished(staging_path: Path) -> None:
             """A host that was paused must not begin another restore, from a newer point."""
-            if watchdog and watchdog.restart_count and not (staging_path / running_name).exists():
+            if watchdog and watchdog.follows_pause and not (staging_path / running_name).exists():
                 raise MailboxRemovedError(f"the restore to {self.path} has ended")
 
         def mark_running() -> None:
@@ -159,8 +181,6 @@ class SharedRestore:
                     _supersede_point_ranges(staging_path)
                 if merge.root:
                     existing.make_modifiable()
-            except MailboxRemovedError:
-                return None
             finally:
                 with suppress(OSError):  # It has the state of the restore, or other hosts.
                     existing.staging_path.rmdir()
@@ -218,6 +238,17 @@ class SharedRestore:
             destination.staging_path.rmdir()
             if not destination.is_empty() and (times := self.restore.read_root_times()):
                 os.utime(destination.descriptor, ns=times)
+
+    def _is_unfinished(self, destination: Destination) -> bool:
+        """The last step sets the mode of a directory, or the times of a single entry."""
+        root = self.restore.read_root()
+        if not root or stat.S_ISDIR(root.mode):
+            return destination.has_unfinished_root()
+        name = posixpath.basename(self.restore.selection.root)
+        with suppress(FileNotFoundError):
+            status = os.lstat(name, dir_fd=destination.descriptor)
+            return status.st_mtime_ns // 10**9 != root.mtime_ns // 10**9
+        return True
 
     def _has_missed_restore(self, destination: Destination) -> bool:
         """Return whether the restore ended while this command was paused or was starting."""

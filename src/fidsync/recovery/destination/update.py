@@ -2,6 +2,7 @@
 
 import errno
 import os
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -40,6 +41,8 @@ from fidsync.recovery.tree import Inode
 from fidsync.text import escape_text
 
 LOST_AND_FOUND = "lost+found"  # The root of a new ext4 file system has it.
+# Of a root that has yet to get its attributes. It outlasts the staging directory.
+UNFINISHED_MODE = stat.S_ISVTX | stat.S_IRWXU
 
 _CHECKPOINT_NAME = "command-checkpoints"  # In the staging directory. Its size is their count.
 _CHECKPOINT_XATTR = b"user.fidsync.checkpoints"  # On the root. It outlasts the staging directory.
@@ -72,7 +75,12 @@ class Destination:
         with suppress(OSError):  # `write_root_attributes` reports a refusal.
             os.chown(self.descriptor, os.geteuid(), -1)
         with suppress(OSError):
-            os.chmod(self.descriptor, 0o700)
+            os.chmod(self.descriptor, UNFINISHED_MODE)
+
+    def has_unfinished_root(self) -> bool:
+        status = os.fstat(self.descriptor)
+        mode = stat.S_IMODE(status.st_mode) & ~stat.S_ISGID  # It can be inherited.
+        return (status.st_uid, mode) == (os.geteuid(), UNFINISHED_MODE)
 
     def remove_default_acl(self) -> None:
         """Keep restored files from inheriting an ACL that they did not have."""

@@ -129,7 +129,7 @@ class Membership:
                 and self.record.renewal_count
                 and not self._read_record(self.member_id)
             ):
-                self._watchdog.set_deadline(start_time)  # The others have repeated its tasks.
+                self._watchdog.restart_after_removal()  # Others may have repeated its tasks.
                 return
             count = self.record.renewal_count + 1
             self.record = replace(self.record, renewal_count=count, **changes)
