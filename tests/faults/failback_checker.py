@@ -38,13 +38,15 @@ class FailbackChecker:
         self._excluded_fids |= {fids[path] for path in fids if is_excluded(path)}
         included_fids = {fids[path] for path in fids if not is_excluded(path)}
         replicated_fids = {live_fids[path] for path in live_fids if not is_excluded(path)}
+        versions = {path: live_versions[path] for path in live_versions if not is_excluded(path)}
+        unchanged_versions = set(read_versions(cluster).values()) & set(versions.values())
+        ignored_fids = included_fids | {fid for fid, _ in unchanged_versions}
         for parent in fids:
             if is_excluded(parent) and fids[parent] in replicated_fids:
                 for path in fids:
-                    if path.startswith(parent + b"/") and fids[path] not in included_fids:
+                    if path.startswith(parent + b"/") and fids[path] not in ignored_fids:
                         paths = self._renamed_paths.setdefault(fids[path], set())
                         paths.add((fids[parent], path.removeprefix(parent)))
-        versions = {path: live_versions[path] for path in live_versions if not is_excluded(path)}
         self.add_changed_files(cluster, versions)
 
     def add_changed_files(self, cluster, old_versions):
