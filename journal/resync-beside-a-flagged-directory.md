@@ -9,6 +9,10 @@ left that directory to the next window.
 
 **Fix.** The walk lists such a directory again, only for its children.
 
-**Cost.** A second listing of each flagged directory that a resync reaches.
+**Failed attempt.** The first version did so only for a resync. The same tester showed that a steady flow of flagged directories out
+of an excluded path then kept every point partial.
 
-**Test.** `test_resync_descends_into_a_directory_that_each_window_lists` in `tests/faults/test_walk_regressions.py`.
+**Cost.** A second listing of each flagged directory that a walk reaches.
+
+**Test.** `test_resync_descends_into_a_directory_that_each_window_lists` and
+`test_flagged_directory_that_leaves_an_excluded_path_is_copied_at_once` in `tests/faults/test_walk_regressions.py`.

@@ -189,3 +189,16 @@ def test_slow_rounds_of_a_deep_subtree_do_not_delay_the_window():
             point = simulation.run_cycle().last_point
         assert not point.is_complete and simulation.clock.read_seconds() - start_time < 20
         assert_replicated(simulation)
+
+
+def test_flagged_directory_that_leaves_an_excluded_path_is_copied_at_once():
+    with create_simulation(1, **OPTIONS | {"window_budget_seconds": 100}) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        create_directories(simulation, "job.tmp")
+        write_blocks(simulation, "job.tmp/old", data_seed=1, block_count=1)
+        simulation.finish_replication()
+        write_blocks(simulation, "job.tmp/new", data_seed=2, block_count=1)
+        rename_path(simulation, "job.tmp", "job")
+        simulation.enforce_cap()
+        assert simulation.run_cycle().last_point.is_complete
+        assert_replicated(simulation)

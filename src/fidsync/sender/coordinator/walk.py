@@ -144,8 +144,10 @@ def advance_walk(
             hints, metadata, directories - listed, round_size - len(compared_fids)
         )
         children |= listing.child_fids
-        walked = directories - metadata.unlistable_fids - listing.unlistable_fids
+        unlistable_fids = metadata.unlistable_fids | listing.unlistable_fids
+        walked = directories - unlistable_fids
         metadata = metadata._replace(
+            unlistable_fids=unlistable_fids,
             walked_directories=metadata.walked_directories | walked,
             background_directories=metadata.background_directories | (walked - walk.missing_fids),
         )
@@ -171,7 +173,6 @@ def advance_walk(
 def _select_candidates(walk: Walk, metadata: Metadata) -> tuple[BitMap64, BitMap64]:
     """Return inodes to compare and directories to list. Missing ones delay a complete point."""
     directories = walk.pending_directories - metadata.walked_directories - metadata.unlistable_fids
-    directories -= metadata.listed_directories & walk.missing_fids  # The next window walks these.
     missing = walk.pending_fids & walk.missing_fids, directories & walk.missing_fids
     return missing if any(missing) else (walk.pending_fids, directories)
 
