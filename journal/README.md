@@ -150,11 +150,12 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
-- [A failback to a new source is refused before that has published](failback-during-the-first-sync.md)
+- [A failback to the primary of a later epoch was refused](failback-during-the-first-sync.md)
 - [A failback overwrote a lost file that had the tree's size and time](failback-equal-size-and-time.md)
 - [Output after a failed last pass was never copied](failback-failed-after-its-commit.md)
 - [One recorded loss stopped every failback from a writable mount](failback-from-a-damaged-overlay.md)
 - [A failback from a stale mirror of a damaged point deleted newer files](failback-from-a-mirror-of-a-damaged-point.md)
+- [A mirror whose point was pruned made a failback delete newer files](failback-from-a-pruned-base.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback kept damaged files without listing them](failback-kept-damaged-files-unlisted.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
@@ -262,6 +263,8 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
+- [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
+- [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)

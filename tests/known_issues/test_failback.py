@@ -40,14 +40,6 @@ def test_change_after_an_interrupted_pass_is_listed(cluster, source, live):
         assert "/run/file" in [change["path"] for change in changes]
 
 
-@mark_known_issue("a new source that has published no point counts as foreign")
-def test_second_failback_to_a_new_source(cluster, source, model, live):
-    run_failback(cluster, "--from", live)
-    model.repository.promote_backup()
-    with check_promise(FidsyncError, "the source is not empty"):
-        assert run_failback(cluster, "--from", live)["is_complete"]
-
-
 @parametrize_trigger("is_batch_accepted", "a writer finishes a batch that it has accepted")
 def test_paused_writer_does_not_modify_a_source_in_use(
     cluster, source, live, tmp_path, monkeypatch, is_batch_accepted

@@ -25,6 +25,7 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback import content, local
 from fidsync.recovery.failback.changes import DirectoryChanges
+from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
 from fidsync.recovery.failback.inodes import InodeWriter
 from fidsync.recovery.failback.procedure import Failback
@@ -40,7 +41,9 @@ from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.planning import advance_publication
 from fidsync.sender.state import Controls
 from fidsync.sim.client import SimulatorClient
+from fidsync.source.errors import UnreadableFileError
 from fidsync.source.operations import Rename, Write
+from fidsync.source.simulator.snapshot import SimulatorSnapshot
 from fidsync.source.simulator.writer import SimulatorExecutor
 from tests.recovery.model import corrupt_packs
 from tests.support.cli import run_fidsync
@@ -614,6 +617,70 @@ def test_last_pass_fails_after_replication_has_resumed(
     else:
         empty_cluster.run("failback", "--from", mirror)
     assert read_mirror_state(get_default_index_path(mirror)).is_released == has_later_output
+
+
+def test_repeated_last_pass_detects_a_write_through_a_mapping_on_tmpfs(empty_cluster):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as live:
+        (path := Path(live, "output")).write_bytes(b"first")
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"other"
+            with (
+                mock.patch.object(Failback, "_remove_marker", side_effect=FidsyncError("failed")),
+                pytest.raises(FidsyncError, match="replication has resumed"),
+            ):
+                run_failback(empty_cluster, "--from", live)
+            mapping[:] = b"later"
+            with pytest.raises(FidsyncError, match="has changed since its last pass"):
+                run_failback(empty_cluster, "--from", live)
+            mapping[:] = b"other"
+        empty_cluster.run("failback", "--from", live)  # Another process computes the same value.
+
+
+def test_repeated_last_pass_records_the_completion_on_the_source(empty_cluster, model, tmp_path):
+    def set_marker(control, request, original=SourceControl._set_marker):
+        if not model.repository.read_manifest().promoted:
+            raise FidsyncError("cannot connect")
+        original(control, request)
+
+    url = model.repository.store.url
+    shutil.copytree(url, tmp_path / "older")
+    with (
+        mock.patch.object(SourceControl, "_set_marker", set_marker),
+        pytest.raises(FidsyncError, match="replication has resumed"),
+    ):
+        run_failback(empty_cluster)
+    assert run_failback(empty_cluster)["is_complete"]
+    shutil.rmtree(url)
+    shutil.copytree(tmp_path / "older", url)
+    with pytest.raises(FidsyncError, match="rolled back into a failover"):
+        run_failback(empty_cluster)
+    assert run_failback(empty_cluster, "--no-copy")["is_complete"]
+
+
+def test_directory_that_cannot_be_listed_does_not_count_as_empty(create_cluster, tmp_path):
+    def list_directories(snapshot, fids, original=SimulatorSnapshot.list_directories):
+        if damaged_fid in fids:
+            raise UnreadableFileError("cannot read the directory")
+        return original(snapshot, fids)
+
+    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        damaged_fid = client.mkdir("/run")
+        client.write_file("/intact", b"intact")
+        request_sync(cluster.config, 120)
+        Repository.open(cluster.config.repository).promote_backup()
+        client.write_file("/run/output", b"only copy")
+    run_in_process(cluster, "restore", "--workers=1", live)
+    (live / "run").rmdir()
+    old_tree = read_source_tree(cluster.config)
+    with (
+        mock.patch.object(SimulatorSnapshot, "list_directories", list_directories),
+        pytest.raises(UnreadableFileError),
+    ):
+        run_failback(cluster, "--from", live)
+    assert_trees_equal(read_source_tree(cluster.config), old_tree)
+    run_failback(cluster, "--from", live)
+    check_failback(cluster.config, read_tree(live), [(b"run/output", old_tree[b"run/output"])])
 
 
 def test_failback_from_a_point_resumes_no_mirror(empty_cluster, model, run_command, tmp_path):

@@ -1,5 +1,6 @@
 """`fidsync failback`."""
 
+import functools
 import os
 import time
 from contextlib import ExitStack, closing
@@ -20,7 +21,7 @@ from fidsync.cli.recovery_options import (
     select_point,
     show_progress,
 )
-from fidsync.config import load_config
+from fidsync.config import Config, load_config
 from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.processes import reduce_garbage_collection
@@ -29,7 +30,7 @@ from fidsync.recovery.failback.changes import OverlayChanges
 from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import DelegatingClient, read_token
 from fidsync.recovery.failback.index import FailbackError, open_copy_index
-from fidsync.recovery.failback.procedure import Failback, PassReport
+from fidsync.recovery.failback.procedure import Failback, PassReport, has_unfinished_markers
 from fidsync.recovery.failback.promotion import (
     get_promotion_number,
     hold_last_points,
@@ -53,6 +54,7 @@ from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.client import Client
 from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.source.factory import open_source
+from fidsync.source.interface import Source
 
 DirectoryOption = Annotated[
     Path | None,
@@ -134,10 +136,16 @@ def run_command(
             print_warning("--mirror-index is ignored without --from or --no-copy")
             mirror_index_path = None  # A point lacks the mirror's output.
         index_path = _get_index_path(index_directory, manifest, identity)
+        connect = functools.partial(
+            _connect_writer, stack, config, source, writer_address, is_filled
+        )
         if not needs_failback(manifest, identity):
+            if has_unfinished_markers(source, manifest):
+                consumer = config.replication.consumer
+                Failback(repository, manifest, source, consumer, connect()).record_completion()
             if directory and mirror_index_path and _get_scan_path(index_path).exists():
                 tree = stack.enter_context(
-                    open_local_tree(repository, manifest, directory, mirror_index_path)
+                    open_local_tree(repository, manifest, identity, directory, mirror_index_path)
                 )
                 _check_last_scan(tree, directory, index_path)
             print_warning("the failback to this source is already complete; nothing was copied")
@@ -148,15 +156,7 @@ def run_command(
             _print_result(manifest, identity, report, as_json)
             return
         hold_last_points(repository, manifest)  # `promote` may have been interrupted.
-        connection: WriterConnection
-        if writer_address:
-            client, token = Client(writer_address, config.primary_tls), read_token()
-            connection = DelegatingClient(client, token) if token else client
-            connection.call(CheckSource(identity))
-        elif is_filled:
-            connection = SourceControl(source, config.replication)
-        else:
-            connection = create_writer(stack, config, source, None)
+        connection = connect()
         failback = Failback(repository, manifest, source, config.replication.consumer, connection)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
@@ -166,7 +166,7 @@ def run_command(
         else:
             if directory and mirror_index_path:
                 tree = stack.enter_context(
-                    open_local_tree(repository, manifest, directory, mirror_index_path)
+                    open_local_tree(repository, manifest, identity, directory, mirror_index_path)
                 )
             else:
                 if point_id is None and manifest.newest_point:  # Names a later partial point.
@@ -183,6 +183,19 @@ def run_command(
     _print_result(manifest, identity, report, as_json)
     if report.inconsistent_paths:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _connect_writer(
+    stack: ExitStack, config: Config, source: Source, address: str | None, is_filled: bool
+) -> WriterConnection:
+    if address:
+        client, token = Client(address, config.primary_tls), read_token()
+        connection: WriterConnection = DelegatingClient(client, token) if token else client
+        connection.call(CheckSource(source.get_identity()))
+        return connection
+    if is_filled:
+        return SourceControl(source, config.replication)
+    return create_writer(stack, config, source, None)
 
 
 def _run_pass(
@@ -210,14 +223,14 @@ def _run_pass(
                 "repeat the command"
             )
         elif scan:
-            write_file_atomically(_get_scan_path(index_path), b"%d" % scan.change_time_sum)
+            write_file_atomically(_get_scan_path(index_path), b"%d" % scan.stable_signature)
     return report
 
 
 def _check_last_scan(tree: BackupTree, directory: Path, index_path: Path) -> None:
     """A last pass can fail after it has resumed replication, and jobs may then have continued."""
     assert tree.changes is not None
-    if _get_scan_path(index_path).read_bytes() != b"%d" % tree.changes.scan_tree().change_time_sum:
+    if _get_scan_path(index_path).read_bytes() != b"%d" % tree.changes.scan_tree().stable_signature:
         raise FailbackError(
             f"the failback to this source is already complete, but {directory} has changed since "
             "its last pass; copy those changes to the source yourself, and then pass --no-copy, "

@@ -10,6 +10,8 @@ import stat
 import time
 from contextlib import suppress
 
+from blake3 import blake3
+
 from fidsync.recovery.destination.content import read_nonzero_data
 from fidsync.recovery.failback import local
 from fidsync.recovery.syscalls import sync_file_system
@@ -56,8 +58,10 @@ class ChangeTimeValidator:
                 file_path = os.path.join(path, name)
                 with local.open_regular_file(self._root, file_path, status.st_ino) as descriptor:
                     if descriptor is not None:
-                        extents = read_nonzero_data(descriptor, 0, status.st_size)
-                        digest += sum(hash((file_path, *extent)) for extent in extents)
+                        hasher = blake3(file_path)
+                        for offset, data in read_nonzero_data(descriptor, 0, status.st_size):
+                            hasher.update(b"\0%d %d " % (offset, len(data))).update(data)
+                        digest += int.from_bytes(hasher.digest(16))
         return digest
 
     def is_settled(self, status: os.stat_result) -> bool:

@@ -42,9 +42,11 @@ def get_base_identity(fid: int) -> Identity:
 
 
 class ScanResult(NamedTuple):
-    signature: int  # Differs after any modification of the tree.
+    """Differs after any modification of the tree."""
+
+    signature: int
     entry_count: int
-    change_time_sum: int  # Unlike `signature`, another process gets the same value.
+    stable_signature: int  # Unlike `signature`, another process gets the same value.
 
 
 class DirectoryChanges:
@@ -57,6 +59,8 @@ class DirectoryChanges:
         self.fallback_links: list[Link] = []  # Pending in the base. The tree had an older version.
         # A later point, whose pending entries the tree lacks if it was restored from that.
         self.partial_view: View | None = None
+        # The tree started from another point than `view`, so it may never have had a file of that.
+        self.has_other_base = False
         self._root = scanned_root
         self.root_key = f"{type(self).__name__} {os.fstat(scanned_root).st_ino}"
         self.change_times = ChangeTimeValidator(scanned_root)
@@ -111,15 +115,15 @@ class DirectoryChanges:
 
     def _summarize_listings(self, listings: Iterator[tuple[bytes, Listing]]) -> ScanResult:
         signature, entry_count = compute_signature(root := os.fstat(self._root)), 0
-        change_time_sum = root.st_ctime_ns
+        stable_signature = root.st_ctime_ns
         for path, listing in listings:
             self.change_times.flush_mounts(path, listing)
             entry_count += len(listing)
-            signature += self.change_times.hash_hidden_writes(path, listing)
+            stable_signature += self.change_times.hash_hidden_writes(path, listing)
             for name, entry in listing.items():
                 signature += hash((path, name, entry.st_size, entry.st_mtime_ns, entry.st_ctime_ns))
-                change_time_sum += entry.st_ctime_ns
-        return ScanResult(signature, entry_count, change_time_sum)
+                stable_signature += entry.st_ctime_ns
+        return ScanResult(signature, entry_count, stable_signature)
 
 
 class OverlayChanges(DirectoryChanges):

@@ -98,6 +98,7 @@ class NamespacePass:
         self._tree = tree
         self._checkpoint = checkpoint
         self._skips_subtrees = checkpoint.has_subtrees()
+        self._merges_directories = state.is_former_primary and not state.base
         self._state = state
         self._index = index
         self._writer = writer
@@ -111,8 +112,10 @@ class NamespacePass:
 
     def copy_tree(self, report_progress: ReportProgress) -> None:
         root, point = self._tree.read_root(), self._tree.base.point
-        self._index.commit_copies([Copy(ROOT_FID, root.identity.key, None, None, 0, 0)])
         inode = self._state.read_inodes(BitMap64([ROOT_FID]))[ROOT_FID]
+        if self._merges_directories and not self._index.get_copy(ROOT_FID):
+            self._unreplicated.list_directory_attributes(b"/", inode, root.inode)
+        self._index.commit_copies([Copy(ROOT_FID, root.identity.key, None, None, 0, 0)])
         stack = self._keep_lost_attributes(
             [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
         )
@@ -258,6 +261,8 @@ class NamespacePass:
         replaceable_fids = self._state.select_replaceable(inodes)
         replaceable_fids |= self._claimed_fids & BitMap64(inodes)
         free_fids = replaceable_fids | shared_fids | self._state.select_lost_directories(inodes)
+        if self._merges_directories:
+            self._merge_directories(entries, candidates, inodes, free_fids)
         self._protect_excluded_paths(entries, candidates, inodes, free_fids)
         targets: dict[bytes, Target] = {}
         links, added_links, removed_entries = [], [], []
@@ -282,7 +287,7 @@ class NamespacePass:
         merged_entries = self._remove_entries(removed_entries, inodes, replaceable_fids)
         while merged_entries:
             merged_entries = self._unmerge_directories(merged_entries)
-        if self._state.base:
+        if self._state.is_former_primary:
             self._index.commit_links(
                 (e.parent.fid, e.name) for e, t in links if t.fid != e.fid or not t.fid
             )
@@ -408,6 +413,23 @@ class NamespacePass:
             results.append(entry)
         return results
 
+    def _merge_directories(
+        self,
+        entries: list[_Entry],
+        candidates: list[list[int]],
+        inodes: dict[int, Inode],
+        free_fids: BitMap64,
+    ) -> None:
+        """Without a base, a directory claims the one at its path, whose excluded entries stay."""
+        for entry, fids in zip(entries, candidates, strict=True):
+            node, old = entry.node, inodes.get(entry.fid)
+            if not node or node.omission or not old or entry.fid in free_fids:
+                continue
+            if stat.S_ISDIR(node.inode.mode) and stat.S_ISDIR(old.mode):
+                self._unreplicated.list_directory_attributes(entry.path, old, node.inode)
+                fids.append(entry.fid)
+                free_fids.add(entry.fid)
+
     def _protect_excluded_paths(
         self,
         entries: list[_Entry],
@@ -420,7 +442,8 @@ class NamespacePass:
         An excluded directory is merged with one that jobs have created in its place. A file with
         an excluded link is not patched.
         """
-        if not (base := self._state.base) or not (patterns := base.point.exclude_patterns):
+        base, patterns = self._state.base, self._tree.base.point.exclude_patterns
+        if not self._state.is_former_primary or not patterns:
             return
         patched_claims = []
         for entry, fids in zip(entries, candidates, strict=True):
@@ -436,7 +459,8 @@ class NamespacePass:
                 is_equal = has_same_size_and_time(old, new)
                 if not is_equal and (old.link_count > 1 or old.fid != entry.fid):
                     patched_claims.append((fids, old.fid))
-        if patched_fids := BitMap64(fid for _, fid in patched_claims) - self._claimed_fids:
+        patched_fids = BitMap64(fid for _, fid in patched_claims) - self._claimed_fids
+        if base and patched_fids:
             base_fids = to_bitmap(base.view.read_inodes(patched_fids)["fid"])
             paths = LinkedPaths(self._state.snapshot.list_links, base_fids)
             protected_fids = paths.select_matched(patterns, BitMap64())
@@ -539,7 +563,7 @@ class NamespacePass:
             and not self._index.has_link(parent.fid, name)
         }
         if not (base := self._state.base) or not links:
-            return set()
+            return links if self._state.is_former_primary else set()
         # A job can have moved the directory of an included entry to an excluded path.
         included = base.read_entries(lookup_keys(base.view, links))
         return links - set(included["parent_fid", "name"].rows())

@@ -44,6 +44,7 @@ from fidsync.sender.progress import UNDONE_FAILBACK_MESSAGE, describe_rollback, 
 from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.interface import Source
 
+_RESUMPTION_INFIX = "-resuming/"
 _UNKNOWN_CHANGES_MESSAGE = (
     "the source cannot be compared with its snapshot from the previous pass, so attribute "
     "changes, renames and deletions by other clients are reverted without being listed"
@@ -80,13 +81,14 @@ class Failback:
         self._attempt_key: str | None = None  # Of this command's last pass.
         self._number = get_promotion_number(manifest)
         self._staging_name = b".fidsync-failback-%d" % self._number
-        self._marker_key = f"{manifest.repository_id}/{self._number}"
+        self._marker_key = _get_marker_key(manifest)
         # The number of a promotion repeats after an accepted rollback. Earlier releases gave it no
         # ID, so its last cut stands for one.
         cut_time_ns = manifest.last_point.cut_time_ns if manifest.last_point else 0
-        self._completion_key = (
-            f"{self._marker_key}-completed-{manifest.promotion_id or cut_time_ns}"
-        )
+        self._promotion_id = manifest.promotion_id or cut_time_ns
+        self._completion_prefix = f"{self._marker_key}-completed-"
+        # Keeps the ID for a repeated command, because the commit removes it from the manifest.
+        self._resumption_prefix = self._marker_key + _RESUMPTION_INFIX
 
     def check_filled(self) -> None:
         """Refuse a source that evidently does not hold the data of the repository."""
@@ -148,6 +150,8 @@ class Failback:
             )
             state.unreadable_fids = self._unreadable_fids
             state.partial_view = tree.changes.partial_view if tree.changes else None
+            state.has_other_base = bool(tree.changes and tree.changes.has_other_base)
+            state.is_former_primary = self._manifest.source_identity == self._identity
             writer.attempt_key = self._attempt_key = self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
@@ -205,19 +209,29 @@ class Failback:
         SourceState(self._source, name, index).record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
+        with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
+            key = f"{self._resumption_prefix}{self._promotion_id}"
+            self._connection.call(SetMarker(key, is_present=True))
         self._check_promotion()
         self._check_attempt()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
+        self.record_completion()
+        return manifest
+
+    def record_completion(self) -> None:
+        """Update the source's markers once replication has resumed. Idempotent."""
         try:
-            with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
-                self._connection.call(SetMarker(self._completion_key, is_present=True))
+            for key in self._list_markers(self._resumption_prefix):
+                completion_key = self._completion_prefix + key.removeprefix(self._resumption_prefix)
+                with suppress(ConfigurationError):  # As in `resume_replication`.
+                    self._connection.call(SetMarker(completion_key, is_present=True))
+                    self._connection.call(SetMarker(key, is_present=False))
             self._remove_marker()
         except FidsyncError as error:
             raise FailbackError(
                 f"{error}; the copy is complete and replication has resumed, so let no job write "
                 "at the backup site, and repeat the command"
             ) from error
-        return manifest
 
     def _describe_repository_rollback(self) -> str | None:
         state = sender_state.SourceState(self._source, self._consumer)
@@ -231,7 +245,8 @@ class Failback:
             publication.point_id == controls.abandoned_point_id
             and publication.failback_count > progress.failback_count
         )
-        is_completed = self._state_store.get(MARKER_PREFIX + self._completion_key) is not None
+        completion_key = f"{MARKER_PREFIX}{self._completion_prefix}{self._promotion_id}"
+        is_completed = self._state_store.get(completion_key) is not None
         if is_completed and (self._manifest.promotion_id or not is_accepted):
             return UNDONE_FAILBACK_MESSAGE
         return describe_rollback(progress, publication, controls)
@@ -247,9 +262,10 @@ class Failback:
 
     def _mark_source(self, state: SourceState) -> str:
         """Record that the source's content belongs to this failback. Return the attempt's key."""
-        if not (state.base or self._is_marked()) and state.list_directories(BitMap64([ROOT_FID])):
+        is_known = state.is_former_primary or self._is_marked()
+        if not is_known and state.list_directories(BitMap64([ROOT_FID])):
             raise FailbackError(
-                "the source is not empty, and is not the one that the tree was replicated from; "
+                "the source is not empty, and is not the former primary; "
                 "format it, or copy the tree to it with rsync as in the runbook, and pass --no-copy"
             )
         self._connection.call(SetMarker(self._marker_key, is_present=True))
@@ -281,7 +297,10 @@ class Failback:
             raise FailbackError("another command has completed this failback meanwhile")
 
     def _list_attempts(self) -> list[str]:
-        keys = self._state_store.list_keys(f"{MARKER_PREFIX}{self._marker_key}-attempts/")
+        return self._list_markers(f"{self._marker_key}-attempts/")
+
+    def _list_markers(self, prefix: str) -> list[str]:
+        keys = self._state_store.list_keys(MARKER_PREFIX + prefix)
         return [key.removeprefix(MARKER_PREFIX) for key in keys]
 
     def _remove_attempts(self) -> None:
@@ -362,6 +381,16 @@ class Failback:
             self._remove_marker()  # No pass can finish the copy, so `--no-copy` must be accepted.
             raise _create_rollback_error(", ".join(sorted(server_names)))
         return changes.cursor, changes.fids
+
+
+def has_unfinished_markers(source: Source, manifest: Manifest) -> bool:
+    """Return whether a failback that has resumed replication still needs `record_completion`."""
+    store, key = source.shards[0].state_store, MARKER_PREFIX + _get_marker_key(manifest)
+    return store.get(key) is not None or bool(store.list_keys(key + _RESUMPTION_INFIX))
+
+
+def _get_marker_key(manifest: Manifest) -> str:
+    return f"{manifest.repository_id}/{get_promotion_number(manifest)}"
 
 
 def _create_rollback_error(servers: str) -> FailbackError:

@@ -39,7 +39,11 @@ def open_point_tree(repository: Repository, manifest: Manifest, point_id: int | 
 
 @contextmanager
 def open_local_tree(
-    repository: Repository, manifest: Manifest, directory: Path, mirror_index_path: Path
+    repository: Repository,
+    manifest: Manifest,
+    source_identity: str,
+    directory: Path,
+    mirror_index_path: Path,
 ) -> Iterator[BackupTree]:
     def open_root(path: Path) -> int:
         return stack.enter_context(closing_descriptor(os.open(path, DIRECTORY_FLAGS)))
@@ -49,13 +53,18 @@ def open_local_tree(
             return None
         if is_rolled_back(repository.catalog, manifest, point_id, cut_time_ns):
             return None
-        return repository.open_view(manifest, point_id)
+        view, newest = repository.open_view(manifest, point_id), manifest.newest_point
+        is_primary = source_identity == manifest.source_identity
+        if is_primary and newest and view.point.epoch != newest.epoch == manifest.epoch:
+            return None  # Only `newest` has the FIDs of the source.
+        return view
 
     def is_mirror(state: DestinationState) -> bool:
         with open_index(mirror_index_path) as index:
             return is_indexed_tree(Destination(directory, root), index, state)
 
     def open_changes() -> DirectoryChanges:
+        has_other_base = True
         if overlay_directory := find_overlay_directory(directory):
             base = read_overlay_base(overlay_directory)
             # Its mount cannot read what a damaged base lacks, so it is no ordinary directory.
@@ -76,8 +85,11 @@ def open_local_tree(
             if view := open_base(state.repository_id, version.point_id, version.first_cut_time_ns):
                 index = stack.enter_context(open_index(mirror_index_path))
                 return MirrorChanges(view, root, index, state.change_time_ns)
+        else:
+            has_other_base = False
         point_id = None if manifest.newest_point else manifest.last_point_id
         changes = DirectoryChanges(repository.open_view(manifest, point_id), root)
+        changes.has_other_base = has_other_base
         if manifest.last_point_id > changes.view.point_id:
             changes.partial_view = repository.open_view(manifest, manifest.last_point_id)
         return changes

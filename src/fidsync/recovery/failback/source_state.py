@@ -69,6 +69,9 @@ class SourceState:
         self.damaged_fids = BitMap64()  # The backup has lost some of their data.
         self.pending_fids = BitMap64()  # The subset that is only pending, or below what is.
         self.partial_view: View | None = None  # See `DirectoryChanges`.
+        self.has_other_base = False  # Likewise.
+        self.unconfirmed_fids = BitMap64()  # The subset of `damaged_fids` that has only that cause.
+        self.is_former_primary = False  # Even then, a point of another epoch is no `base`.
         self._archived_fids = BitMap64()  # The subset whose archived version the base has.
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()
@@ -156,6 +159,11 @@ class SourceState:
                 view, leaf_fids
             )
         self.damaged_fids |= self.pending_fids
+        if self.has_other_base:
+            stored_fids = to_bitmap(view.read_inodes(leaf_fids)["fid"])
+            self.unconfirmed_fids |= stored_fids - self.damaged_fids
+            self.damaged_fids |= stored_fids
+            return
         if not (fids := BitMap64(fid for fid, mode in modes.items() if stat.S_ISREG(mode))):
             return
         # A recorded loss leaves no rows to read, and only files without a copy are compared.

@@ -34,6 +34,7 @@ class Change(enum.StrEnum):
     MODIFIED = "modified"  # Moved aside.
     DAMAGED = "damaged"  # Moved aside, because the backup has lost its data or its name.
     PENDING = "pending"  # Moved aside, because a restore of a partial point omits it.
+    UNCONFIRMED = "unconfirmed"  # Moved aside, because it can be newer than the tree's point.
     ATTRIBUTES = "attributes"  # Reverted. The list has the attributes that the source had.
     RENAMED = "renamed"  # The new name or link of a replicated inode. Reverted.
     REMOVED = "removed"  # Reverted.
@@ -189,6 +190,8 @@ class UnreplicatedDirectory:
         stored_fids = omitted_fids | BitMap64(base_inodes)
 
         def get_change(fid: int) -> Change:
+            if fid in damaged_fids and fid in self._state.unconfirmed_fids:
+                return Change.UNCONFIRMED
             if fid in damaged_fids:
                 return Change.PENDING if fid in self._state.pending_fids else Change.DAMAGED
             return Change.MODIFIED if fid in stored_fids else Change.CREATED
@@ -209,6 +212,11 @@ class UnreplicatedDirectory:
             renames.append(Rename(parent_fid, name, inode.fid, new_parent_fid, new_name))
             self._state.moved_links.add((parent_fid, name))
         self._writer.execute_operations(renames)
+
+    def list_directory_attributes(self, path: bytes, inode: Inode, expected: Inode) -> None:
+        """List a directory that has no base, if its attributes are not those of `expected`."""
+        if not has_attributes(inode, expected._replace(mtime_ns=inode.mtime_ns)):
+            self._index.commit_differences([_describe_change(path, Change.ATTRIBUTES, inode)])
 
     def reserve_displaced_link(self, path: bytes) -> tuple[int, bytes]:
         """Return a parent FID and a name for what cannot be at `path`."""
