@@ -13,7 +13,6 @@ from fidsync.source.operations import SetAttributes
 from fidsync.source.simulator.writer import SimulatorExecutor
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
-from tests.recovery.test_failback_damage import list_changes_after_a_chmod, site  # noqa: F401
 
 
 @pytest.fixture
@@ -59,10 +58,3 @@ def test_paused_writer_does_not_modify_a_source_in_use(
         run_failback(cluster, "--from", live)
     with check_promise():
         assert stat.S_IMODE(source.client.stat("/").mode) == 0o711
-
-
-@mark_known_issue("after the loss of a run, reverted attribute changes are not listed")
-def test_unreplicated_chmod_is_listed_despite_a_lost_run(site, tmp_path):  # noqa: F811
-    changes = list_changes_after_a_chmod(site, tmp_path / "live", "chunks")
-    with check_promise():
-        assert changes.get("/intact") == "attributes"

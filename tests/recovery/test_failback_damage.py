@@ -182,16 +182,37 @@ def test_modified_file_is_not_listed_as_damaged(site, tmp_path, table):
     assert (changes["/run/kept"], changes["/run/deleted"]) == ("modified", "damaged")
 
 
-def list_changes_after_a_chmod(site, live, table):
-    site.cluster.run("restore", "--workers=1", live)
-    site.client.chmod("intact", 0o600)
-    site.lose_objects(table)
-    site.record_losses()
-    return site.fail_back(live, 0)[0]
+@pytest.mark.parametrize("table", ["chunks", "inodes", "entries"])
+def test_reverted_changes_are_listed_despite_a_loss(create_cluster, tmp_path, table):
+    cluster = create_cluster(shards=1, storage_nodes=1)
+    with SimulatorClient(cluster.config) as client:
+        client.mkdir("old")
+        for name in ("deleted", "renamed", "unchanged"):
+            client.write_file(f"old/{name}", b"old")
+        site = Site(cluster, client)
+        cluster.run("restore", "--workers=1", live := tmp_path / "live")
+        for path in ("intact", "run"):
+            client.chmod(path, 0o711)
+        client.unlink("old/deleted")
+        client.rename("old/renamed", "old/new-name")
+        site.lose_objects(table)
+        site.record_losses()
+        items = run_failback(cluster, "--from", live)["unreplicated_changes"]
+    assert {item["path"]: item["change"] for item in items if item["change"] != "damaged"} == {
+        "/intact": "attributes",
+        "/run": "attributes",
+        "/old/deleted": "removed",
+        "/old/renamed": "removed",
+        "/old/new-name": "renamed",
+    }
 
 
 def test_unreplicated_chmod_is_listed_despite_a_lost_pack(site, tmp_path):
-    assert list_changes_after_a_chmod(site, tmp_path / "live", "pack") == {"/intact": "attributes"}
+    site.cluster.run("restore", "--workers=1", live := tmp_path / "live")
+    site.client.chmod("intact", 0o600)
+    site.lose_objects("pack")
+    site.record_losses()
+    assert site.fail_back(live, 0)[0] == {"/intact": "attributes"}
 
 
 def test_damaged_file_with_the_same_size_and_time_is_moved_aside(site, tmp_path):
@@ -212,7 +233,9 @@ def test_name_that_a_lost_run_removed_does_not_return(create_cluster, tmp_path):
         cluster.run("restore", "--workers=1", live := tmp_path / "live")
         site.lose_objects("entries")
         site.record_losses()
-        site.fail_back(live, 3)
+        client.chmod("/", 0o711)
+        changes, _ = site.fail_back(live, 3)
+        assert changes["/"] == "attributes" and "/intact" not in changes
         assert client.listdir("/").keys() == {b"moved", b"run", b"fidsync-unreplicated-1"}
         assert client.read_file("moved") == b"intact"
 

@@ -156,12 +156,14 @@ class NamespacePass:
 
     def _keep_lost_attributes(self, directories: list[_Directory]) -> list[_Directory]:
         """A restore or mount gives a placeholder mode to a directory whose `inodes` row is lost."""
-        inodes = {
-            d.fid: d.inode for d in directories if d.inode and d.node.inode.mode == PLACEHOLDER_MODE
-        }
+        inodes = {d.fid: d.inode for d in directories if d.inode}
         lost_fids, results = self._state.select_lost_directories(inodes), []
         for directory in directories:
-            if directory.fid in lost_fids:
+            if directory.fid in lost_fids and directory.node.inode.mode != PLACEHOLDER_MODE:
+                self._unreplicated.list_directory_attributes(
+                    directory.path, inodes[directory.fid], directory.node.inode
+                )
+            elif directory.fid in lost_fids:
                 self._inconsistencies.report_path(directory.path, _KEPT_ATTRIBUTES_REASON)
                 node = directory.node._replace(inode=inodes[directory.fid])
                 directory = directory._replace(node=node)

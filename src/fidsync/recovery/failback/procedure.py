@@ -139,7 +139,7 @@ class Failback:
             report_progress("Listing the changes of the source", 0, None)
             checkpoint = Checkpoint(index.connection)
             base = tree.base if self._has_base_fids(tree) else None
-            position, fids = self._list_changes(snapshot_name, tree, checkpoint)
+            position, fids, listed_fids = self._list_changes(snapshot_name, tree, checkpoint)
             state = SourceState(
                 self._source,
                 snapshot_name,
@@ -165,6 +165,10 @@ class Failback:
                 index.commit_baseline(None)
                 self._connection.call(DestroyFailbackSnapshots(baseline.snapshot_name))
             staging = StagingDirectory(staging_name, self._source, index, writer)
+            listed_state = state
+            if listed_fids:
+                listed_state = SourceState(self._source, snapshot_name, index, base, listed_fids)
+            unreplicated.list_reverted_changes(listed_state, staging_name)
             unreplicated.collect_changes(staging_name)
             if state.base and tree.changes and (links := tree.changes.fallback_links):
                 pending_fids = to_bitmap(lookup_keys(tree.base.view, set(links))["fid"])
@@ -322,12 +326,16 @@ class Failback:
 
     def _list_changes(
         self, snapshot_name: str, tree: BackupTree, checkpoint: Checkpoint
-    ) -> tuple[SourcePosition, BitMap64 | None]:
-        """Return at least the inodes that have changed since the previous pass, or the base."""
+    ) -> tuple[SourcePosition, BitMap64 | None, BitMap64 | None]:
+        """Return at least the inodes that have changed since the previous pass, or the base.
+
+        If lost rows make that set incomplete, it is the last item instead, and only serves the list
+        of unreplicated changes.
+        """
         if previous := checkpoint.read_position(tree.key):
             cursor, fids = self._list_changed_fids(previous.cursor, snapshot_name)
             if fids is not None:
-                return previous._replace(cursor=cursor), fids
+                return previous._replace(cursor=cursor), fids, None
         checkpoint.clear_tables()
         manifest = self._manifest
         position = manifest.position if self._has_base_fids(tree) else None
@@ -336,20 +344,17 @@ class Failback:
         cursor, fids = self._list_changed_fids(
             position.cut.unlogged_cursor if position else None, snapshot_name
         )
-        if (
-            fids is None
-            or not position
-            or has_lost_rows(manifest, tree.base.point.epoch, tree.base.point.point_id)
-            or (position.walk and position.walk.start_point_id)
-        ):
-            return SourcePosition(tree.key, cursor, follows_base=False), None
+        if fids is None or not position or (position.walk and position.walk.start_point_id):
+            return SourcePosition(tree.key, cursor, follows_base=False), None, None
         view = self._repository.open_view(manifest, position.point_id)
         point_id = tree.base.point.point_id
         fids |= position.recheck_fids | PendingTree(view).fids
         for table in (INODES, ENTRIES) if point_id != view.point_id else ():
             for rows in view.scan_changes(table, point_id):
                 fids |= to_bitmap(rows[table.key_columns[0]])
-        return SourcePosition(tree.key, cursor, follows_base=True), fids
+        if has_lost_rows(manifest, tree.base.point.epoch, point_id):
+            return SourcePosition(tree.key, cursor, follows_base=False), None, fids
+        return SourcePosition(tree.key, cursor, follows_base=True), fids, None
 
     def _list_client_changes(
         self,

@@ -21,8 +21,13 @@ from fidsync.recovery.failback.index import Copy, CopyIndex
 from fidsync.recovery.point import IS_AVAILABLE, PointTree
 from fidsync.recovery.reader import read_extents, read_file_rows
 from fidsync.recovery.tree import Inode, iterate_inodes
-from fidsync.repository.format.tables import ENTRIES
-from fidsync.repository.query.damage import find_damaged_files, find_damaged_inodes, list_damage
+from fidsync.repository.format.tables import ENTRIES, PARENTS
+from fidsync.repository.query.damage import (
+    find_damaged_directories,
+    find_damaged_files,
+    find_damaged_inodes,
+    list_damage,
+)
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.view import View
@@ -195,6 +200,27 @@ class SourceState:
             return BitMap64()
         fids = BitMap64(fid for fid, inode in inodes.items() if stat.S_ISDIR(inode.mode))
         return find_damaged_inodes(self.base.view, fids)
+
+    def has_base_link(self, parent_fid: int, name: bytes, fid: int) -> bool:
+        """If the name may be in a lost `entries` run, the parent index decides."""
+        assert self.base
+        view = self.base.view
+        if (
+            self.base.damage
+            and view.manifest.has_parent_index
+            and not list_damage(view, PARENTS)
+            and find_damaged_directories(view, BitMap64([parent_fid]))
+        ):
+            hints = view.read_rows(PARENTS, BitMap64([fid]))
+            return (parent_fid, name) in hints["parent_fid", "name"].rows()
+        return view.lookup_entry(parent_fid, name) == fid
+
+    def is_removed_link(self, parent_fid: int, name: bytes) -> bool:
+        """Return False for an absent name of `changed_entries` that a lost row had removed."""
+        if not self.base or not self.base.damage:
+            return True
+        fid = self.base.view.lookup_entry(parent_fid, name)
+        return bool(fid and self.has_base_link(parent_fid, name, fid))
 
     def record_creations(self) -> None:
         """Add the inodes to the index that an interrupted pass has created."""

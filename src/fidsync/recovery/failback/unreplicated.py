@@ -84,35 +84,39 @@ class UnreplicatedDirectory:
         self._directory_fids = {b"/": ROOT_FID}
         self._listings: dict[int, dict[bytes, int]] = {}
 
+    def list_reverted_changes(self, state: SourceState, staging_name: bytes) -> None:
+        """List the attribute changes, renames and deletions among the `changed_fids` of `state`."""
+        # Once a pass has written, the differences from the base include its own.
+        if not state.base or not state.changed_fids or self._index.get_copy(ROOT_FID):
+            return
+        directories = _locate_changed_directories(state)
+        self._index.commit_differences(
+            _describe_change(os.path.join(directories[fid][0], name), Change.REMOVED)
+            for fid in state.changed_entries.keys() & directories.keys()
+            for name, child_fid in state.changed_entries[fid].items()
+            if not child_fid and not directories[fid][1].matches_name(name)
+            if state.is_removed_link(fid, name)
+        )
+        for fids in _split_changed_fids(state):
+            inodes = state.read_inodes(fids)
+            entries = self._list_entries(state.changed_links, directories, inodes, staging_name)
+            entries += [SourceEntry(0, b"", b"/", inodes[ROOT_FID])] if ROOT_FID in inodes else []
+            base_inodes = state.read_base_inodes(fids)[0]
+            # The pass compares these with the tree, because the base has only placeholders.
+            base_inodes |= {fid: inodes[fid] for fid in state.select_lost_directories(inodes)}
+            self._index.commit_differences(self._describe_entries(entries, base_inodes))
+
     def collect_changes(self, staging_name: bytes) -> None:
-        """Move aside the files among the changed inodes, and list the other changes."""
+        """Move aside the files among the changed inodes."""
         state = self._state
         if not state.base or not state.changed_fids:
             return
-        root = b"/", compile_patterns(state.base.point.exclude_patterns)
-        directories = derive_values(state.changed_links, root, _enter_directory)
-        # Once a pass has written, the other differences from the base include its own.
-        is_first_pass = self._index.get_copy(ROOT_FID) is None
-        if is_first_pass:
-            self._index.commit_differences(
-                _describe_change(os.path.join(directories[fid][0], name), Change.REMOVED)
-                for fid in state.changed_entries.keys() & directories.keys()
-                for name, child_fid in state.changed_entries[fid].items()
-                if not child_fid and not directories[fid][1].matches_name(name)
-            )
-        linked_fids = (fid for names in state.changed_entries.values() for fid in names.values())
-        for fids in split_fids(state.changed_fids | BitMap64(filter(None, linked_fids))):
+        directories = _locate_changed_directories(state)
+        for fids in _split_changed_fids(state):
             inodes = state.read_inodes(fids)
             entries = self._list_entries(state.changed_links, directories, inodes, staging_name)
-            base_inodes, omitted_fids = state.read_base_inodes(fids)
-            if is_first_pass:
-                root_entries = (
-                    [SourceEntry(0, b"", b"/", inodes[ROOT_FID])] if ROOT_FID in inodes else []
-                )
-                lines = self._describe_entries(root_entries + entries, base_inodes)
-                self._index.commit_differences(lines)
             # The source has the only copy of an omitted file, which therefore keeps its name.
-            kept_fids = state.select_replaceable(inodes) | omitted_fids
+            kept_fids = state.select_replaceable(inodes) | state.read_base_inodes(fids)[1]
             entries = [entry for entry in entries if entry.inode.fid not in kept_fids]
             # A directory stays for now, and must not count as excluded once its parent has moved.
             self._index.commit_links(e[:2] for e in entries if stat.S_ISDIR(e.inode.mode))
@@ -314,12 +318,23 @@ class UnreplicatedDirectory:
         self, entries: list[SourceEntry], base_inodes: dict[int, Inode]
     ) -> Iterator[bytes]:
         for parent_fid, name, path, inode in entries:
+            link = parent_fid, name
             if (base := base_inodes.get(inode.fid)) and base.data_version == inode.data_version:
-                assert self._state.base
-                view = self._state.base.view
-                is_renamed = bool(name) and view.lookup_entry(parent_fid, name) != inode.fid
+                is_renamed = bool(name) and not self._state.has_base_link(*link, inode.fid)
                 if change := _classify_change(base, inode, is_renamed=is_renamed):
                     yield _describe_change(path, change, inode)
+
+
+def _locate_changed_directories(state: SourceState) -> dict[int, tuple[bytes, Matcher]]:
+    assert state.base
+    root = b"/", compile_patterns(state.base.point.exclude_patterns)
+    return derive_values(state.changed_links, root, _enter_directory)
+
+
+def _split_changed_fids(state: SourceState) -> Iterator[BitMap64]:
+    """Also yield the inodes that have a new name."""
+    linked_fids = (fid for names in state.changed_entries.values() for fid in names.values())
+    return split_fids(BitMap64(filter(None, linked_fids)) | (state.changed_fids or BitMap64()))
 
 
 def _classify_change(old: Inode, inode: Inode, *, is_renamed: bool) -> Change | None:
