@@ -146,6 +146,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
+- [A failback advised removing the last intact copy of a file](failback-advised-removing-an-intact-file.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)

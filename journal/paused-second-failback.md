@@ -11,11 +11,24 @@ after the pass.
 **Fix.** Each batch names that marker, and the writer refuses it if the marker is gone. The promotion is checked again
 after the marker is set, and the marker before the epoch begins.
 
-**Still open.** A writer that is itself paused within a batch finishes that batch. No file system offers a fence. A
-lease with a kernel timer was rejected, because every pass after a crash would wait for it, and a stopped virtual
-machine defeats it.
+**A writer that is paused within a batch** still finished that batch later. The check and the write cannot be atomic, because no
+file system offers a fence. So the other pass gives way: a writer sets a marker for each batch before it checks its attempt, and
+a pass fails before its snapshot if another attempt has such a marker. One of the two therefore always fails.
 
-**Cost.** One read of the source's state store per batch.
+A killed writer leaves its marker. It also binds an abstract socket for each batch, so a writer on the same host sees whether the
+batch has ended. From another host, a crash cannot be told from a pause, and the operator confirms it with `--stopped-writer`.
 
-**Test.** `test_paused_command_does_not_modify_a_source_in_use` in `tests/recovery/test_failback.py`.
-`test_paused_writer_does_not_modify_a_source_in_use` in `tests/known_issues/test_failback.py` is an expected failure.
+| Option | Why not |
+|---|---|
+| A lease with a kernel timer | Every pass after a crash would wait for it, and a stopped virtual machine defeats it. |
+| Check the attempt before each operation | The operations in flight, 32 on a mount, would still be executed after the pause. |
+| `flock` on the source | The simulator has none, and a Lustre client that was evicted loses the lock but writes again after it reconnects. |
+| The process ID in place of the socket | It is reused, and it does not show that a running writer has only failed to delete its marker. |
+
+**Limits.** A writer of an earlier release sets no marker. A request that a client has given up on, but that a server executes later,
+is not covered.
+
+**Cost.** One read and two writes of the source's state store per batch.
+
+**Tests.** `test_paused_command_does_not_modify_a_source_in_use` in `tests/recovery/test_failback.py`, and
+`tests/recovery/test_failback_writers.py`.

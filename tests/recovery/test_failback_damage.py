@@ -171,6 +171,21 @@ def test_lost_file_that_the_primary_has_modified_is_named(site, mount_overlay):
     assert site.client.read_file(f"{MOVED_PREFIX}/run/kept").startswith(b"unreplicated")
 
 
+def test_intact_copy_in_a_mirror_replaces_a_lost_pack(create_cluster, model, run_command, tmp_path):
+    model.add_file("result", DATA)
+    model.publish()
+    run_command("mirror", "--once", "--workers=1", live := tmp_path / "live")
+    model.repository.promote_backup()
+    corrupt_packs(Path(url := model.repository.store.url), DATA)
+    cluster = create_cluster(shards=1, storage_nodes=1, senders=0, receivers=0, repository=url)
+    with pytest.raises(FailbackError, match=r"/result; keep the mirror's copy.* --repair"):
+        run_failback(cluster, "--from", live)
+    run_command("verify", "--repair", "--workers=1", expected_exit_code=3)
+    assert run_failback(cluster, "--from", live)["is_complete"]
+    with SimulatorClient(cluster.config) as client:
+        assert client.read_file("result") == DATA
+
+
 @pytest.mark.parametrize("table", ["pack", "chunks"])
 def test_modified_file_is_not_listed_as_damaged(site, tmp_path, table):
     site.cluster.run("restore", "--workers=1", live := tmp_path / "live")

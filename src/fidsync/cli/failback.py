@@ -78,6 +78,14 @@ WriterOption = Annotated[
         help="The address of `fidsync failback-writer`. Set FIDSYNC_WRITER_TOKEN as there.",
     ),
 ]
+StoppedWriterOption = Annotated[
+    str | None,
+    typer.Option(
+        "--stopped-writer",
+        metavar="HOST",
+        help="Confirm that the writer of an interrupted pass on this host has ended.",
+    ),
+]
 IndexOption = Annotated[
     Path | None,
     typer.Option(
@@ -104,6 +112,7 @@ def run_command(
     is_filled: NoCopyOption = False,
     is_pre_copy: PreCopyOption = False,
     writer_address: WriterOption = None,
+    stopped_host_name: StoppedWriterOption = None,
     index_directory: IndexOption = None,
     mirror_index_path: MirrorIndexOption = None,
     allow_smaller: AllowSmallerOption = False,
@@ -158,6 +167,8 @@ def run_command(
         hold_last_points(repository, manifest)  # `promote` may have been interrupted.
         connection = connect()
         failback = Failback(repository, manifest, source, config.replication.consumer, connection)
+        if stopped_host_name:
+            failback.remove_batch_markers(stopped_host_name)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
             failback.check_filled()

@@ -13,6 +13,7 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
+from fidsync.recovery.failback.batch_markers import list_host_markers
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.control import (
     MARKER_PREFIX,
@@ -106,6 +107,11 @@ class Failback:
                 "copy the data to it before you pass --no-copy"
             )
 
+    def remove_batch_markers(self, host_name: str) -> None:
+        """The operator has confirmed that the writers of earlier passes on that host have ended."""
+        for key in list_host_markers(self._state_store, host_name):
+            self._connection.call(SetMarker(key, is_present=False))
+
     def copy_tree(
         self,
         tree: BackupTree,
@@ -131,6 +137,7 @@ class Failback:
         report_progress: ReportProgress,
     ) -> tuple[PassReport, bool]:
         staging_name = self._staging_name
+        self._begin_attempt(writer)  # The snapshot must have all writes of earlier passes.
         with self._create_snapshot(baseline := index.get_baseline()) as snapshot_name:
             rollback = self._describe_repository_rollback()
             self._check_promotion()  # Afterwards, so that an outdated manifest is no rollback.
@@ -152,7 +159,7 @@ class Failback:
             state.partial_view = tree.changes.partial_view if tree.changes else None
             state.has_other_base = bool(tree.changes and tree.changes.has_other_base)
             state.is_former_primary = self._manifest.source_identity == self._identity
-            writer.attempt_key = self._attempt_key = self._mark_source(state)
+            self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
             inconsistencies = Inconsistencies(self._source, state, writer)
@@ -264,24 +271,30 @@ class Failback:
         finally:
             self._connection.call(DestroyFailbackSnapshots(name))
 
-    def _mark_source(self, state: SourceState) -> str:
-        """Record that the source's content belongs to this failback. Return the attempt's key."""
+    def _mark_source(self, state: SourceState) -> None:
+        """Record that the source's content belongs to this failback."""
         is_known = state.is_former_primary or self._is_marked()
         if not is_known and state.list_directories(BitMap64([ROOT_FID])):
             raise FailbackError(
                 "the source is not empty, and is not the former primary; "
                 "format it, or copy the tree to it with rsync as in the runbook, and pass --no-copy"
             )
-        self._connection.call(SetMarker(self._marker_key, is_present=True))
+        self._set_marker(self._marker_key)
+
+    def _begin_attempt(self, writer: WriterClient) -> None:
+        """Supersede the passes of other commands."""
         self._remove_attempts()
-        key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
+        self._attempt_key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
+        self._set_marker(self._attempt_key)
+        writer.begin_attempt(self._attempt_key)
+
+    def _set_marker(self, key: str) -> None:
         self._connection.call(SetMarker(key, is_present=True))
         try:
             self._check_promotion()  # A command that completes from now on removes the key.
         except FailbackError:
             self._remove_marker()
             raise
-        return key
 
     def _check_attempt(self) -> None:
         if self._attempt_key and self._list_attempts() != [self._attempt_key]:

@@ -24,7 +24,12 @@ from fidsync.recovery.destination.properties import (
     get_short_path,
 )
 from fidsync.recovery.failback import local
-from fidsync.recovery.failback.changes import DirectoryChanges, Identity, get_base_identity
+from fidsync.recovery.failback.changes import (
+    DirectoryChanges,
+    Identity,
+    MirrorChanges,
+    get_base_identity,
+)
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.paths import find_paths
 from fidsync.recovery.point import PointTree
@@ -164,9 +169,15 @@ class BackupTree:
     def _get_intact_data(self, extent: Extent) -> tuple[int, bytes]:
         if extent.data is None and self.changes:
             paths = find_paths(self.base.view, BitMap64([extent.fid])).get(extent.fid, {})
+            remedy = "replace or remove it in the tree"
+            if isinstance(self.changes, MirrorChanges):
+                remedy = (
+                    "keep the mirror's copy, which is used once `fidsync verify --repository "
+                    f"{self.store.url} --repair` has recorded the loss; run that"
+                )
             raise FailbackError(
                 f"the backup has lost data of {escape_text(min(paths.values(), default=b'a file'))}"
-                "; replace or remove it in the tree, and repeat the command"
+                f"; {remedy}, and repeat the command"
             )
         return extent.offset, extent.get_intact_data()
 

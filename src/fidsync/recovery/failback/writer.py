@@ -19,6 +19,7 @@ from msgspec import Raw
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.config import ReplicationConfig
 from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
+from fidsync.recovery.failback.batch_markers import check_other_batches, mark_batch
 from fidsync.recovery.failback.control import MARKER_PREFIX, SourceControl
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.progress import ReportWarning
@@ -76,6 +77,7 @@ class Writer(SourceControl):
         }
         self._executor = executor
         self._session_id = ""
+        self._exclusive_attempt_key = ""  # No batch of an earlier attempt is running.
         self._running_count = 0
         self._condition = threading.Condition()
 
@@ -94,20 +96,31 @@ class Writer(SourceControl):
     def _execute_operations(self, request: ExecuteOperations) -> OperationResults:
         data = zstandard.decompress(request.compressed_operations)
         operations = decode_msgpack(data, list[Operation], "operations")
-        # A session fences only this writer's requests. Another command can have another writer.
-        store, key = self._source.shards[0].state_store, request.attempt_key
-        if key and store.get(MARKER_PREFIX + key) is None:
-            raise FailbackError(SUPERSEDED_MESSAGE)
         with self._condition:
             if request.session_id != self._session_id:
                 raise FailbackError("the writer has restarted, or serves another failback")
             self._running_count += 1
         try:
-            return self._executor.execute_operations(operations)
+            if not request.attempt_key:
+                return self._executor.execute_operations(operations)
+            # A session fences only this writer's requests. Another command can have another writer.
+            with mark_batch(self._source.shards[0].state_store, request.attempt_key):
+                self._check_attempt(request.attempt_key)
+                if not operations:  # See `WriterClient.begin_attempt`.
+                    return OperationResults([])
+                return self._executor.execute_operations(operations)
         finally:
             with self._condition:
                 self._running_count -= 1
                 self._condition.notify_all()
+
+    def _check_attempt(self, key: str) -> None:
+        store = self._source.shards[0].state_store
+        if store.get(MARKER_PREFIX + key) is None:
+            raise FailbackError(SUPERSEDED_MESSAGE)
+        if key != self._exclusive_attempt_key:
+            check_other_batches(store, key)
+            self._exclusive_attempt_key = key
 
     def _hash_ranges(self, request: HashRanges) -> list[bytes]:
         ranges = pl.DataFrame(request.ranges, RANGE_SCHEMA, orient="row")
@@ -135,10 +148,15 @@ class WriterClient:
     def __init__(self, connection: WriterConnection, warn: ReportWarning) -> None:
         self.sent_bytes = 0
         self.warn = warn
-        self.attempt_key: str | None = None  # The marker of the current pass.
+        self._attempt_key: str | None = None
         self._connection = connection
         self._session_id = secrets.token_hex(8)
         connection.call(OpenSession(self._session_id))
+
+    def begin_attempt(self, key: str) -> None:
+        """`key` is the marker of a new pass. Fail if an earlier one can still modify the source."""
+        self._attempt_key = key
+        self._send_batch([])
 
     def execute_operations(self, operations: Iterable[Operation]) -> list[int]:
         """Execute independent `operations` durably, and return the FID of each."""
@@ -159,7 +177,7 @@ class WriterClient:
 
     def _send_batch(self, batch: list[Raw]) -> tuple[int, OperationResults]:
         data = zstandard.compress(encode_msgpack(batch))
-        request = ExecuteOperations(self._session_id, data, self.attempt_key)
+        request = ExecuteOperations(self._session_id, data, self._attempt_key)
         return len(data), self._connection.call(request)
 
 
