@@ -264,6 +264,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
+- [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
 - [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
