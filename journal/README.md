@@ -232,6 +232,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A sender that missed `resume` stopped replication](missed-resume.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
+- [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
@@ -293,6 +294,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`prune --save-retention` removed points without a question](save-retention-did-not-ask.md)
 - [A second overwrite got no hold under a short retention](second-change-with-a-pruned-base.md)
 - [After a second failback, a mirror deleted the output of the first failover](second-failback-without-the-mirror.md)
+- [A resumed mirror applied a point from before a manual copy](second-manual-copy.md)
 - [A second mass change got no hold](second-mass-change.md)
 - [A second partial promotion deleted the output of jobs](second-promotion-keeps-job-output.md)
 - [One sender that could not reach a storage server prevented complete points](sender-without-a-storage-server.md)

@@ -529,6 +529,17 @@ def test_deregister_destroys_the_snapshot_of_an_abandoned_pre_copy(empty_cluster
         assert not source.list_snapshots()
 
 
+def test_no_copy_after_a_pre_copy_needs_a_confirmation(empty_cluster):
+    run_failback(empty_cluster, "--pre-copy")
+    with pytest.raises(FidsyncError, match=r"unfinished copy.*--abandon-copy"):
+        run_failback(empty_cluster, "--no-copy")
+    with pytest.raises(ConfigurationError, match="requires --no-copy"):
+        run_failback(empty_cluster, "--abandon-copy")
+    assert run_failback(empty_cluster, "--no-copy", "--abandon-copy")["is_complete"]
+    with open_source_state(empty_cluster.config) as (source, _):
+        assert not source.list_snapshots()
+
+
 def test_pass_continues_without_the_snapshot_of_the_previous_one(empty_cluster, tmp_path):
     (live := tmp_path / "live").mkdir()
     (live / "file").touch()

@@ -90,8 +90,9 @@ def test_failback_continues_once_a_paused_writer_has_ended(
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout.readline() == b"\n"
-            with pytest.raises(FidsyncError, match=f"process {process.pid} on host"):
-                run_failback(cluster)
+            for options in ([], ["--no-copy", "--abandon-copy"]):
+                with pytest.raises(FidsyncError, match=f"process {process.pid} on host"):
+                    run_failback(cluster, *options)
         finally:
             process.send_signal(signal.SIGKILL)
     options = ("--stopped-writer", socket.gethostname()) if needs_confirmation else ()

@@ -42,13 +42,17 @@ def end_failback(model, mirror=None):
         resume_mirror(get_default_index_path(mirror), model.repository.read_manifest())
 
 
-def test_point_from_before_a_manual_copy_does_not_replace_the_output(model, mirror, promote_mirror):
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_point_from_before_a_manual_copy_does_not_replace_the_output(
+    model, mirror, promote_mirror, is_resumed
+):
     promote_mirror()
+    end_failback(model, mirror if is_resumed else None)
     (mirror / "result").write_bytes(b"output")
-    end_failback(model)
     model.add_file("other")
     model.publish()
     resume_mirror(get_default_index_path(mirror), model.repository.read_manifest(), 2 << 60)
+    resume_mirror(get_default_index_path(mirror), model.repository.read_manifest())
     update_mirror(model, mirror)
     model.add_file("late")
     model.publish((2 << 60) - 1)  # Its cut had no plan yet.

@@ -67,6 +67,10 @@ DirectoryOption = Annotated[
     ),
 ]
 NoCopyOption = Annotated[bool, typer.Option("--no-copy", help="The source already holds the data.")]
+AbandonOption = Annotated[
+    bool,
+    typer.Option("--abandon-copy", help="With --no-copy, accept a source that a pass has written."),
+]
 PreCopyOption = Annotated[
     bool, typer.Option("--pre-copy", help="Only copy, while jobs continue at the backup site.")
 ]
@@ -110,6 +114,7 @@ def run_command(
     point_id: PointOption = None,
     time_text: TimeOption = None,
     is_filled: NoCopyOption = False,
+    abandons_copy: AbandonOption = False,
     is_pre_copy: PreCopyOption = False,
     writer_address: WriterOption = None,
     stopped_host_name: StoppedWriterOption = None,
@@ -128,6 +133,8 @@ def run_command(
         raise ConfigurationError("only one of --from, --point, --at and --no-copy can be given")
     if is_filled and is_pre_copy:
         raise ConfigurationError("--no-copy cannot be combined with --pre-copy")
+    if abandons_copy and not is_filled:
+        raise ConfigurationError("--abandon-copy requires --no-copy")
     config = load_config(config_path)
     if prints_filters:
         typer.echo(
@@ -171,7 +178,7 @@ def run_command(
             failback.remove_batch_markers(stopped_host_name)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
-            failback.check_filled()
+            failback.check_filled(abandons_copy=abandons_copy)
             if mirror_index_path:
                 stack.enter_context(open_copy_index(index_path))  # See `_release_indexes`.
         else:

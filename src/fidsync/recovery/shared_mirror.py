@@ -142,19 +142,20 @@ def release_mirror(
 def resume_mirror(index_path: Path, manifest: Manifest, copy_time_ns: int = 0) -> None:
     """Permit updates again, from the first complete point whose cut `manifest` lacks."""
     _get_request_path(index_path).unlink(missing_ok=True)
-    if (state := read_mirror_state(index_path)).is_released or state.was_released:
-        if state.is_released:
-            windows = [item for item in (manifest.position, manifest.plan) if item]
-            state.release = Release(
-                max([manifest.last_point_id, *(window.point_id for window in windows)]),
-                state.release.failback_count if state.release else 0,
-                max((window.cut.time_ns for window in windows), default=None),
-                copy_time_ns,
-            )
-        state.is_released, state.was_released = False, True
-        state.copied_failback_count = manifest.failback_count
-        with open_index(index_path) as index:
-            index.commit_state(state)
+    if not (state := read_mirror_state(index_path)).is_released and not state.was_released:
+        return
+    windows = [item for item in (manifest.position, manifest.plan) if item]
+    previous = state.release or Release(0, 0)
+    state.release = Release(
+        max([manifest.last_point_id, *(window.point_id for window in windows)]),
+        previous.failback_count,
+        max((window.cut.time_ns for window in windows), default=None),
+        max(copy_time_ns, previous.copy_time_ns),
+    )
+    state.is_released, state.was_released = False, True
+    state.copied_failback_count = manifest.failback_count
+    with open_index(index_path) as index:
+        index.commit_state(state)
 
 
 def _set_released(index_path: Path, release: Release, fallback_links: Sequence[Link] = ()) -> None:

@@ -43,9 +43,12 @@ def mark_batch(store: StateStore, attempt_key: str) -> Iterator[None]:
             store.delete(key)
 
 
-def check_other_batches(store: StateStore, attempt_key: str) -> None:
-    """Raise `FailbackError` if a batch of another attempt can still modify the source."""
-    current = _get_owner(attempt_key)
+def check_other_batches(store: StateStore, attempt_key: str) -> list[str]:
+    """Raise `FailbackError` if a batch of another attempt can still modify the source.
+
+    Otherwise return the keys that such batches have left, without `MARKER_PREFIX`.
+    """
+    current, ended_keys = _get_owner(attempt_key), []
     for key, owner in _list_batches(store):
         if owner.attempt_key == attempt_key:
             continue
@@ -55,7 +58,8 @@ def check_other_batches(store: StateStore, attempt_key: str) -> None:
                 "an earlier pass; end it, and repeat the command; if that process has ended or the "
                 f"host is powered off, add --stopped-writer {owner.host_name}"
             )
-        store.delete(key)
+        ended_keys.append(key.removeprefix(MARKER_PREFIX))
+    return ended_keys
 
 
 def list_host_markers(store: StateStore, host_name: str) -> list[str]:

@@ -13,7 +13,7 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
-from fidsync.recovery.failback.batch_markers import list_host_markers
+from fidsync.recovery.failback.batch_markers import check_other_batches, list_host_markers
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.control import (
     MARKER_PREFIX,
@@ -91,10 +91,17 @@ class Failback:
         # Keeps the ID for a repeated command, because the commit removes it from the manifest.
         self._resumption_prefix = self._marker_key + _RESUMPTION_INFIX
 
-    def check_filled(self) -> None:
+    def check_filled(self, *, abandons_copy: bool) -> None:
         """Refuse a source that evidently does not hold the data of the repository."""
         if self._is_marked():
-            raise FailbackError("the source holds an unfinished copy; repeat that command")
+            if not abandons_copy:
+                raise FailbackError(
+                    "the source holds an unfinished copy; repeat that command, or complete the "
+                    "copy by other means and add --abandon-copy"
+                )
+            self._remove_attempts()
+            for key in check_other_batches(self._state_store, attempt_key=""):
+                self._connection.call(SetMarker(key, is_present=False))
         if point := self._manifest.newest_point or self._manifest.last_point:
             self._check_top_level(self._repository.open_view(self._manifest, point.point_id))
         self._connection.call(DestroyFailbackSnapshots())

@@ -119,7 +119,8 @@ class Writer(SourceControl):
         if store.get(MARKER_PREFIX + key) is None:
             raise FailbackError(SUPERSEDED_MESSAGE)
         if key != self._exclusive_attempt_key:
-            check_other_batches(store, key)
+            for ended_key in check_other_batches(store, key):
+                store.delete(MARKER_PREFIX + ended_key)
             self._exclusive_attempt_key = key
 
     def _hash_ranges(self, request: HashRanges) -> list[bytes]:
