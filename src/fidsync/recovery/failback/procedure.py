@@ -13,6 +13,7 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
+from fidsync.recovery.failback.batch_markers import check_other_batches, list_host_markers
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.control import (
     MARKER_PREFIX,
@@ -44,6 +45,7 @@ from fidsync.sender.progress import UNDONE_FAILBACK_MESSAGE, describe_rollback, 
 from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.interface import Source
 
+_RESUMPTION_INFIX = "-resuming/"
 _UNKNOWN_CHANGES_MESSAGE = (
     "the source cannot be compared with its snapshot from the previous pass, so attribute "
     "changes, renames and deletions by other clients are reverted without being listed"
@@ -80,18 +82,26 @@ class Failback:
         self._attempt_key: str | None = None  # Of this command's last pass.
         self._number = get_promotion_number(manifest)
         self._staging_name = b".fidsync-failback-%d" % self._number
-        self._marker_key = f"{manifest.repository_id}/{self._number}"
+        self._marker_key = _get_marker_key(manifest)
         # The number of a promotion repeats after an accepted rollback. Earlier releases gave it no
         # ID, so its last cut stands for one.
         cut_time_ns = manifest.last_point.cut_time_ns if manifest.last_point else 0
-        self._completion_key = (
-            f"{self._marker_key}-completed-{manifest.promotion_id or cut_time_ns}"
-        )
+        self._promotion_id = manifest.promotion_id or cut_time_ns
+        self._completion_prefix = f"{self._marker_key}-completed-"
+        # Keeps the ID for a repeated command, because the commit removes it from the manifest.
+        self._resumption_prefix = self._marker_key + _RESUMPTION_INFIX
 
-    def check_filled(self) -> None:
+    def check_filled(self, *, abandons_copy: bool) -> None:
         """Refuse a source that evidently does not hold the data of the repository."""
         if self._is_marked():
-            raise FailbackError("the source holds an unfinished copy; repeat that command")
+            if not abandons_copy:
+                raise FailbackError(
+                    "the source holds an unfinished copy; repeat that command, or complete the "
+                    "copy by other means and add --abandon-copy"
+                )
+            self._remove_attempts()
+            for key in check_other_batches(self._state_store, attempt_key=""):
+                self._connection.call(SetMarker(key, is_present=False))
         if point := self._manifest.newest_point or self._manifest.last_point:
             self._check_top_level(self._repository.open_view(self._manifest, point.point_id))
         self._connection.call(DestroyFailbackSnapshots())
@@ -103,6 +113,11 @@ class Failback:
                 f"the new source has none of the top-level entries of point {view.point_id}; "
                 "copy the data to it before you pass --no-copy"
             )
+
+    def remove_batch_markers(self, host_name: str) -> None:
+        """The operator has confirmed that the writers of earlier passes on that host have ended."""
+        for key in list_host_markers(self._state_store, host_name):
+            self._connection.call(SetMarker(key, is_present=False))
 
     def copy_tree(
         self,
@@ -129,6 +144,7 @@ class Failback:
         report_progress: ReportProgress,
     ) -> tuple[PassReport, bool]:
         staging_name = self._staging_name
+        self._begin_attempt(writer)  # The snapshot must have all writes of earlier passes.
         with self._create_snapshot(baseline := index.get_baseline()) as snapshot_name:
             rollback = self._describe_repository_rollback()
             self._check_promotion()  # Afterwards, so that an outdated manifest is no rollback.
@@ -137,7 +153,7 @@ class Failback:
             report_progress("Listing the changes of the source", 0, None)
             checkpoint = Checkpoint(index.connection)
             base = tree.base if self._has_base_fids(tree) else None
-            position, fids = self._list_changes(snapshot_name, tree, checkpoint)
+            position, fids, listed_fids = self._list_changes(snapshot_name, tree, checkpoint)
             state = SourceState(
                 self._source,
                 snapshot_name,
@@ -148,7 +164,9 @@ class Failback:
             )
             state.unreadable_fids = self._unreadable_fids
             state.partial_view = tree.changes.partial_view if tree.changes else None
-            writer.attempt_key = self._attempt_key = self._mark_source(state)
+            state.has_other_base = bool(tree.changes and tree.changes.has_other_base)
+            state.is_former_primary = self._manifest.source_identity == self._identity
+            self._mark_source(state)
             state.record_creations()
             name = b"fidsync-unreplicated-%d" % self._number
             inconsistencies = Inconsistencies(self._source, state, writer)
@@ -161,6 +179,10 @@ class Failback:
                 index.commit_baseline(None)
                 self._connection.call(DestroyFailbackSnapshots(baseline.snapshot_name))
             staging = StagingDirectory(staging_name, self._source, index, writer)
+            listed_state = state
+            if listed_fids:
+                listed_state = SourceState(self._source, snapshot_name, index, base, listed_fids)
+            unreplicated.list_reverted_changes(listed_state, staging_name)
             unreplicated.collect_changes(staging_name)
             if state.base and tree.changes and (links := tree.changes.fallback_links):
                 pending_fids = to_bitmap(lookup_keys(tree.base.view, set(links))["fid"])
@@ -205,19 +227,29 @@ class Failback:
         SourceState(self._source, name, index).record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
+        with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
+            key = f"{self._resumption_prefix}{self._promotion_id}"
+            self._connection.call(SetMarker(key, is_present=True))
         self._check_promotion()
         self._check_attempt()
         manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
+        self.record_completion()
+        return manifest
+
+    def record_completion(self) -> None:
+        """Update the source's markers once replication has resumed. Idempotent."""
         try:
-            with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
-                self._connection.call(SetMarker(self._completion_key, is_present=True))
+            for key in self._list_markers(self._resumption_prefix):
+                completion_key = self._completion_prefix + key.removeprefix(self._resumption_prefix)
+                with suppress(ConfigurationError):  # As in `resume_replication`.
+                    self._connection.call(SetMarker(completion_key, is_present=True))
+                    self._connection.call(SetMarker(key, is_present=False))
             self._remove_marker()
         except FidsyncError as error:
             raise FailbackError(
                 f"{error}; the copy is complete and replication has resumed, so let no job write "
                 "at the backup site, and repeat the command"
             ) from error
-        return manifest
 
     def _describe_repository_rollback(self) -> str | None:
         state = sender_state.SourceState(self._source, self._consumer)
@@ -231,7 +263,8 @@ class Failback:
             publication.point_id == controls.abandoned_point_id
             and publication.failback_count > progress.failback_count
         )
-        is_completed = self._state_store.get(MARKER_PREFIX + self._completion_key) is not None
+        completion_key = f"{MARKER_PREFIX}{self._completion_prefix}{self._promotion_id}"
+        is_completed = self._state_store.get(completion_key) is not None
         if is_completed and (self._manifest.promotion_id or not is_accepted):
             return UNDONE_FAILBACK_MESSAGE
         return describe_rollback(progress, publication, controls)
@@ -245,23 +278,30 @@ class Failback:
         finally:
             self._connection.call(DestroyFailbackSnapshots(name))
 
-    def _mark_source(self, state: SourceState) -> str:
-        """Record that the source's content belongs to this failback. Return the attempt's key."""
-        if not (state.base or self._is_marked()) and state.list_directories(BitMap64([ROOT_FID])):
+    def _mark_source(self, state: SourceState) -> None:
+        """Record that the source's content belongs to this failback."""
+        is_known = state.is_former_primary or self._is_marked()
+        if not is_known and state.list_directories(BitMap64([ROOT_FID])):
             raise FailbackError(
-                "the source is not empty, and is not the one that the tree was replicated from; "
+                "the source is not empty, and is not the former primary; "
                 "format it, or copy the tree to it with rsync as in the runbook, and pass --no-copy"
             )
-        self._connection.call(SetMarker(self._marker_key, is_present=True))
+        self._set_marker(self._marker_key)
+
+    def _begin_attempt(self, writer: WriterClient) -> None:
+        """Supersede the passes of other commands."""
         self._remove_attempts()
-        key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
+        self._attempt_key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
+        self._set_marker(self._attempt_key)
+        writer.begin_attempt(self._attempt_key)
+
+    def _set_marker(self, key: str) -> None:
         self._connection.call(SetMarker(key, is_present=True))
         try:
             self._check_promotion()  # A command that completes from now on removes the key.
         except FailbackError:
             self._remove_marker()
             raise
-        return key
 
     def _check_attempt(self) -> None:
         if self._attempt_key and self._list_attempts() != [self._attempt_key]:
@@ -281,7 +321,10 @@ class Failback:
             raise FailbackError("another command has completed this failback meanwhile")
 
     def _list_attempts(self) -> list[str]:
-        keys = self._state_store.list_keys(f"{MARKER_PREFIX}{self._marker_key}-attempts/")
+        return self._list_markers(f"{self._marker_key}-attempts/")
+
+    def _list_markers(self, prefix: str) -> list[str]:
+        keys = self._state_store.list_keys(MARKER_PREFIX + prefix)
         return [key.removeprefix(MARKER_PREFIX) for key in keys]
 
     def _remove_attempts(self) -> None:
@@ -303,12 +346,16 @@ class Failback:
 
     def _list_changes(
         self, snapshot_name: str, tree: BackupTree, checkpoint: Checkpoint
-    ) -> tuple[SourcePosition, BitMap64 | None]:
-        """Return at least the inodes that have changed since the previous pass, or the base."""
+    ) -> tuple[SourcePosition, BitMap64 | None, BitMap64 | None]:
+        """Return at least the inodes that have changed since the previous pass, or the base.
+
+        If lost rows make that set incomplete, it is the last item instead, and only serves the list
+        of unreplicated changes.
+        """
         if previous := checkpoint.read_position(tree.key):
             cursor, fids = self._list_changed_fids(previous.cursor, snapshot_name)
             if fids is not None:
-                return previous._replace(cursor=cursor), fids
+                return previous._replace(cursor=cursor), fids, None
         checkpoint.clear_tables()
         manifest = self._manifest
         position = manifest.position if self._has_base_fids(tree) else None
@@ -317,20 +364,17 @@ class Failback:
         cursor, fids = self._list_changed_fids(
             position.cut.unlogged_cursor if position else None, snapshot_name
         )
-        if (
-            fids is None
-            or not position
-            or has_lost_rows(manifest, tree.base.point.epoch, tree.base.point.point_id)
-            or (position.walk and position.walk.start_point_id)
-        ):
-            return SourcePosition(tree.key, cursor, follows_base=False), None
+        if fids is None or not position or (position.walk and position.walk.start_point_id):
+            return SourcePosition(tree.key, cursor, follows_base=False), None, None
         view = self._repository.open_view(manifest, position.point_id)
         point_id = tree.base.point.point_id
         fids |= position.recheck_fids | PendingTree(view).fids
         for table in (INODES, ENTRIES) if point_id != view.point_id else ():
             for rows in view.scan_changes(table, point_id):
                 fids |= to_bitmap(rows[table.key_columns[0]])
-        return SourcePosition(tree.key, cursor, follows_base=True), fids
+        if has_lost_rows(manifest, tree.base.point.epoch, point_id):
+            return SourcePosition(tree.key, cursor, follows_base=False), None, fids
+        return SourcePosition(tree.key, cursor, follows_base=True), fids, None
 
     def _list_client_changes(
         self,
@@ -362,6 +406,16 @@ class Failback:
             self._remove_marker()  # No pass can finish the copy, so `--no-copy` must be accepted.
             raise _create_rollback_error(", ".join(sorted(server_names)))
         return changes.cursor, changes.fids
+
+
+def has_unfinished_markers(source: Source, manifest: Manifest) -> bool:
+    """Return whether a failback that has resumed replication still needs `record_completion`."""
+    store, key = source.shards[0].state_store, MARKER_PREFIX + _get_marker_key(manifest)
+    return store.get(key) is not None or bool(store.list_keys(key + _RESUMPTION_INFIX))
+
+
+def _get_marker_key(manifest: Manifest) -> str:
+    return f"{manifest.repository_id}/{get_promotion_number(manifest)}"
 
 
 def _create_rollback_error(servers: str) -> FailbackError:
