@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import stat
+from datetime import date, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -47,6 +48,18 @@ def test_hold_at_a_time_keeps_what_restore_selects(model, burst, run_command):
     run_command("release", "x")
     run_command("hold", "--at", format_time(1 * SECOND_NS), "y")
     assert model.repository.read_manifest().holds == {"y": 1}
+
+
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_refused_hold_at_a_time_changes_nothing(model, burst, run_command, is_locked):
+    run_command("hold", "--at", format_time(3 * SECOND_NS), "x")
+    if not is_locked:
+        model.repository.release_hold("x")
+    expected = model.repository.read_manifest()
+    options = ["--lock-until", str(date.today() + timedelta(days=2))] * is_locked
+    with pytest.raises(ConfigurationError, match="already holds point 3"):
+        run_command("hold", "--at", format_time(4 * SECOND_NS), *options, "x")
+    assert model.repository.read_manifest() == expected
 
 
 def test_history_has_the_partial_points_in_which_the_path_is_exact(burst, run_command):

@@ -15,7 +15,6 @@ from fidsync.cli.recovery_options import (
     open_repository,
 )
 from fidsync.recovery.selector import PointSelector
-from fidsync.repository.holds import validate_label
 from fidsync.repository.locks import get_lock_end, get_partial_label, parse_lock_end
 
 
@@ -56,11 +55,7 @@ def run_command(
         point_id = holds.get(label)
     if lock_end:
         partial_id = partial_id or holds.get(partial_label)
-    if partial_id:
-        validate_label(partial_label)
-    held_id = repository.add_hold(label, point_id, lock_end=lock_end)
-    if partial_id:
-        repository.add_hold(partial_label, partial_id, lock_end=lock_end)
+    held_id = repository.add_hold(label, point_id, lock_end=lock_end, partial_point_id=partial_id)
     lock_end = get_lock_end(repository.read_manifest(), label)
     if is_json:
         print_json(

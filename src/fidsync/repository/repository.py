@@ -26,7 +26,7 @@ from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.repository.holds import validate_label
-from fidsync.repository.locks import set_lock
+from fidsync.repository.locks import get_partial_label, set_lock
 from fidsync.repository.pins import pin_newest_manifest
 from fidsync.repository.publication import StalePlanError
 from fidsync.repository.query.cache import create_run_check
@@ -179,14 +179,16 @@ class Repository:
         *,
         move: bool = False,
         lock_end: datetime | None = None,
+        partial_point_id: int | None = None,
     ) -> int:
         """Exempt a point, by default the newest, from retention. Return its ID.
 
-        A `label` that holds another point is an error unless `move` is true.
+        A `label` that holds another point is an error unless `move` is true. `partial_point_id`
+        is held under the partial label of `label`, in the same commit.
         """
-        validate_label(label)
 
-        def update(manifest: Manifest) -> Manifest:
+        def hold_point(manifest: Manifest, label: str, point_id: int | None) -> Manifest:
+            validate_label(label)
             held_id = self.catalog.find_point(manifest, point_id).point_id
             if (lock_end or not move) and manifest.holds.get(label, held_id) != held_id:
                 raise ConfigurationError(
@@ -198,6 +200,12 @@ class Repository:
             if lock_end or manifest.holds.get(label) != held_id:
                 manifest = set_lock(manifest, label, lock_end)
             return replace(manifest, holds=manifest.holds | {label: held_id})
+
+        def update(manifest: Manifest) -> Manifest:
+            manifest = hold_point(manifest, label, point_id)
+            if partial_point_id is None:
+                return manifest
+            return hold_point(manifest, get_partial_label(label), partial_point_id)
 
         return self._commit_twice(update).holds[label]
 
