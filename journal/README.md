@@ -121,6 +121,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
 - [An intact copy inherits the record of a lost pack](copy-inherits-damage-record.md)
+- [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
 - [A corrupt marker stops the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
@@ -180,6 +181,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Keys from the primary site were trusted](forged-pack-keys.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
 - [`mount --all` lost the groups of a caller in another PID namespace](groups-across-pid-namespaces.md)
+- [A refused `hold --at` locked one of its points](half-applied-hold.md)
 - [An invalid range of a missing S3 object was retried for 100 s](head-of-a-missing-object.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
 - [An ignored SIGCHLD hid the exit codes of child processes](ignored-sigchld.md)

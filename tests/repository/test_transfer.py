@@ -22,7 +22,7 @@ from fidsync.repository.maintenance.collector import Collector, _Pass
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError, open_backend
 from fidsync.repository.store.directory import DirectoryStore
-from fidsync.repository.store.keyring import Keyring, create_key_file
+from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
 from tests.faults.wrapping import patch_function
 from tests.repository.model import History
 from tests.support.cli import run_fidsync, run_fidsync_json
@@ -46,6 +46,10 @@ def restore_newest_tree(repository):
 def damage_object(store, key, kind):
     if kind == "deleted":
         store.delete(key)
+    elif kind == "flipped":
+        data = bytearray(store.get(key))
+        data[20] ^= 1
+        store.put(key, data)
     else:
         store.put(key, bytes(len(store.get(key)) if kind == "zeroed" else 0))
 
@@ -462,3 +466,26 @@ def test_copy_that_keeps_its_earlier_points_follows_a_key_rotation(tmp_path, mon
     assert restore_newest_tree(Repository.open(url)) == old_tree
     with pytest.raises(ConfigurationError, match="not a key"):
         Keyring(open_backend(url), old_path).get_master_key()
+
+
+@pytest.mark.parametrize("kind", ["deleted", "zeroed", "flipped"])
+@pytest.mark.parametrize("indexes", list(itertools.combinations(range(4), 2)), ids=str)
+def test_copy_keeps_or_restores_an_intact_key_slot(tmp_path, monkeypatch, indexes, kind):
+    """Any two of the four objects with the slot of a spare key file are damaged."""
+    used_path, spare_path = tmp_path / "used", tmp_path / "spare"
+    for path in (used_path, spare_path):
+        create_key_file(path)
+    monkeypatch.setenv(KEY_FILE_VARIABLE, str(used_path))
+    repository = Repository.open(str(tmp_path / "original"), create=True)
+    repository.store.keyring.add_key_file(spare_path)
+    copy_to(repository, tmp_path / "copy")
+    source, destination = (open_backend(str(tmp_path / name)) for name in ("original", "copy"))
+    key = KeyFile(spare_path).slot_key
+    objects = list(itertools.product([source, destination], [key, f"copies/{key}"]))
+    for index in indexes:
+        damage_object(*objects[index], kind)
+    for _ in range(2):
+        with contextlib.suppress(ConfigurationError):  # A slot that one location lacks entirely.
+            copy_to(repository, destination.url)
+    expected_key = repository.store.keyring.get_master_key()
+    assert Keyring(destination, spare_path).get_master_key() == expected_key

@@ -20,7 +20,7 @@ from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.transfer_keys import list_key_objects, may_replace_keys
+from fidsync.recovery.transfer_keys import list_key_objects, list_slot_writes, may_replace_keys
 from fidsync.recovery.verification.checkpoint import MARKER_SUFFIX, VERIFY_PREFIX
 from fidsync.repository.copy_fence import COPY_MARKER_KEY, suspend_collection
 from fidsync.repository.format.catalog import PointMissingError, get_point_ids
@@ -299,9 +299,15 @@ class _Transfer:
         slots = [*(slots or [destination.valid_slots]), source.valid_slots]
         self._write_marker(replace(self._marker, copied_slots=slots))
         # New slots precede the revocations, so that some key file always opens the destination.
-        for key in sorted(source.object_keys, key=lambda key: os.path.splitext(key)[::-1]):
+        slot_keys = set[str]()
+        for keys in source.list_slot_objects():
+            slot_keys.update(keys)
+            for key, data in list_slot_writes(self._source_backend, self._backend, keys).items():
+                self._put_object(self._backend, key, data)
+        for key in sorted(source.object_keys - slot_keys):
             self._copy_object(key)
-        self._backend.delete_objects(sorted(destination.object_keys - source.object_keys))
+        obsolete_keys = destination.object_keys - source.object_keys - slot_keys
+        self._backend.delete_objects(sorted(obsolete_keys))
         self._write_marker(replace(self._marker, copied_slots=slots[-1:]))
 
     def _replace_deleted_objects(self, renew_suspension: Callable[[], None]) -> None:

@@ -1,11 +1,13 @@
 """Gives a copy the key rotations of its original, without undoing one of its own."""
 
+import contextlib
 import posixpath
 from typing import NamedTuple
 
 from fidsync.errors import ConfigurationError
 from fidsync.files import TEMPORARY_SUFFIX
-from fidsync.repository.store.base import Store
+from fidsync.repository.store.base import MediaError, ObjectMissingError, Store
+from fidsync.repository.store.keyring import SLOT_BYTES
 from fidsync.repository.store.redundancy import get_copy_key
 
 _PREFIX = "encryption/"
@@ -15,6 +17,11 @@ class KeyListing(NamedTuple):
     object_keys: set[str]
     valid_slots: set[str]
     revoked_slots: set[str]
+
+    def list_slot_objects(self) -> list[tuple[str, str]]:
+        """Return the keys of both copies of each valid slot, whether or not they exist."""
+        keys = (f"{_PREFIX}slots/{slot}" for slot in sorted(self.valid_slots))
+        return [(key, get_copy_key(key)) for key in keys]
 
 
 def list_key_objects(store: Store) -> KeyListing:
@@ -56,3 +63,26 @@ def may_replace_keys(
             "copy; make them equal with `fidsync key add` and `fidsync key revoke-others`"
         )
     return False
+
+
+def list_slot_writes(source: Store, destination: Store, keys: tuple[str, str]) -> dict[str, bytes]:
+    """Return the writes, in order, after which one of the `keys` at `destination` is intact.
+
+    A slot never changes, but only its key file can check it. So if the locations disagree,
+    `destination` gets one version from each, and a reader with that file repairs the other.
+    """
+    stored, source_versions = _read_versions(destination, keys), _read_versions(source, keys)
+    versions = list(stored.values())
+    if set(versions).isdisjoint(source_versions.values()):
+        versions = [*versions[:1], *source_versions.values()]
+    expected = zip(keys, versions * 2, strict=False)
+    return {key: data for key, data in expected if stored.get(key) != data}
+
+
+def _read_versions(store: Store, keys: tuple[str, str]) -> dict[str, bytes]:
+    versions = {}
+    for key in keys:
+        with contextlib.suppress(ObjectMissingError, MediaError):
+            if len(data := store.get(key)) == SLOT_BYTES and any(data):
+                versions[key] = data
+    return versions

@@ -14,6 +14,7 @@ from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
 from fidsync.repository.store.redundancy import COPY_PREFIX, get_copy_key, put_redundant
 
 _KEY_BYTES = 32
+SLOT_BYTES = _KEY_BYTES + 8  # AES key wrap adds an integrity check value.
 _SLOT_PREFIX = "encryption/slots/"
 _MARKER_SUFFIX = ".revoked"
 _FIRST_SLOT_KEY = "encryption/first-slot"
