@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import json
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,8 @@ from msgspec.structs import replace
 
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.receiver.commits import summarize_manifest
+from fidsync.recovery.point import is_damaged
 from fidsync.recovery.transfer import _Transfer, copy_repository
 from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointFile
 from fidsync.repository.copy_fence import suspend_collection
@@ -19,12 +22,13 @@ from fidsync.repository.format.catalog import set_last_point
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.collector import Collector, _Pass
+from fidsync.repository.maintenance.repair import record_damaged_packs
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError, open_backend
 from fidsync.repository.store.directory import DirectoryStore
 from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
 from tests.faults.wrapping import patch_function
-from tests.repository.model import History
+from tests.repository.model import History, Window
 from tests.support.cli import run_fidsync, run_fidsync_json
 
 
@@ -324,8 +328,10 @@ def test_pass_commits_although_a_later_one_has_started(history, repository, outd
 def test_copy_with_the_marker_of_an_earlier_release_is_updated(history, repository, outdated_copy):
     store = outdated_copy.store
     [key] = store.list_keys("copy/")
-    store.put("copy.json", store.get(key))
-    store.delete(key)
+    fields = json.loads(store.get(key))
+    del fields["checksum"]
+    store.put("copy.json", json.dumps(fields).encode())
+    store.delete_objects([key, f"copies/{key}"])
     assert copy_to(repository, store.url).is_complete
     history.check_points(outdated_copy)
 
@@ -489,3 +495,38 @@ def test_copy_keeps_or_restores_an_intact_key_slot(tmp_path, monkeypatch, indexe
             copy_to(repository, destination.url)
     expected_key = repository.store.keyring.get_master_key()
     assert Keyring(destination, spare_path).get_master_key() == expected_key
+
+
+@pytest.mark.parametrize("kind", ["deleted", "zeroed", "flipped"])
+@pytest.mark.parametrize("prefix", ["", "copies/"])
+def test_copy_is_updated_after_damage_to_its_marker(
+    history, repository, outdated_copy, prefix, kind
+):
+    store = outdated_copy.store
+    [key] = store.list_keys("copy/")
+    damage_object(store, prefix + key, kind)
+    assert copy_to(repository, store.url).is_complete
+    history.check_points(outdated_copy)
+    [key] = store.list_keys("copy/")
+    assert store.list_keys("copies/copy/") == [f"copies/{key}"]
+
+
+@pytest.mark.parametrize("is_rebuilding", [False, True])
+def test_intact_copy_has_no_damaged_complete_point(history, repository, tmp_path, is_rebuilding):
+    copy_to(repository, tmp_path / "copy")
+    expected_tree = restore_newest_tree(repository)
+    repository.store.delete_objects(keys := list_packs(repository))
+    record_damaged_packs(repository, keys)
+    if is_rebuilding:
+        assert not Window(repository).publish().last_point.is_complete
+    for _ in range(2):
+        assert copy_to(repository, tmp_path / "copy").is_complete
+    copy = Repository.open(str(tmp_path / "copy"))
+    assert restore_newest_tree(copy) == expected_tree
+    manifest = copy.read_manifest()
+    assert [is_damaged(manifest, point) for point in copy.list_points()] == [False, False]
+    assert bool(summarize_manifest(manifest).damage) == is_rebuilding
+
+    copy_to(repository, tmp_path / "damaged")
+    manifest = Repository.open(str(tmp_path / "damaged")).read_manifest()
+    assert manifest.damage == repository.read_manifest().damage

@@ -16,15 +16,22 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.encoding import decode_json, encode_json
-from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
+from fidsync.encoding import encode_json
+from fidsync.errors import ConfigurationError, CorruptDataError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.transfer_keys import list_key_objects, list_slot_writes, may_replace_keys
+from fidsync.recovery.transfer_marker import (
+    MARKER_PREFIXES,
+    Marker,
+    append_marker,
+    find_marker_key,
+    read_marker,
+)
 from fidsync.recovery.verification.checkpoint import MARKER_SUFFIX, VERIFY_PREFIX
 from fidsync.repository.copy_fence import COPY_MARKER_KEY, suspend_collection
 from fidsync.repository.format.catalog import PointMissingError, get_point_ids
-from fidsync.repository.format.manifest import Manifest, parse_sequence
+from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Run, read_pack_usage
 from fidsync.repository.locks import get_lock_end
 from fidsync.repository.maintenance.collector import Collector
@@ -55,10 +62,9 @@ from fidsync.sender.progress import describe_missing_commit, get_progress
 
 LOST_POINT_PREFIX = "point "  # In `damaged_objects`. The destination may still have that point.
 
-_MARKER_PREFIX = "copy/"  # Of its versions. Earlier releases overwrite `COPY_MARKER_KEY`.
 _LOCAL_PREFIXES = (
     COPY_MARKER_KEY,
-    _MARKER_PREFIX,
+    *MARKER_PREFIXES,
     PIN_PREFIX,
     RESERVE_PREFIX,
     PROBE_KEY,
@@ -76,16 +82,6 @@ class CopyReport(msgspec.Struct):
     damaged_objects: list[str] = []  # Points need them, and neither location has them intact.
     copied_object_count: int = 0
     copied_bytes: int = 0
-
-
-class _Marker(msgspec.Struct, frozen=True):
-    """Allows a later copy to update the destination, unless that has changes of its own."""
-
-    repository_id: str
-    sequence: int  # Of the newest source manifest that a copy may have committed, or -1.
-    state_digests: list[str] = []  # Of each manifest that a copy found or may commit.
-    damaged_objects: list[str] = []  # The committed manifest lacks them already.
-    copied_slots: list[set[str]] = []  # See `may_replace_keys`.
 
 
 class _Threads(NamedTuple):
@@ -133,7 +129,7 @@ class _Transfer:
         # Packs are copied as they are stored, because a damaged one would fail to decrypt.
         self._source_backend = open_backend(source.store.url)
         self._backend = open_backend(destination.store.url)
-        self._marker = _Marker(manifest.repository_id, -1)
+        self._marker = Marker(manifest.repository_id, -1)
         self._marker_key = COPY_MARKER_KEY
         self._metadata_keys: set[str] = set()
         self._pack_runs: list[Run] = []
@@ -162,9 +158,9 @@ class _Transfer:
     def _read_marker(self) -> bool:
         """Return False if the destination is empty, and has none."""
         backend = self._backend
-        self._marker_key = key = max(backend.list_keys(_MARKER_PREFIX), default=COPY_MARKER_KEY)
+        self._marker_key = find_marker_key(backend)
         try:
-            self._marker = decode_json(backend.get(key), _Marker, f"object {key}")
+            self._marker = read_marker(backend, self._marker_key)
         except ObjectMissingError:
             if any(not key.startswith(_LOCAL_PREFIXES) for key in backend.scan_keys("")):
                 raise ConfigurationError(f"destination {backend.url} is not empty") from None
@@ -200,8 +196,9 @@ class _Transfer:
 
     def commit_manifest(self, renew_suspension: Callable[[], None]) -> None:
         """New damage prevents an update, because the earlier manifest may have intact points."""
-        chain, manifest, report = self._destination.chain, self._manifest, self.report
+        chain, report = self._destination.chain, self.report
         self._replace_deleted_objects(renew_suspension)
+        manifest = _omit_intact_packs(self._manifest, report.damaged_objects)
         self._read_marker()  # An earlier pass can have committed meanwhile.
         while not report.is_updated:
             base = self._read_copied_manifest()
@@ -320,16 +317,9 @@ class _Transfer:
         if self.report.copied_object_count > object_count:
             self.copy_objects()
 
-    def _write_marker(self, marker: _Marker) -> None:
-        """Add the successor of the version that this copy read, so that it undoes no other's."""
-        backend, version = self._backend, (parse_sequence(self._marker_key) or 0) + 1
+    def _write_marker(self, marker: Marker) -> None:
         self._marker = marker
-        self._marker_key = key = f"{_MARKER_PREFIX}{version:012d}.json"
-        is_created = backend.create(key, encode_json(self._marker))
-        keys = backend.list_keys(_MARKER_PREFIX)
-        if not is_created or keys[-1:] != [key]:  # A paused copy can recreate a deleted version.
-            raise FidsyncError(f"another `fidsync copy` has started to update {backend.url}")
-        backend.delete_objects([COPY_MARKER_KEY, *keys[:-1]])
+        self._marker_key = append_marker(self._backend, self._marker_key, marker)
 
     def _copy_metadata(self, item: tuple[str, str]) -> bool:
         """Return False if neither location has an intact copy of this key and checksum."""
@@ -404,6 +394,21 @@ class _Transfer:
         self, function: Callable[[TaskT], ResultT], tasks: Iterable[TaskT]
     ) -> Iterator[tuple[TaskT, ResultT]]:
         return run_tasks(tasks, function, self._threads)
+
+
+def _omit_intact_packs(manifest: Manifest, damaged_keys: list[str]) -> Manifest:
+    """Remove the records of damaged packs that cover none of the destination's `damaged_keys`."""
+    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    records = []
+    for damage in manifest.damage:
+        if damage.pack_hashes is None or any(map(damage.covers_pack, damaged_keys)):
+            records.append(damage)
+        elif damage.repaired_point_id is None and complete_id < manifest.last_point_id:
+            # The position can be within its rebuild, which the next windows must finish.
+            first_id = max(damage.min_point_id, complete_id + 1)
+            last_id = max(damage.max_point_id, first_id)
+            records.append(replace(damage, min_point_id=first_id, max_point_id=last_id))
+    return replace(manifest, damage=records)
 
 
 def _get_point_key(point_id: int) -> str:
