@@ -120,9 +120,9 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
-- [An intact copy inherits the record of a lost pack](copy-inherits-damage-record.md)
+- [An intact copy inherited the record of a lost pack](copy-inherits-damage-record.md)
 - [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
-- [A corrupt marker stops the updates of a copy](corrupt-copy-marker.md)
+- [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
@@ -319,8 +319,10 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The first overwrites could precede the held point](unsampled-first-overwrites.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)
+- [`verify` passed after the newest manifests were deleted](verify-after-deleted-manifest.md)
 - [`verify --repair` waited 10 minutes after a promotion](verify-after-promotion.md)
 - [`verify` read nothing after a failed repair](verify-checkpoint-after-failed-repair.md)
+- [`verify` resumed its checkpoint on a clone](verify-checkpoint-of-a-clone.md)
 - [`verify` resumed the checkpoint of another disk](verify-checkpoint-of-another-disk.md)
 - [`verify` resumed the checkpoint of another copy](verify-checkpoint-of-other-copy.md)
 - [`verify --against-source` failed when it kept losing its snapshot](verify-lost-snapshots.md)

@@ -25,7 +25,7 @@ For a read-only directory, the file has the change time of the root instead.
 ## Cost and limit
 
 A file of an earlier release starts from the beginning in a directory, and so does one of a read-only directory whose root
-has changed. A copy that another program takes during a `verify` includes its marker or its stored checkpoint. Read-only
+has changed. A copy that another program takes during a `verify` needed [another fix](verify-checkpoint-of-a-clone.md). Read-only
 block-level clones are not distinguished, nor are read-only buckets of one name at two endpoints.
 
 ## Test

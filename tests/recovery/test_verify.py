@@ -2,6 +2,7 @@ import contextlib
 import json
 import shutil
 import stat
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -19,6 +20,7 @@ from fidsync.recovery.verification import scrub, structure
 from fidsync.recovery.verification.verify import Verifier
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format import catalog
+from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.format.tables import BLOCK_BYTES, INODES
 from fidsync.repository.maintenance.reports import take_reports
 from fidsync.repository.repository import Repository
@@ -26,7 +28,7 @@ from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.directory import DirectoryStore
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.recovery.model import corrupt_packs
-from tests.repository.model import History, State, Window, list_runs
+from tests.repository.model import History, State, Window, create_maintenance, list_runs
 from tests.support.cli import run_fidsync
 
 
@@ -254,6 +256,58 @@ def test_checkpoint_is_resumed_only_on_its_own_disk(
     with pytest.raises(typer.Exit) if is_replaced else contextlib.nullcontext():
         command.run_command(**options)
     assert not path.exists() and not list(root.glob("verify/*.marker"))
+
+
+@pytest.mark.parametrize("has_file", [False, True])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_checkpoint_is_not_resumed_on_a_clone(model, tmp_path, monkeypatch, has_file, is_replaced):
+    model.add_file("file", data := model.random.randbytes(100))
+    model.publish()
+    root, path = Path(model.repository.store.url), tmp_path / "checkpoint" if has_file else None
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    options = {"url": str(root), "checkpoint_path": path, "worker_count": 1}
+    with (
+        mock.patch.object(Verifier, "report_damaged_packs", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        command.run_command(**options)
+    if is_replaced:
+        time.sleep(0.02)  # The resolution of change times.
+        shutil.copytree(root.rename(tmp_path / "original"), root)
+    corrupt_packs(tmp_path, data)  # Only a run that starts from the beginning reads it.
+    with pytest.raises(typer.Exit) if is_replaced else contextlib.nullcontext():
+        command.run_command(**options)
+    assert is_replaced or not list(root.glob("verify/*.marker"))
+
+
+def test_checkpoint_file_is_not_resumed_on_an_earlier_block_level_clone(model, tmp_path):
+    store = model.repository.store
+    file = checkpoints.CheckpointFile(tmp_path / "checkpoint", store)
+    file.write_checkpoint(checkpoint := checkpoints.Checkpoint(repository_id="", point_id=None))
+    cloned_keys = store.list_keys("verify/")
+    file.write_checkpoint(checkpoint)
+    assert file.is_same_storage(checkpoint)
+    store.delete_objects(list(set(store.list_keys("verify/")).difference(cloned_keys)))
+    assert not file.is_same_storage(checkpoint)
+
+
+@pytest.mark.parametrize("lost_count", [1, 3])
+def test_deletion_of_the_newest_manifests_is_an_error_until_a_repair(
+    model, run_command, lost_count
+):
+    for name in "abc":
+        model.add_file(name, b"data")
+        model.publish()
+    repository = model.repository
+    create_maintenance(repository).collect_garbage()
+    run_command("verify", "--workers=1")
+    sequence = repository.read_manifest().sequence
+    for key in map(get_manifest_key, range(sequence - lost_count + 1, sequence + 1)):
+        repository.store.delete_objects([key, get_copy_key(key)])
+    with pytest.raises(FidsyncError, match=get_manifest_key(sequence)):
+        run_command("verify", "--workers=1")
+    assert "its commit was undone" in run_command("verify", "--workers=1", "--repair").stderr
+    assert "No damage found" in run_command("verify", "--workers=1").stdout
 
 
 def test_run_after_a_failed_repair_reads_everything_again(model, tmp_path, monkeypatch):

@@ -37,10 +37,19 @@ from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.sharing import verify_on_hosts
 from fidsync.recovery.verification.verify import Verification, Verifier
 from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.chain import REPAIR_COMMAND
+from fidsync.repository.format.manifest import get_manifest_key
+from fidsync.repository.maintenance.copies import find_deleted_sequence
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import open_store
 from fidsync.sender.client import hold_snapshot
 from fidsync.text import parse_rate
+
+_UNDONE_COMMIT_WARNING = (
+    "both copies of the newest manifest were lost, so its commit was undone; "
+    "repeat a last `promote`, `hold`, `release` or `failback` only if it did not finish, "
+    "or if an earlier release ran it"
+)
 
 
 def run_command(
@@ -87,6 +96,9 @@ def run_command(
     repository = open_repository(config_path, url)
     point_id = select_point(repository, point_id, time_text)
     repository_id = repository.chain.read_newest().repository_id
+    deleted_sequence = find_deleted_sequence(repository)
+    if deleted_sequence and is_repair:
+        print_warning(_UNDONE_COMMIT_WARNING)
 
     @contextmanager
     def hold_new_snapshot() -> Iterator[tuple[int, SnapshotHandle]]:
@@ -154,6 +166,11 @@ def run_command(
     (print_json if as_json else _print_verification)(verification)
     if verification.repair_error:
         raise FidsyncError(f"the repair is unfinished: {verification.repair_error}")
+    if deleted_sequence and not is_repair:
+        raise FidsyncError(
+            f"both copies of {get_manifest_key(deleted_sequence)} are lost, so an older manifest "
+            f"was checked; put them back, or run `{REPAIR_COMMAND}`"
+        )
     if not verification.is_intact:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
     if not as_json:
@@ -167,11 +184,7 @@ def run_command(
 
 def _supersede_lost_manifest(url: str) -> None:
     if Repository(open_store(url)).chain.supersede_lost_manifest():
-        print_warning(
-            "both copies of the newest manifest were lost, so its commit was undone; "
-            "repeat a last `promote`, `hold`, `release` or `failback` only if it did not finish, "
-            "or if an earlier release ran it"
-        )
+        print_warning(_UNDONE_COMMIT_WARNING)
 
 
 def _print_verification(verification: Verification) -> None:

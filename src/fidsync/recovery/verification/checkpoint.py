@@ -1,5 +1,6 @@
 """The progress of a verification, from which a later command or another host continues."""
 
+import os
 import secrets
 import time
 from contextlib import suppress
@@ -62,6 +63,7 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     # In a file too, because two disks can take turns at one URL. See `CheckpointFile`.
     marker_id: str | None = None
     root_ctime_ns: int | None = None
+    marker_identity: str | None = None  # See `_read_identity`.
     point_id: int | None  # None for all retained points, or with `comparison`.
     comparison: Comparison | None = None
     last_object_key: str = ""  # Runs and FID sets are checked in key order.
@@ -78,6 +80,7 @@ class Checkpoint(msgspec.Struct, kw_only=True):
 class CheckpointFile(NamedTuple):
     """A marker in `store` ties the file to one copy of the repository.
 
+    Each save replaces it, so that even a block-level clone has it only if that is as recent.
     If `store` refuses the marker, the change time of its root directory does, which no program
     can copy. It would not do for a writable one, where each new entry changes it.
     """
@@ -93,26 +96,29 @@ class CheckpointFile(NamedTuple):
     def is_same_storage(self, checkpoint: Checkpoint) -> bool:
         if checkpoint.marker_id is None:
             return checkpoint.root_ctime_ns == self._read_root_ctime_ns()
-        with suppress(*LOSS_ERRORS):
-            self.store.get(_get_marker_key(checkpoint.marker_id))
-            return True
-        return False
+        return _has_marker(self.store, _get_marker_key(checkpoint.marker_id), checkpoint)
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
-        if checkpoint.marker_id is None:
-            try:
-                self.store.put(_get_marker_key(marker_id := secrets.token_hex(16)), b"marker")
-                checkpoint.marker_id = marker_id
-            except StoreError:
+        old_id, new_id = checkpoint.marker_id, secrets.token_hex(16)
+        try:
+            checkpoint.marker_identity = _write_marker(self.store, _get_marker_key(new_id))
+            checkpoint.marker_id = new_id
+        except StoreError:
+            if old_id is None:
                 checkpoint.root_ctime_ns = checkpoint.root_ctime_ns or self._read_root_ctime_ns()
         write_file_atomically(self.path, encode_json(checkpoint))
+        if old_id != checkpoint.marker_id:
+            self._delete_marker(old_id)
 
     def delete_checkpoint(self) -> None:
         checkpoint = self.read_checkpoint()
         self.path.unlink(missing_ok=True)
-        if checkpoint and checkpoint.marker_id:
+        self._delete_marker(checkpoint.marker_id if checkpoint else None)
+
+    def _delete_marker(self, marker_id: str | None) -> None:
+        if marker_id:
             with suppress(StoreError):
-                self.store.delete(_get_marker_key(checkpoint.marker_id))
+                self.store.delete(_get_marker_key(marker_id))
 
     def _read_root_ctime_ns(self) -> int | None:
         url = self.store.url
@@ -123,9 +129,40 @@ def _get_marker_key(marker_id: str) -> str:
     return f"{VERIFY_PREFIX}{marker_id}{MARKER_SUFFIX}"
 
 
+def _write_marker(store: Store, key: str) -> str:
+    """Return the identity of the new marker."""
+    store.put(key, b"marker")
+    return _read_identity(store, key)
+
+
+def _has_marker(store: Store, key: str, checkpoint: Checkpoint) -> bool:
+    with suppress(*LOSS_ERRORS):
+        return _read_identity(store, key) == checkpoint.marker_identity
+    return False
+
+
+def _read_identity(store: Store, key: str) -> str:
+    """Return a property of the object `key` that differs in a clone: a URL or a change time."""
+    store.get(key)
+    if store.url.startswith("s3://"):
+        return store.url
+    try:
+        with Path(store.url, key).open("rb") as file:  # NFS refreshes attributes at an `open`.
+            return str(os.fstat(file.fileno()).st_ctime_ns)
+    except OSError as error:
+        raise StoreError(f"cannot read {key} in repository {store.url}: {error}") from error
+
+
 class CheckpointObject(NamedTuple):
     store: Store
     key: str
+
+    @property
+    def marker_key(self) -> str:
+        return self.key + MARKER_SUFFIX
+
+    def is_same_storage(self, checkpoint: Checkpoint) -> bool:
+        return _has_marker(self.store, self.marker_key, checkpoint)
 
     def read_checkpoint(self) -> Checkpoint | None:
         with suppress(ObjectMissingError):
@@ -136,10 +173,13 @@ class CheckpointObject(NamedTuple):
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
         with suppress(StoreError):  # A full repository must stay verifiable.
+            if checkpoint.marker_identity is None:
+                checkpoint.marker_identity = _write_marker(self.store, self.marker_key)
             self.store.put(self.key, encode_json(checkpoint))
 
     def delete_checkpoint(self) -> None:
         self.store.delete(self.key)
+        self.store.delete(self.marker_key)
 
 
 CheckpointLocation = CheckpointFile | CheckpointObject
@@ -149,7 +189,7 @@ class CheckpointWriter:
     def __init__(self, location: CheckpointLocation | None, initial: Checkpoint) -> None:
         saved = (location.read_checkpoint() if location else None) or initial
         is_same_copy = saved.repository_url == initial.repository_url and (
-            not isinstance(location, CheckpointFile) or location.is_same_storage(saved)
+            location is None or location.is_same_storage(saved)
         )
         self.checkpoint = saved if is_same_copy else initial
         self.is_resumed = self.checkpoint is not initial

@@ -35,7 +35,12 @@ from fidsync.repository.format.manifest import Manifest, get_manifest_key
 from fidsync.repository.format.packs import expand_slices
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS, TABLES
-from fidsync.repository.maintenance.copies import record_losses, repair_manifests, repair_objects
+from fidsync.repository.maintenance.copies import (
+    find_deleted_sequence,
+    record_losses,
+    repair_manifests,
+    repair_objects,
+)
 from fidsync.repository.maintenance.repair import (
     create_chunk_mover,
     record_damaged_packs,
@@ -145,6 +150,8 @@ class Verifier:
         keys = {key.removeprefix(COPY_PREFIX) for key in self._errors} & checksums.keys()
         repair_objects(repository, {key: checksums[key] for key in keys})
         repository.chain.commit(lambda manifest: replace(manifest, lost_point_ids=BitMap64()))
+        if sequence := find_deleted_sequence(repository):
+            repository.chain.skip_sequences(repository.read_manifest(), sequence)
 
     def repair_chunks(self, verification: Verification, snapshot: Snapshot) -> None:
         """Replace the damaged chunks that `snapshot` still has, and update `verification`."""

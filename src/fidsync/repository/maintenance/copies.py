@@ -18,6 +18,7 @@ from fidsync.repository.format.manifest import Manifest, close_writers, get_mani
 from fidsync.repository.format.position import Walk
 from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
 from fidsync.repository.losses import add_damage, describe_unknown_rows, remove_lost_objects
+from fidsync.repository.maintenance.ledger import Ledger
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import MediaError, Store, StoreError
@@ -88,6 +89,14 @@ def repair_manifests(repository: Repository) -> Manifest:
             chain.read_manifest(sequence)
             lost_keys.discard(key)
     return record_losses(repository, lost_keys) if lost_keys else newest
+
+
+def find_deleted_sequence(repository: Repository) -> int | None:
+    """Return the last sequence number that the collector has read, if the chain ends before it."""
+    sequence = 0
+    with contextlib.suppress(StoreError):  # The ledger is optional.
+        sequence = Ledger(repository.store).state.listing.last_sequence
+    return sequence if sequence > (repository.chain.find_newest_sequence() or 0) else None
 
 
 def record_losses(repository: Repository, suspect_keys: set[str]) -> Manifest:
