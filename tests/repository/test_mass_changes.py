@@ -7,6 +7,7 @@ from datetime import date, timedelta
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
@@ -15,6 +16,7 @@ from fidsync.errors import ConfigurationError
 from fidsync.repository import automatic_holds
 from fidsync.repository.automatic_holds import list_unacknowledged_changes
 from fidsync.repository.format.manifest import WindowStats, get_manifest_key
+from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.maintenance import runner
 from fidsync.repository.maintenance.retention import prune_points
@@ -438,7 +440,7 @@ def test_loss_of_the_newest_manifest_undoes_no_automatic_hold(repository):
 
 
 def test_job_that_keeps_rewriting_its_files_leaves_holds_for_other_changes(repository, monkeypatch):
-    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 2)
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 4)
     tree = Tree(repository, other_entry_count=0)
     job_files, files = (tree.create_files(path, 320, NOW_NS) for path in (b"/job", b"/project"))
     first_id = tree.publish()
@@ -451,7 +453,8 @@ def test_job_that_keeps_rewriting_its_files_leaves_holds_for_other_changes(repos
 
 
 def test_job_that_pauses_between_rewrites_leaves_holds_for_other_changes(repository, monkeypatch):
-    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 6)
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 12)
+    monkeypatch.setattr(automatic_holds, "_MAX_SEPARATE_CHANGE_COUNT", 3)
     tree, clean_ids = Tree(repository, other_entry_count=0), []
     job_files, files = (tree.create_files(path, 320, NOW_NS) for path in (b"/job", b"/project"))
     for changed_files in [job_files] * 6 + [files]:
@@ -460,6 +463,35 @@ def test_job_that_pauses_between_rewrites_leaves_holds_for_other_changes(reposit
         tree.publish(Tree.overwrite_file, changed_files)
         detect_mass_changes(repository)
     assert set(repository.read_manifest().holds.values()) >= {*clean_ids[:3], clean_ids[-1]}
+
+
+@pytest.mark.parametrize("job_path", [b"/job", b"/job/output"])
+def test_first_32_separate_changes_are_held_beside_a_continuing_one(repository, job_path):
+    def add_change(path, clean_id, file_count=500):
+        change = MassChange(
+            hold_label="",
+            clean_point_id=clean_id,
+            point_id=clean_id + 1,
+            path=path,
+            uid=0,
+            file_count=file_count,
+            deleted_count=file_count,
+            overwritten_count=0,
+        )
+        return automatic_holds.hold_before_mass_change(repository.catalog, change, [], manifest)
+
+    Window(repository).publish()
+    manifest = repository.read_manifest()
+    points = [replace(manifest.last_point, point_id=point_id) for point_id in range(1, 301)]
+    manifest = replace(
+        manifest, inline_points=points[:-1], last_point=points[-1], last_point_id=300
+    )
+    manifest = add_change(b"/job", 1, file_count=1000)
+    for clean_id in range(2, 200):
+        manifest = add_change(job_path, clean_id)
+    for clean_id in (clean_ids := range(210, 210 + 2 * 31, 2)):
+        manifest = add_change(b"/project", clean_id)
+    assert set(manifest.holds.values()) >= {1, *clean_ids}
 
 
 def test_each_automatic_hold_has_its_own_lock(repository):

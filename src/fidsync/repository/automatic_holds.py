@@ -11,10 +11,10 @@ from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.mass_change import MassChange
 
 AUTOMATIC_LABEL_PREFIX = "mass-deletion-"
-MAX_AUTOMATIC_HOLD_COUNT = 32
-MAX_MASS_CHANGE_COUNT = 32
+MAX_AUTOMATIC_HOLD_COUNT = 128
+MAX_MASS_CHANGE_COUNT = 64
 
-_MAX_SEPARATE_CHANGE_COUNT = 3  # Of one subtree. A further one counts as a job's repetition.
+_MAX_SEPARATE_CHANGE_COUNT = 32  # Of one subtree. A further one counts as a job's repetition.
 
 
 def list_automatic_labels(manifest: Manifest) -> list[str]:
@@ -53,12 +53,14 @@ def hold_before_mass_change(
     point = catalog.find_point(manifest, change.clean_point_id)
     # A job that keeps rewriting its files must leave holds for changes of other subtrees.
     subtree_changes = [item for item in changes if item.path == change.path]
-    is_repeated = len(subtree_changes) >= _MAX_SEPARATE_CHANGE_COUNT or any(
+    hold_count = len(list_automatic_labels(manifest))
+    if len(subtree_changes) >= _MAX_SEPARATE_CHANGE_COUNT or any(
         _is_continued(item, change) for item in subtree_changes
-    )
-    may_hold = (
-        not is_repeated or len(list_automatic_labels(manifest)) < MAX_AUTOMATIC_HOLD_COUNT // 2
-    )
+    ):
+        may_hold = hold_count < MAX_AUTOMATIC_HOLD_COUNT // 8
+    else:
+        is_continued = any(_is_continued(item, change) for item in changes)
+        may_hold = not is_continued or hold_count < MAX_AUTOMATIC_HOLD_COUNT // 2
     if may_hold:
         manifest, label = add_automatic_hold(
             manifest, catalog.scan_points(manifest), point.point_id
@@ -66,7 +68,7 @@ def hold_before_mass_change(
         for point_id in filter(get_point_ids(manifest).__contains__, other_point_ids):
             manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), point_id)
     for index, earlier in enumerate(changes):
-        if _is_continued(earlier, change) or (not may_hold and earlier is subtree_changes[-1]):
+        if _is_continued(earlier, change) or (not may_hold and [earlier] == subtree_changes[-1:]):
             changes[index] = replace(
                 max(earlier, change, key=lambda item: item.deleted_count + item.overwritten_count),
                 hold_label=earlier.hold_label,
