@@ -106,6 +106,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
+- [Two commands depend on changes that pruning discards](changes-in-pruned-points.md)
 - [The record of a rename was cleared while its subtree was pending](clear-beside-a-missing-subtree.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
@@ -126,6 +127,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
+- [A deep tree that left `paths.exclude` delayed every point](deep-tree-delayed-points.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
@@ -144,6 +146,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
+- [`restore` called an intact symlink empty](excluded-symlink.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
@@ -263,17 +266,20 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
+- [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A repeated mass change lost the hold that the release gave it](repeated-change-lost-its-hold.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
+- [`restore` of the newest point continued a cancelled restore of an older one](restore-resumed-a-selected-point.md)
 - [One host without its repository made a restore omit intact files](restore-with-unmounted-repository.md)
 - [A resumed `--deleted-since` restored nothing](resumed-deleted-since.md)
 - [A resumed merge silently omitted deleted directories](resumed-merge-deleted-entries.md)
 - [A resumed `--skip-existing` mixed two points](resumed-merge-point.md)
 - [A resumed `--skip-existing` left a new destination private](resumed-merge-root.md)
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
+- [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)

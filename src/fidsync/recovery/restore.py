@@ -33,7 +33,12 @@ from fidsync.recovery.destination.index import (
     read_saved_state,
 )
 from fidsync.recovery.destination.merge import merge_directory, read_permissions
-from fidsync.recovery.destination.report import PathProblem, Report, create_report
+from fidsync.recovery.destination.report import (
+    PathProblem,
+    Report,
+    create_report,
+    read_emptied_fids,
+)
 from fidsync.recovery.destination.resumption import clear_plan, record_deleted_entries
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import (
@@ -318,9 +323,9 @@ class Restore:
         restarts: bool,
     ) -> WrittenTree:
         if state := marker.state if marker else read_saved_state(index_path):
-            tree = self._open_tree(
-                PointSelector(self._check_resumption(state), allows_pending=True)
-            )
+            remedy = f"delete {existing.staging_path}" if existing else "choose an empty directory"
+            point_id = self._check_resumption(state, remedy)
+            tree = self._open_tree(PointSelector(point_id, allows_pending=True))
         elif existing:
             _remove_entries(destination)  # Left by an interrupted merge.
         else:
@@ -377,6 +382,7 @@ class Restore:
             listing=create_listing(root_fid),
             hold_label=hold_label,
             time_text=self.selector.time_text,
+            has_point_option=self.selector.point_id is not None,
             selection_digest=self._digest_selection(),
             unmatched_patterns=self.selection.list_required_patterns(),
         )
@@ -428,7 +434,7 @@ class Restore:
         self, index: DestinationIndex, state: DestinationState, tree: PointTree
     ) -> Report:
         assert state.target is not None
-        report = create_report(index, state, tree.point)
+        report = create_report(index, state, tree.view)
         finder, points = ExactPointFinder(self.repository, self.manifest), {}
         is_single_entry = state.target.root_fid == SYNTHETIC_ROOT_FID
         for file in report.pending_files:
@@ -447,13 +453,15 @@ class Restore:
         values = [os.fsencode(p) if re.search(r"[\udc80-\udcff]", p) else p for p in patterns]
         return compute_checksum(encode_msgpack([sorted(paths), values])) if paths or values else ""
 
-    def _check_resumption(self, state: DestinationState) -> int:
+    def _check_resumption(self, state: DestinationState, remedy: str) -> int:
         """Return the point of the interrupted restore, if this command selects the same tree."""
         assert state.target is not None
         selector, point_id = self.selector, state.target.point_id
         selected = self.manifest.repository_id, self.selection.root, self._digest_selection()
         is_same_point = selector.point_id in (None, point_id)
-        if selector.time_text not in (None, state.time_text):
+        if selector.point_id is None and (
+            selector.time_text != state.time_text or state.has_point_option
+        ):
             paths = self.selection.paths or [self.selection.root]
             view = selector.open_view(self.repository, self.manifest, paths, ignore_warning)
             is_same_point = view.point_id == point_id
@@ -465,13 +473,13 @@ class Restore:
             raise DestinationError(
                 f"the destination holds an interrupted restore of --point {point_id} "
                 f"{scope} {escape_text(state.path)} of repository {state.repository_id}; "
-                "repeat that command, or choose an empty directory"
+                f"repeat that command, or {remedy}"
             )
         cut_time_ns = state.target.first_cut_time_ns
         if is_rolled_back(self.repository.catalog, self.manifest, point_id, cut_time_ns):
             raise DestinationError(
                 f"the destination holds an interrupted restore of point {point_id}, but the "
-                "repository was rolled back to an earlier point; choose an empty directory"
+                f"repository was rolled back to an earlier point; {remedy}"
             )
         return point_id
 
@@ -535,6 +543,7 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
             for file_path in links.values()
         )
 
+    emptied_fids = read_emptied_fids(tree.view) if marker.has_excluded_files else BitMap64()
     reason = f"lacks {marker.state.omitted_count:,} entries; --skip-existing lists them again"
     return Report(
         point_id=point.point_id,
@@ -543,7 +552,7 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
         unchecked_servers=point.unchecked_servers,
         written_entry_count=marker.entry_count,
         open_files=list_paths(point.open_fids),
-        excluded_files=list_paths(point.excluded_fids) if marker.has_excluded_files else [],
+        excluded_files=list_paths(emptied_fids),
         excluded_entry_count=marker.state.excluded_entry_count,
         unmatched_patterns=marker.state.unmatched_patterns,
         lost_files=[PathProblem(b".", reason)] if marker.state.omitted_count else [],
