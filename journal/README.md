@@ -142,6 +142,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`diff` omitted the directory that `--path` names](diff-of-the-selected-directory.md)
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
+- [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
@@ -301,6 +302,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An untouched mirror was refused as modified by jobs](signature-after-a-renamed-link.md)
 - [Appends through two hard links overwrote each other](sim-mount-appends.md)
 - [A restored shard granted the FIDs of a running client](sim-repeated-grants.md)
+- [An overwrite in small batches gets no hold](slow-mass-change.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
 - [A receiver encrypted uploads with the master key of another repository](stale-master-key.md)
 - [A second failover mounted the overlay of the first](stale-overlay.md)

@@ -15,7 +15,11 @@ from fidsync.repository.store.keyring import Keyring, create_key_file
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
 from tests.repository.model import Window
 from tests.repository.test_commit_requests import confirm_window
-from tests.repository.test_mass_changes import Tree, create_project
+from tests.repository.test_mass_changes import (
+    Tree,
+    create_project,
+    overwrite_files_added_after_losses,
+)
 
 
 @pytest.fixture
@@ -34,6 +38,13 @@ def test_overwrite_in_small_batches_holds_the_clean_point(repository, has_pauses
         tree.advance_clock(4000 * has_pauses)
         tree.publish()
         detect_mass_changes(repository)
+    with check_promise():
+        assert clean_id in repository.read_manifest().holds.values()
+
+
+@parametrize_trigger("has_no_pause", "every compared base precedes the overwritten files")
+def test_overwrite_soon_after_losses_and_new_files_is_held(repository, has_no_pause):
+    clean_id = overwrite_files_added_after_losses(repository, 0 if has_no_pause else 1300, 300)
     with check_promise():
         assert clean_id in repository.read_manifest().holds.values()
 

@@ -494,6 +494,29 @@ def test_first_32_separate_changes_are_held_beside_a_continuing_one(repository, 
     assert set(manifest.holds.values()) >= {1, *clean_ids}
 
 
+def overwrite_files_added_after_losses(repository, pause_seconds, batch_size):
+    """Return the ID of the point before the overwrite."""
+    tree = Tree(repository)
+    files = tree.create_files(b"/project", 1000)
+    tree.publish()
+    tree.publish(Tree.delete_file, files[:400])
+    detect_mass_changes(repository)
+    files = tree.create_files(b"/project", 1500)
+    tree.publish()
+    tree.advance_clock(pause_seconds)
+    clean_id = tree.publish()
+    for start in range(0, 1200, batch_size):
+        tree.publish(Tree.overwrite_file, files[start : start + batch_size])
+        detect_mass_changes(repository)
+    return clean_id
+
+
+@pytest.mark.parametrize("batch_size", [100, 300])
+def test_earlier_losses_do_not_hide_an_overwrite_of_added_files(repository, batch_size):
+    clean_id = overwrite_files_added_after_losses(repository, 1300, batch_size)
+    assert clean_id in repository.read_manifest().holds.values()
+
+
 def test_each_automatic_hold_has_its_own_lock(repository):
     tree = Tree(repository)
     other_files = tree.create_files(b"/other", 1)

@@ -38,6 +38,7 @@ from fidsync.repository.mass_changes.counters import (
     write_counters,
 )
 from fidsync.repository.mass_changes.subtree import (
+    MAX_PAUSE_NS,
     MIN_RECENT_LOSS_COUNT,
     MIN_RECENT_LOSS_FRACTION,
     Scope,
@@ -222,7 +223,7 @@ def _examine_subtree(
         )
 
     loss_counts, missing_counts, active_ids = {}, [], []
-    for base_id in counter.list_base_ids():
+    for base_id in _list_base_ids(counter, retained, point):
         base = _find_retained_point(retained, base_id)
         comparison = _apply_to_views(repository, [base, point], compare_subtree)
         if comparison.is_mass_change:
@@ -242,6 +243,13 @@ def _examine_subtree(
         # Most changes were harmless, and the base would become ever older. The losses still count.
         return reset_counter(further_count, max(active_ids, key=loss_counts.__getitem__, default=0))
     return counter._replace(due_count=counter.change_count + further_count)
+
+
+def _list_base_ids(counter: ChangeCounter, retained: list[Point], point: Point) -> list[int]:
+    """Add a recent base to those of `counter`, which lack the files that were added since."""
+    base_ids = counter.list_base_ids()
+    recent = next(item for item in retained if item.clock_ns >= point.clock_ns - MAX_PAUSE_NS)
+    return base_ids + [recent.point_id] * (base_ids[-1] < recent.point_id < point.point_id)
 
 
 def _get_sampling_interval(point: Point) -> int:
