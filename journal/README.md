@@ -122,8 +122,9 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Garbage collection deleted the objects of a running copy](copy-and-garbage-collection.md)
 - [A copy undid a key rotation at its destination](copy-and-key-rotation.md)
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
-- [An intact copy inherits the record of a lost pack](copy-inherits-damage-record.md)
-- [A corrupt marker stops the updates of a copy](corrupt-copy-marker.md)
+- [An intact copy inherited the record of a lost pack](copy-inherits-damage-record.md)
+- [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
+- [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
@@ -143,6 +144,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`diff` omitted the directory that `--path` names](diff-of-the-selected-directory.md)
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
+- [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
@@ -188,6 +190,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Keys from the primary site were trusted](forged-pack-keys.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
 - [`mount --all` lost the groups of a caller in another PID namespace](groups-across-pid-namespaces.md)
+- [A refused `hold --at` locked one of its points](half-applied-hold.md)
 - [An invalid range of a missing S3 object was retried for 100 s](head-of-a-missing-object.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
 - [An ignored SIGCHLD hid the exit codes of child processes](ignored-sigchld.md)
@@ -272,6 +275,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
+- [A repeated mass change lost the hold that the release gave it](repeated-change-lost-its-hold.md)
 - [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
 - [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
@@ -307,6 +311,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An untouched mirror was refused as modified by jobs](signature-after-a-renamed-link.md)
 - [Appends through two hard links overwrote each other](sim-mount-appends.md)
 - [A restored shard granted the FIDs of a running client](sim-repeated-grants.md)
+- [An overwrite in small batches gets no hold](slow-mass-change.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
 - [A receiver encrypted uploads with the master key of another repository](stale-master-key.md)
 - [A second failover mounted the overlay of the first](stale-overlay.md)
@@ -332,8 +337,10 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The first overwrites could precede the held point](unsampled-first-overwrites.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)
+- [`verify` passed after the newest manifests were deleted](verify-after-deleted-manifest.md)
 - [`verify --repair` waited 10 minutes after a promotion](verify-after-promotion.md)
 - [`verify` read nothing after a failed repair](verify-checkpoint-after-failed-repair.md)
+- [`verify` resumed its checkpoint on a clone](verify-checkpoint-of-a-clone.md)
 - [`verify` resumed the checkpoint of another disk](verify-checkpoint-of-another-disk.md)
 - [`verify` resumed the checkpoint of another copy](verify-checkpoint-of-other-copy.md)
 - [`verify --against-source` failed when it kept losing its snapshot](verify-lost-snapshots.md)
