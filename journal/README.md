@@ -131,6 +131,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deep tree that left `paths.exclude` delayed every point](deep-tree-delayed-points.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
+- [`--deleted-since` silently omitted the files of a renamed directory](deleted-beside-a-rename.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
 - [`--deleted-since` restored an empty file although a point had its data](deleted-since-excluded-data.md)
 - [`--deleted-since` restored a version from before an exclusion without saying so](deleted-since-outdated-files.md)

@@ -16,8 +16,10 @@ from tests.recovery.test_selection import SINCE_START, read_files
 
 @pytest.fixture
 def restore_deleted(run_command, tmp_path):
-    def restore_deleted(path):
-        run_command("restore", "--workers", 1, "--path", path, SINCE_START, tmp_path / "output")
+    def restore_deleted(path, named_paths=frozenset()):
+        arguments = "--workers", 1, "--path", path, SINCE_START, "--json", tmp_path / "output"
+        result = run_command("restore", *arguments, expected_exit_code=3 * bool(named_paths))
+        assert {file["path"] for file in json.loads(result.stdout)["lost_files"]} == named_paths
         return read_files(tmp_path / "output")
 
     return restore_deleted
@@ -97,17 +99,29 @@ def test_random_history_matches_the_model(model, run_command, restore_deleted, s
     model.random.seed(seed)
     model.exclude_patterns, trees, last_keys, versions = ["trash"], [], {}, {}
     model.add_directory("in")
+    outside_keys, moved_paths = {}, {}
     for point_index in range(8):
         for _ in range(15 * bool(point_index)):
             change_randomly(model)
         model.publish()
         paths = model.list_paths().items()
         trees.append({p: fid for p, fid in paths if (p + b"/").startswith(b"in/")})
+        directories = {fid: path for path, fid in trees[-1].items()}
+        for fid, (parent_fid, name) in outside_keys.items():
+            if fid not in model.nodes and parent_fid in directories:
+                moved_paths[fid] = os.path.join(directories[parent_fid], name)
         last_keys |= {fid: key for key, fid in model.entries.items()}
+        outside_fids = {fid for p, fid in paths if p != b"." and b"trash" not in p}
+        outside_keys = {fid: last_keys[fid] for fid in outside_fids - directories.keys()}
         for path, fid in trees[-1].items():
             if stat.S_ISREG(model.nodes[fid].mode) and b"trash" not in path:
                 versions[fid] = point_index, path, model.nodes[fid].chunks[0]
-    assert restore_deleted("/in") == {
+    named_paths = {
+        path.removeprefix(b"in/").decode()
+        for fid, path in moved_paths.items()
+        if last_keys[fid] not in model.entries and path not in trees[-1]
+    }
+    assert restore_deleted("/in", named_paths) == {
         path.removeprefix(b"in/").decode(): data.decode()
         for fid, (_, path, data) in sorted(versions.items(), key=lambda item: item[1])
         if fid not in model.nodes and last_keys[fid] not in model.entries and path not in trees[-1]
@@ -191,3 +205,24 @@ def test_diff_lists_the_selected_directory(model, run_command):
 
 def test_no_pattern_marks_the_root_as_excluded():
     assert match_path(["/*"], b"/entry", True) and not match_path(["/*"], b"/", True)
+
+
+@pytest.mark.parametrize("path", ["new", "new/run"])
+@pytest.mark.parametrize("is_order_known", [False, True])
+def test_file_that_was_deleted_beside_a_rename_is_named(
+    model, run_command, tmp_path, path, is_order_known
+):
+    model.add_directory("old")
+    model.add_file("old/result", b"data")
+    if path != "new":
+        model.add_directory("new")
+    model.publish()
+    model.unlink("old/result")
+    if is_order_known:
+        model.publish()
+    model.rename("old", path)
+    model.publish()
+    arguments = "restore", SINCE_START, "--path=/new", "--json", tmp_path / "output"
+    result = run_command(*arguments, expected_exit_code=0 if is_order_known else 3)
+    paths = [file["path"] for file in json.loads(result.stdout)["lost_files"]]
+    assert paths == ([] if is_order_known else [f"{path}/result".removeprefix("new/")])

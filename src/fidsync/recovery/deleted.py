@@ -17,7 +17,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
-from fidsync.recovery.destination.report import Report
+from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.staging import is_staged_path
 from fidsync.recovery.history import resolve_at_points
 from fidsync.recovery.pairing import pair_trees
@@ -51,6 +51,7 @@ class _Deletions(NamedTuple):
     paths: list[bytes]
     excluded_paths: list[bytes]
     outdated_paths: list[bytes]  # Among `paths`. A later point has the file without its data.
+    moved_paths: Sequence[bytes] = ()  # The point has their directory outside the selection.
 
 
 class _Removals(NamedTuple):
@@ -73,8 +74,12 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     patterns = restore.selection.list_required_patterns()
     total = Report(point_id=points[-1].point_id, unmatched_patterns=patterns)
     creating_point_ids: dict[bytes, list[int]] = {}
-    for point_id, paths, excluded_paths, outdated_paths in _list_deletions(restore, points):
+    for deletions in _list_deletions(restore, points):
+        point_id, paths, excluded_paths, outdated_paths, moved_paths = deletions
         total.excluded_entry_count += len(excluded_paths)
+        for path in moved_paths:
+            reason = f"deleted, and under another path in point {point_id}; see `fidsync diff`"
+            total.lost_files.append(PathProblem(_get_relative_path(restore, path), reason))
         if paths:
             part = dataclasses.replace(
                 restore,
@@ -174,7 +179,7 @@ def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletion
     """Yield newer points first."""
     (last_view, last_group), *epochs = _open_epochs(restore, points)
 
-    def select_absent(paths: list[bytes]) -> list[bytes]:
+    def select_absent(paths: Sequence[bytes]) -> list[bytes]:
         steps = resolve_paths(last_view, paths)
         return [path for path in paths if not is_resolved(path, steps[path])]
 
@@ -237,6 +242,9 @@ def _list_epoch_deletions(
         tree = PointTree(_open_view(restore, point))
         paths = _find_entry_paths(restore, tree.view, keys, searched_fids)
         moved_fids.update(key[2] for key in keys)
+        if successor and (other_keys := keys - paths.keys() - unavailable.keys()):
+            moved_paths = _find_moved_paths(restore, tree, successor, other_keys)
+            yield _Deletions(point.point_id, [], [], [], moved_paths)
         rows = tree.read_all_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
         if patterns := restore.selection.include_patterns:
             rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
@@ -268,6 +276,27 @@ def _list_epoch_deletions(
     for point_id, path in unavailable.values():
         unavailable_paths[point_id].append(path)
     yield from (_Deletions(*item, [], []) for item in unavailable_paths.items())
+
+
+def _find_moved_paths(
+    restore: Restore, tree: PointTree, successor: Point, keys: set[_EntryKey]
+) -> list[bytes]:
+    """Return the paths of the `keys` of `tree` whose directory is selected only in `successor`.
+
+    No point shows whether the deletion or the rename came first.
+    """
+    rows = tree.read_entries(pl.DataFrame(list(keys), ENTRY_SCHEMA, orient="row"))
+    view, directories = _open_view(restore, successor), dict[int, bytes]()
+    rows = rows.join(view.read_inodes(to_bitmap(rows["fid"])), on="fid", how="anti")
+    for root_path in _get_root_paths(restore):
+        links = find_paths(view, to_bitmap(rows["parent_fid"]), root_path)
+        directories |= {fid: min(paths.values()) for fid, paths in links.items()}
+        directories[_resolve_path(view, root_path) or 0] = root_path
+    rows = rows.filter(is_in_bitmap(BitMap64(directories), "parent_fid"))
+    if patterns := restore.selection.include_patterns:
+        rows = rows.filter(PathRules.from_view(view, patterns).match_entries(rows))
+    paths = (posixpath.join(directories[fid], name) for fid, name, _ in _list_keys(rows))
+    return sorted(path for path in paths if not is_staged_path(path))
 
 
 def _find_removals(restore: Restore, view: View, points: list[Point]) -> _Removals:
