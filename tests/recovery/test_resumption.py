@@ -232,25 +232,29 @@ def test_merge_of_a_missing_point_leaves_no_staging_directory(run_restore, outpu
     assert sorted(os.listdir(output)) == ["a", "b", "deep"]
 
 
-@pytest.mark.parametrize("path", ["/run", "/run/a"])
+@pytest.mark.parametrize(("path", "is_owner"), [("/run", True), ("/run", False), ("/run/a", True)])
 def test_deleted_staging_directory_is_no_finished_restore(
-    run_command, run_restore, output, monkeypatch, path
+    run_command, run_restore, output, monkeypatch, path, is_owner
 ):
+    if not is_owner:
+        monkeypatch.setattr(Destination, "make_private", lambda _destination: None)
     arguments = "restore", "--workers", 1, "--path", path, output
     with monkeypatch.context() as patch, pytest.raises(DestinationError):
         patch.setattr(AttributeWriter, "write_attributes", create_failure(errno.EIO))
         run_command(*arguments)
     shutil.rmtree(*output.glob(".fidsync-staging-*"))
-    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
-    with pytest.raises(DestinationError, match="its staging directory was deleted"):
+    monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, 1, was_removed=True))
+    with pytest.raises(DestinationError, match="its staging directory"):
         run_command(*arguments)
 
 
 @pytest.mark.parametrize("path", ["/run", "/run/a"])
 def test_paused_host_accepts_a_finished_restore(
-    run_command, run_restore, output, monkeypatch, path
+    model, run_command, run_restore, output, monkeypatch, path
 ):
     run_command(*(arguments := ("restore", "--workers", 1, "--path", path, output)))
+    model["run/a"].mtime_ns += 5 * SECOND_NS
+    model.publish(2 * SECOND_NS)
     monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
     assert "other hosts have finished" in run_command(*arguments).stderr
 
@@ -267,3 +271,19 @@ def test_merge_starts_again_if_its_staging_directory_is_deleted(run_restore, out
     output.mkdir()
     run_restore("--skip-existing")
     assert sorted(os.listdir(output)) == ["a", "b", "deep"]
+
+
+def test_partial_option_does_not_resume_an_older_point(model, run_restore, interrupt_restore):
+    interrupt_restore(restore, "merge_directory", "--skip-existing")
+    model.unlink("run/a")
+    model.publish(2 * SECOND_NS)
+    with pytest.raises(DestinationError, match="interrupted restore of --point 1"):
+        run_restore("--skip-existing", "--partial")
+
+
+def test_restarted_command_keeps_its_relative_time(model, run_restore, output, monkeypatch):
+    model.unlink("run/a")
+    model.publish(60 * SECOND_NS)
+    monkeypatch.setattr(selector, "get_watchdog", lambda: Watchdog(70 * SECOND_NS, 1))
+    run_restore("--deleted-since", "30s ago")
+    assert os.listdir(output) == ["a"]

@@ -8,7 +8,6 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,8 +24,8 @@ from fidsync.recovery.paths import find_paths, is_resolved, resolve_paths
 from fidsync.recovery.point import IS_EXCLUDED, Omission, PointTree, is_damaged
 from fidsync.recovery.restore import Restore
 from fidsync.recovery.rules import PathRules
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.times import format_time, parse_time, to_datetime
+from fidsync.recovery.selector import PointSelector, parse_command_time
+from fidsync.recovery.times import format_time, to_datetime
 from fidsync.recovery.tree import Inode, PathNotFoundError, get_directory_fids
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Point
@@ -101,7 +100,7 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
 def _warn_of_pruned_start(restore: Restore, time_text: str, points: list[Point]) -> None:
     """Pruning discards the times that would separate earlier deletions from later ones."""
     first_id, cut_time_ns = points[0].point_id, points[0].cut_time_ns
-    is_earlier = to_datetime(cut_time_ns) < parse_time(time_text, datetime.now(UTC))
+    is_earlier = to_datetime(cut_time_ns) < parse_command_time(time_text)
     if is_earlier and len(points) > 1 and points[1].point_id > first_id + 1:
         restore.warn(
             f"the points after point {first_id} were pruned, so this restores what was deleted "

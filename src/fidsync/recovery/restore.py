@@ -382,6 +382,7 @@ class Restore:
             listing=create_listing(root_fid),
             hold_label=hold_label,
             time_text=self.selector.time_text,
+            allows_pending=self.selector.allows_pending,
             has_point_option=self.selector.point_id is not None,
             selection_digest=self._digest_selection(),
             unmatched_patterns=self.selection.list_required_patterns(),
@@ -460,7 +461,9 @@ class Restore:
         selected = self.manifest.repository_id, self.selection.root, self._digest_selection()
         is_same_point = selector.point_id in (None, point_id)
         if selector.point_id is None and (
-            selector.time_text != state.time_text or state.has_point_option
+            state.has_point_option
+            or state.time_text != selector.time_text
+            or state.allows_pending not in (None, selector.allows_pending)
         ):
             paths = self.selection.paths or [self.selection.root]
             view = selector.open_view(self.repository, self.manifest, paths, ignore_warning)

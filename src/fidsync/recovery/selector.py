@@ -7,13 +7,20 @@ from typing import NamedTuple
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.point import OmittedError
 from fidsync.recovery.progress import ReportWarning
-from fidsync.recovery.times import find_point_at, parse_time
+from fidsync.recovery.times import find_point_at, parse_time, to_datetime
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.query.pending import ExactPointFinder, find_exact_point
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.text import escape_text
+from fidsync.watchdog import get_watchdog
+
+
+def parse_command_time(text: str) -> datetime:
+    """A relative time keeps its meaning when the watchdog restarts the command."""
+    watchdog = get_watchdog()
+    return parse_time(text, to_datetime(watchdog.start_time_ns) if watchdog else datetime.now(UTC))
 
 
 class PointSelector(NamedTuple):
@@ -32,7 +39,7 @@ class PointSelector(NamedTuple):
             )
         if self.point_id is not None:
             raise ConfigurationError("--point and --at cannot be combined")
-        moment = parse_time(self.time_text, datetime.now(UTC))
+        moment = parse_command_time(self.time_text)
         return find_point_at(repository.catalog.scan_points(manifest), moment)
 
     def list_candidates(self, repository: Repository, manifest: Manifest) -> list[Point]:

@@ -36,6 +36,10 @@ from fidsync.watchdog import get_watchdog
 _STATE_PREFIX = "command-"  # Of the files in the staging directory that last as long as a command.
 _NEW_ROOT_NAME = f"{_STATE_PREFIX}new-root"  # The command has created the destination.
 _SUPERSEDED_SUFFIX = ".superseded"
+_UNKNOWN_END_REMEDY = (
+    "its staging directory has disappeared, so restore to an empty directory unless another host "
+    "has reported the result"
+)
 _REFUSAL_ERRORS = ConfigurationError, OtherCommandError, PathNotFoundError, PointMissingError
 
 
@@ -80,13 +84,14 @@ class SharedRestore:
                         raise
                 finally:
                     self._remove_empty_staging(destination)
-            if not has_joined and not self._has_missed_restore(destination):
-                destination.check_empty(NOT_EMPTY_REMEDY)
-            if self._is_unfinished(destination):
+            if destination.has_unfinished_root():
                 raise DestinationError(
                     f"the restore to {self.path} is unfinished, and its staging directory was "
                     "deleted; empty the destination, and repeat the command"
                 )
+            if not self._has_missed_restore(destination, has_joined):
+                is_member = has_joined or ((watchdog := get_watchdog()) and watchdog.restart_count)
+                destination.check_empty(_UNKNOWN_END_REMEDY if is_member else NOT_EMPTY_REMEDY)
             return None
 
     def add_entries(
@@ -239,23 +244,16 @@ class SharedRestore:
             if not destination.is_empty() and (times := self.restore.read_root_times()):
                 os.utime(destination.descriptor, ns=times)
 
-    def _is_unfinished(self, destination: Destination) -> bool:
-        """The last step sets the mode of a directory, or the times of a single entry."""
-        root = self.restore.read_root()
-        if not root or stat.S_ISDIR(root.mode):
-            return destination.has_unfinished_root()
-        name = posixpath.basename(self.restore.selection.root)
-        with suppress(FileNotFoundError):
-            status = os.lstat(name, dir_fd=destination.descriptor)
-            return status.st_mtime_ns // 10**9 != root.mtime_ns // 10**9
-        return True
-
-    def _has_missed_restore(self, destination: Destination) -> bool:
+    def _has_missed_restore(self, destination: Destination, has_joined: bool) -> bool:
         """Return whether the restore ended while this command was paused or was starting."""
-        if (watchdog := get_watchdog()) is None:
-            return False
+        if (watchdog := get_watchdog()) and watchdog.follows_pause:
+            return True
         status = os.fstat(destination.descriptor)
-        return watchdog.restart_count > 0 or (
-            status.st_ctime_ns >= watchdog.start_time_ns
-            and status.st_mtime_ns == (self.restore.read_root_times() or (0, None))[1]
-        )
+        is_recent = has_joined or (watchdog and status.st_ctime_ns >= watchdog.start_time_ns)
+        if not is_recent or not (root := self.restore.read_root()):
+            return False
+        if not stat.S_ISDIR(root.mode):
+            with suppress(FileNotFoundError):
+                name = posixpath.basename(self.restore.selection.root)
+                status = os.lstat(name, dir_fd=destination.descriptor)
+        return status.st_mtime_ns == root.mtime_ns  # The last step sets it.

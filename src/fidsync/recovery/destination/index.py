@@ -192,7 +192,8 @@ class DestinationState(msgspec.Struct, kw_only=True):
     copied_failback_count: int | None = None  # Of the repository after a failback copied the tree.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
-    has_point_option: bool = False  # The command had --point. Older indexes lack this.
+    has_point_option: bool = False  # The command had --point. Older indexes lack this,
+    allows_pending: bool | None = None  # and this.
     selection_digest: str = ""
 
 
