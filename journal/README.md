@@ -168,6 +168,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
 - [A failback listed a modified file as `damaged`](failback-modified-and-damaged.md)
+- [A failback accepted an outdated mirror or an emptied writable mount](failback-of-a-smaller-tree.md)
 - [A failback deleted the only intact copy of a file that the backup had lost](failback-of-damaged-files.md)
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
@@ -240,6 +241,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
+- [A partial promotion was refused after a failback to an idle source](partial-promotion-after-an-idle-failback.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
 - [A partial promotion could add no version to an immutable directory](partial-promotion-into-immutable-directories.md)
 - [A partial promotion omitted a confirmed subdirectory](partial-promotion-of-pending-directories.md)
@@ -256,6 +258,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Wrong wall clocks](point-age-with-clock-set-back.md)
 - [Root's restore followed a user's symlink](private-staging.md)
 - [A storage server with a slow disk stopped all points](probe-of-a-slow-disk.md)
+- [A second promotion deleted the excluded files of jobs without naming them](promotion-deleted-unnamed-files.md)
 - [`promote --mirror` refused a mirror only after it had fenced the primary](promotion-of-another-users-mirror.md)
 - [A paused `promote` fenced the primary again after a failback](promotion-paused-past-a-failback.md)
 - [`promote --mirror` exited with 0 although it had omitted damaged files](promotion-with-lost-files.md)

@@ -13,6 +13,7 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.mirror import DamagedPointError, Mirror, get_default_index_path, open_mirror
 from fidsync.recovery.selector import PointSelector
 from fidsync.recovery.shared_mirror import SharedMirror, resume_mirror
+from fidsync.repository.format.catalog import set_last_point
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import corrupt_packs
 from tests.recovery.test_mirror import read_point_id, update_mirror
@@ -99,6 +100,29 @@ def test_mirror_follows_an_idle_source_after_a_manual_copy(create_cluster, tmp_p
     assert sync_cluster(cluster) == point_ids[-1]
     cluster.run("mirror", "--once", "--workers=1", live)
     assert (live / "result").read_bytes() == b"output"
+
+
+def test_refreshed_point_counts_after_a_later_partial_one(model, mirror, promote_mirror):
+    promote_mirror()
+    end_failback(model, mirror)
+    model.repository.chain.commit(
+        lambda old: set_last_point(old, replace(old.last_point, cut_time_ns=2 << 60))
+    )
+    model.add_file("result", b"confirmed")
+    model.pending[model.add_file("pending")] = 0
+    model.publish(3 << 60)
+    promote_mirror("--partial", expected_exit_code=3)
+    assert (mirror / "result").read_bytes() == b"confirmed"
+
+
+def test_promotion_names_the_files_of_jobs_that_it_deletes(model, mirror, promote_mirror):
+    promote_mirror()
+    (mirror / "excluded.tmp").write_bytes(b"output")
+    end_failback(model, mirror)
+    model.add_file("other")
+    model.publish()
+    assert "excluded.tmp" in promote_mirror().stderr
+    assert not (mirror / "excluded.tmp").exists()
 
 
 def test_output_of_jobs_stays_until_a_complete_point_has_it(model, mirror, promote_mirror):

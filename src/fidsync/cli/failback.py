@@ -26,7 +26,6 @@ from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.destination.marker_file import get_state_directory
-from fidsync.recovery.failback.changes import OverlayChanges
 from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import DelegatingClient, read_token
 from fidsync.recovery.failback.index import FailbackError, open_copy_index
@@ -193,7 +192,9 @@ def run_command(
             if identity != manifest.source_identity and (fids := tree.base.point.excluded_fids):
                 print_warning(f"excluded files are empty and have mode 000 (count: {len(fids):,})")
             writer = WriterClient(connection, print_warning)
-            report = _run_pass(failback, tree, writer, index_path, is_pre_copy, allow_smaller)
+            report = _run_pass(
+                repository, failback, tree, writer, index_path, is_pre_copy, allow_smaller
+            )
             point_id = tree.base.point.point_id
         if not is_pre_copy:
             manifest = failback.resume_replication(point_id)
@@ -217,6 +218,7 @@ def _connect_writer(
 
 
 def _run_pass(
+    repository: Repository,
     failback: Failback,
     tree: BackupTree,
     writer: WriterClient,
@@ -229,8 +231,8 @@ def _run_pass(
     with open_copy_index(index_path) as index, show_progress() as report_progress:
         report_progress("Listing the changes of the tree", 0, None)
         scan = tree.changes.find_changes() if tree.changes else None
-        if scan and not allow_smaller and not isinstance(tree.changes, OverlayChanges):
-            check_entry_count(scan.entry_count, tree.base)
+        if scan and not allow_smaller:
+            check_entry_count(repository, tree, scan.entry_count)
         report, is_complete = failback.copy_tree(tree, index, writer, report_progress)
         report_progress("Checking for further changes", 0, None)
         if is_pre_copy:

@@ -97,8 +97,11 @@ def release_mirror(
 
     def update_mirror(mirror: Mirror) -> None:
         try:
-            for problem in mirror.update_tree(report_progress).lost_files:
+            report = mirror.update_tree(report_progress)
+            for problem in report.lost_files:
                 warn(f"{problem.reason}: {os.fsdecode(problem.path)}")
+            for path in report.unexpected_files:
+                warn(f"not in the backup, so removed: {os.fsdecode(path)}")
         except DamagedPointError as error:
             warn(str(error))
 
@@ -151,6 +154,7 @@ def resume_mirror(index_path: Path, manifest: Manifest, copy_time_ns: int = 0) -
         previous.failback_count,
         max((window.cut.time_ns for window in windows), default=None),
         max(copy_time_ns, previous.copy_time_ns),
+        manifest.last_point_id,
     )
     state.is_released, state.was_released = False, True
     state.copied_failback_count = manifest.failback_count

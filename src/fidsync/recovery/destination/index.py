@@ -139,12 +139,14 @@ class Release(msgspec.Struct, frozen=True):
     # Once a failback has copied the tree, this and `last_point_id` are of the last earlier cut.
     cut_time_ns: int | None = None
     copy_time_ns: int = 0  # Of a copy beside running senders, whose last cut can have no plan yet.
+    published_point_id: int = 0  # The last at that time. `last_point_id` can be of a plan.
 
     def has_later_point(self, manifest: Manifest) -> bool:
         """Only a complete point counts. On an idle source, a later cut refreshes the last one."""
         if not (point := manifest.newest_point) or point.cut_time_ns < self.copy_time_ns:
             return False
-        is_refreshed = point.point_id == manifest.last_point_id and point.cut_time_ns > (
+        was_last = point.point_id in (manifest.last_point_id, self.published_point_id)
+        is_refreshed = was_last and point.cut_time_ns > (
             math.inf if self.cut_time_ns is None else self.cut_time_ns
         )
         return point.point_id > self.last_point_id or is_refreshed

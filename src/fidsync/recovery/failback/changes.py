@@ -24,7 +24,7 @@ from fidsync.recovery.failback.local import (
     read_xattrs,
     scan_directories,
 )
-from fidsync.recovery.point import Omission, is_damaged
+from fidsync.recovery.point import Omission, PointTree, is_damaged
 from fidsync.recovery.syscalls import read_birth_time
 from fidsync.recovery.tree import Link
 from fidsync.repository.query.resolution import lookup_names, split_path
@@ -132,6 +132,26 @@ class OverlayChanges(DirectoryChanges):
     def list_changed_names(self, path: bytes) -> set[bytes]:
         with open_directory(self._root, path) as descriptor:
             return set(os.listdir(get_short_path(descriptor, b"")))
+
+    def count_added_entries(self, base: PointTree) -> int:
+        """Return the entry count of the mount, minus that of `base`."""
+        count, base_fids, hidden_fids, kept_fids = 0, {b"": ROOT_FID}, BitMap64(), BitMap64()
+        for path, listing in scan_directories(self._root):
+            parent_fid = base_fids.pop(path, 0)
+            for name, status in listing.items():
+                is_whiteout = stat.S_ISCHR(status.st_mode) and not status.st_rdev
+                count += not is_whiteout
+                if hidden_fid := self._lookup_base(parent_fid, name):
+                    count -= 1
+                    hidden_fids.add(hidden_fid)
+                if stat.S_ISDIR(status.st_mode):
+                    child_path = os.path.join(path, name)
+                    with suppress(*ABSENCE_ERRORS):
+                        identity = self.identify_inode(parent_fid, child_path, status)
+                        base_fids[child_path] = identity.base_fid
+                        kept_fids.add(identity.base_fid)
+        pages = base.walk_directories(hidden_fids - kept_fids, lambda fids: fids - kept_fids)
+        return count - sum(rows.height for rows in pages)
 
     def identify_inode(self, parent_base_fid: int, path: bytes, status: os.stat_result) -> Identity:
         with open_short_path(self._root, path) as upper_path:

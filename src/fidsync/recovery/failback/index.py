@@ -14,6 +14,7 @@ from typing import NamedTuple
 from pyroaring import BitMap64
 
 from fidsync.errors import FidsyncError
+from fidsync.recovery.failback.write_log import WriteLog
 from fidsync.recovery.tree import Inode
 
 _SCHEMA = """
@@ -39,8 +40,13 @@ CREATE TABLE IF NOT EXISTS links (
 CREATE TABLE IF NOT EXISTS staged (name BLOB PRIMARY KEY, path BLOB) WITHOUT ROWID;
 -- The lines of the list of unreplicated changes.
 CREATE TABLE IF NOT EXISTS differences (line BLOB UNIQUE, is_written INTEGER DEFAULT FALSE);
--- The snapshot that shows how the last pass left the source, until another pass writes.
+-- The snapshot up to which the changes of other clients are listed.
 CREATE TABLE IF NOT EXISTS baseline (snapshot_name TEXT, cursor BLOB);
+-- The rows of `WriteLog`. `fid` is 0 if the name was removed.
+CREATE TABLE IF NOT EXISTS written_links (
+    parent_fid INTEGER, name BLOB, fid INTEGER, PRIMARY KEY (parent_fid, name)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS written_inodes (fid INTEGER PRIMARY KEY, attributes BLOB);
 COMMIT;
 """
 
@@ -85,6 +91,7 @@ def is_same_time(stored_ns: int, requested_ns: int) -> bool:
 class CopyIndex:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self.connection = connection
+        self.write_log = WriteLog(connection)
 
     def get_copy(self, fid: int) -> Copy | None:
         row = self.connection.execute("SELECT * FROM copies WHERE fid = ?", [fid]).fetchone()
@@ -139,11 +146,11 @@ class CopyIndex:
         row = self.connection.execute("SELECT * FROM baseline").fetchone()
         return Baseline(*row) if row else None
 
-    def commit_baseline(self, baseline: Baseline | None) -> None:
+    def commit_baseline(self, baseline: Baseline) -> None:
         with self.connection as connection:
-            connection.execute("DELETE FROM baseline")
-            if baseline:
-                connection.execute("INSERT INTO baseline VALUES (?, ?)", baseline)
+            for table in ("baseline", "written_links", "written_inodes"):
+                connection.execute(f"DELETE FROM {table}")
+            connection.execute("INSERT INTO baseline VALUES (?, ?)", baseline)
 
     def commit_differences(self, lines: Iterable[bytes]) -> None:
         with self.connection as connection:

@@ -80,6 +80,7 @@ class Failback:
         self._state_store = source.shards[0].state_store
         self._unreadable_fids = BitMap64()
         self._attempt_key: str | None = None  # Of this command's last pass.
+        self._baseline_name: str | None = None  # The snapshot that this command has kept.
         self._number = get_promotion_number(manifest)
         self._staging_name = b".fidsync-failback-%d" % self._number
         self._marker_key = _get_marker_key(manifest)
@@ -144,8 +145,9 @@ class Failback:
         report_progress: ReportProgress,
     ) -> tuple[PassReport, bool]:
         staging_name = self._staging_name
-        self._begin_attempt(writer)  # The snapshot must have all writes of earlier passes.
-        with self._create_snapshot(baseline := index.get_baseline()) as snapshot_name:
+        self._begin_attempt(writer, index)  # The snapshot must have all writes of earlier passes.
+        baseline = index.get_baseline()
+        with self._create_snapshot(index) as snapshot_name:
             rollback = self._describe_repository_rollback()
             self._check_promotion()  # Afterwards, so that an outdated manifest is no rollback.
             if rollback:
@@ -171,13 +173,11 @@ class Failback:
             name = b"fidsync-unreplicated-%d" % self._number
             inconsistencies = Inconsistencies(self._source, state, writer)
             unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
-            if baseline:
-                if not self._list_client_changes(
-                    baseline, tree, index, unreplicated, snapshot_name
-                ):
-                    writer.warn(_UNKNOWN_CHANGES_MESSAGE)
-                index.commit_baseline(None)
-                self._connection.call(DestroyFailbackSnapshots(baseline.snapshot_name))
+            if baseline and not self._list_client_changes(
+                baseline, tree, index, unreplicated, snapshot_name
+            ):
+                writer.warn(_UNKNOWN_CHANGES_MESSAGE)
+            self._replace_baseline(index, Baseline(snapshot_name, position.cursor))
             staging = StagingDirectory(staging_name, self._source, index, writer)
             listed_state = state
             if listed_fids:
@@ -216,17 +216,14 @@ class Failback:
 
     def prepare_next_pass(self, index: CopyIndex) -> None:
         """Keep a snapshot, against which that pass finds the changes of other clients."""
-        name = self._connection.call(CreateFailbackSnapshot())
-        try:
-            self._check_attempt()  # Otherwise no later command may destroy the snapshot.
+        with self._create_snapshot(index) as name:
             cursor = self._connection.call(ListSourceChanges(None, name)).cursor
-            index.commit_baseline(Baseline(name, cursor))
-        except BaseException:
-            self._connection.call(DestroyFailbackSnapshots(name))
-            raise
+            self._replace_baseline(index, Baseline(name, cursor))
         SourceState(self._source, name, index).record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
+        if self._baseline_name:
+            self._connection.call(DestroyFailbackSnapshots(self._baseline_name))
         with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
             key = f"{self._resumption_prefix}{self._promotion_id}"
             self._connection.call(SetMarker(key, is_present=True))
@@ -270,13 +267,23 @@ class Failback:
         return describe_rollback(progress, publication, controls)
 
     @contextmanager
-    def _create_snapshot(self, baseline: Baseline | None) -> Iterator[str]:
-        retained_name = baseline.snapshot_name if baseline else None
+    def _create_snapshot(self, index: CopyIndex) -> Iterator[str]:
+        """The snapshot is destroyed at the end, unless it has become the baseline."""
+        retained_name = baseline.snapshot_name if (baseline := index.get_baseline()) else None
         name = self._connection.call(CreateFailbackSnapshot(retained_name))
         try:
             yield name
         finally:
-            self._connection.call(DestroyFailbackSnapshots(name))
+            if name != self._baseline_name:
+                self._connection.call(DestroyFailbackSnapshots(name))
+
+    def _replace_baseline(self, index: CopyIndex, baseline: Baseline) -> None:
+        self._check_attempt()  # Otherwise no later command may destroy the snapshot.
+        previous = index.get_baseline()
+        index.commit_baseline(baseline)
+        self._baseline_name = baseline.snapshot_name
+        if previous:
+            self._connection.call(DestroyFailbackSnapshots(previous.snapshot_name))
 
     def _mark_source(self, state: SourceState) -> None:
         """Record that the source's content belongs to this failback."""
@@ -288,12 +295,12 @@ class Failback:
             )
         self._set_marker(self._marker_key)
 
-    def _begin_attempt(self, writer: WriterClient) -> None:
+    def _begin_attempt(self, writer: WriterClient, index: CopyIndex) -> None:
         """Supersede the passes of other commands."""
         self._remove_attempts()
         self._attempt_key = f"{self._marker_key}-attempts/{secrets.token_hex(8)}"
         self._set_marker(self._attempt_key)
-        writer.begin_attempt(self._attempt_key)
+        writer.begin_attempt(self._attempt_key, index.write_log)
 
     def _set_marker(self, key: str) -> None:
         self._connection.call(SetMarker(key, is_present=True))

@@ -114,13 +114,29 @@ def explain_unrecorded_loss(repository: Repository, manifest: Manifest) -> Itera
         ) from error
 
 
-def check_entry_count(entry_count: int, base: PointTree) -> None:
-    """Refuse a tree that is far smaller than `base`, such as a mountpoint without its mount."""
-    base_count = base.point.entry_count
-    if base.point.exclude_patterns and is_mass_deletion(base_count, entry_count):
-        base_count = sum(rows.height for rows in base.walk_directories(BitMap64([ROOT_FID])))
-    if not entry_count or is_mass_deletion(base_count, entry_count):
+def check_entry_count(repository: Repository, tree: BackupTree, scanned_count: int) -> None:
+    """Refuse a tree that is far smaller than the last point, such as an unmounted mountpoint."""
+    base = last = tree.base
+    manifest = base.view.manifest
+    if manifest.newest_point and manifest.newest_point.point_id > base.point.point_id:
+        last = PointTree(repository.open_view(manifest, None))
+    entry_count, last_count = scanned_count, last.point.entry_count
+    if isinstance(tree.changes, OverlayChanges):
+        added_count = tree.changes.count_added_entries(base)
+        # These counts include excluded entries, so only their difference is exact.
+        if not is_mass_deletion(last_count - base.point.entry_count - added_count, 0):
+            return
+        entry_count = _count_included_entries(base) + added_count
+    if is_mass_deletion(last_count, entry_count):
+        last_count = _count_included_entries(last)
+    if not entry_count or is_mass_deletion(last_count, entry_count):
         raise FailbackError(
-            f"the tree has {entry_count:,} entries, but point {base.point.point_id} has "
-            f"{base_count:,}; check that it is still mounted, or pass --allow-smaller"
+            f"the tree has {entry_count:,} entries, but point {last.point.point_id} has "
+            f"{last_count:,}; check that it is still mounted, or pass --allow-smaller"
         )
+
+
+def _count_included_entries(tree: PointTree) -> int:
+    if not tree.point.exclude_patterns:
+        return tree.point.entry_count
+    return sum(rows.height for rows in tree.walk_directories(BitMap64([ROOT_FID])))

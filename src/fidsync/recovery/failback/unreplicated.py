@@ -130,33 +130,49 @@ class UnreplicatedDirectory:
         patterns: list[str],
         staging_name: bytes,
     ) -> None:
-        """List the attribute changes, renames and deletions since the snapshot of `baseline`."""
-        state, root = self._state, (b"/", compile_patterns(patterns))
+        """List the attribute changes, renames and deletions since the snapshot of `baseline`.
 
-        def list_entries(version: SourceState, fids: BitMap64) -> dict[Entry, SourceEntry]:
-            links = read_ancestor_links(version.snapshot.list_links, fids)
+        Those of an interrupted pass are omitted.
+        """
+        state, root, log = self._state, (b"/", compile_patterns(patterns)), self._index.write_log
+
+        def list_entries(
+            version: SourceState, inodes: dict[int, Inode]
+        ) -> tuple[dict[Entry, SourceEntry], set[Entry]]:
+            """Also return the links that are excluded, or in a directory of the failback."""
+            links = read_ancestor_links(version.snapshot.list_links, BitMap64(inodes))
             directories = derive_values(links, root, _enter_directory)
-            inodes = version.read_inodes(fids)
             entries = self._list_entries(links, directories, inodes, staging_name)
             entries += [SourceEntry(0, b"", b"/", inodes[ROOT_FID])] if ROOT_FID in inodes else []
-            return {(entry.parent_fid, entry.name, entry.inode.fid): entry for entry in entries}
+            keys = {(0, b"", ROOT_FID), *links.rows()}
+            return {(e.parent_fid, e.name, e.inode.fid): e for e in entries}, keys
 
         # An inode whose name has changed need not have changed itself, but its directory has.
         fids = changed_fids.copy()
         for batch in split_fids(changed_fids, 1000):
             old_rows, rows = (_list_children(version, batch) for version in (baseline, state))
             fids.update([fid for _, _, fid in old_rows ^ rows])
+            self._list_removed_links(log.list_links(batch) - rows, staging_name)
         for batch in split_fids(fids):
-            old_entries, entries = list_entries(baseline, batch), list_entries(state, batch)
-            old_inodes = baseline.read_inodes(batch)
+            old_inodes, inodes = baseline.read_inodes(batch), state.read_inodes(batch)
+            old_entries, old_keys = list_entries(baseline, old_inodes)
+            entries, keys = list_entries(state, inodes)
+            written_inodes = {
+                fid: item for fid in inodes if (item := log.read_written_inode(inodes[fid]))
+            }
+            intact_fids = state.select_replaceable({fid: inodes[fid] for fid in written_inodes})
+            old_inodes = {fid: old_inodes[fid] for fid in old_inodes.keys() - written_inodes.keys()}
+            old_inodes |= {fid: written_inodes[fid] for fid in intact_fids}
             lines = [
                 _describe_change(old_entries[key].path, Change.REMOVED)
-                for key in old_entries.keys() - entries.keys()
+                for key in old_entries.keys() - keys
+                if not log.has_name(*key[:2])
             ]
             for key, (_, _, path, inode) in entries.items():
+                is_renamed = key not in old_keys and not log.may_have_added(*key)
                 # The pass lists a created or modified file when it moves that aside.
                 if (old := old_inodes.get(inode.fid)) and (
-                    change := _classify_change(old, inode, is_renamed=key not in old_entries)
+                    change := _classify_change(old, inode, is_renamed=is_renamed)
                 ):
                     lines.append(_describe_change(path, change, inode))
             self._index.commit_differences(lines)
@@ -241,6 +257,20 @@ class UnreplicatedDirectory:
         self._writer.execute_operations(list_writes(fid, len(data), iter([(0, data)]), []))
         self._writer.execute_operations([SetAttributes(fid, attributes)])
         self._index.mark_differences_written()
+
+    def _list_removed_links(self, links: set[Entry], staging_name: bytes) -> None:
+        """A link in a directory that was deleted too has no path."""
+        parent_fids = BitMap64(parent_fid for parent_fid, _, _ in links)
+        ancestors = read_ancestor_links(self._state.snapshot.list_links, parent_fids)
+        directories = derive_values(ancestors, (b"/", compile_patterns([])), _enter_directory)
+        paths = (
+            os.path.join(directories[fid][0], name) for fid, name, _ in links if fid in directories
+        )
+        self._index.commit_differences(
+            _describe_change(path, Change.REMOVED)
+            for path in paths
+            if path.split(b"/")[1] not in (self.name, staging_name)
+        )
 
     def _move_reachable_entries(self, entries: list[SourceEntry]) -> None:
         """`entries` are the links that their inodes name."""

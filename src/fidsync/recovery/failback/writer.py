@@ -9,7 +9,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import polars as pl
 import zstandard
@@ -22,6 +22,7 @@ from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
 from fidsync.recovery.failback.batch_markers import check_other_batches, mark_batch
 from fidsync.recovery.failback.control import MARKER_PREFIX, SourceControl
 from fidsync.recovery.failback.index import FailbackError
+from fidsync.recovery.failback.write_log import WriteLog
 from fidsync.recovery.progress import ReportWarning
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.source.errors import UnreadableFileError
@@ -143,6 +144,11 @@ class WriterConnection(Protocol):
     def call(self, request: Request[ReplyT]) -> ReplyT: ...
 
 
+class _Batch(NamedTuple):
+    operations: list[Operation]
+    encoded_operations: list[Raw]
+
+
 class WriterClient:
     """Keeps a bounded number of requests in flight."""
 
@@ -150,19 +156,23 @@ class WriterClient:
         self.sent_bytes = 0
         self.warn = warn
         self._attempt_key: str | None = None
+        self._write_log: WriteLog | None = None
         self._connection = connection
         self._session_id = secrets.token_hex(8)
         connection.call(OpenSession(self._session_id))
 
-    def begin_attempt(self, key: str) -> None:
+    def begin_attempt(self, key: str, write_log: WriteLog) -> None:
         """`key` is the marker of a new pass. Fail if an earlier one can still modify the source."""
-        self._attempt_key = key
+        self._attempt_key, self._write_log = key, write_log
         self._send_batch([])
 
     def execute_operations(self, operations: Iterable[Operation]) -> list[int]:
         """Execute independent `operations` durably, and return the FID of each."""
-        fids = []
-        for byte_count, results in _map_in_threads(self._send_batch, _encode_batches(operations)):
+        fids, batches = [], map(self._log_batch, _encode_batches(operations))
+        for batch, (byte_count, results) in _map_in_threads(
+            lambda item: (item, self._send_batch(item.encoded_operations)), batches
+        ):
+            self._log_batch(batch, results)
             self.sent_bytes += byte_count
             fids += results.fids
             for warning in results.warnings:
@@ -176,21 +186,28 @@ class WriterClient:
             for (fid, offset, length), digest in zip(request.ranges, hashes, strict=True):
                 yield fid, offset, length, digest
 
+    def _log_batch(self, batch: _Batch, results: OperationResults | None = None) -> _Batch:
+        if self._write_log:
+            self._write_log.commit_batch(batch.operations, results)
+        return batch
+
     def _send_batch(self, batch: list[Raw]) -> tuple[int, OperationResults]:
         data = zstandard.compress(encode_msgpack(batch))
         request = ExecuteOperations(self._session_id, data, self._attempt_key)
         return len(data), self._connection.call(request)
 
 
-def _encode_batches(operations: Iterable[Operation]) -> Iterator[list[Raw]]:
-    batch, byte_count = [], 0
+def _encode_batches(operations: Iterable[Operation]) -> Iterator[_Batch]:
+    batch, byte_count = _Batch([], []), 0
     for operation in operations:
-        batch.append(Raw(encode_msgpack(operation)))
-        byte_count += len(batch[-1])
-        if byte_count >= _MAX_REQUEST_BYTES or len(batch) >= _MAX_REQUEST_OPERATION_COUNT:
+        batch.operations.append(operation)
+        batch.encoded_operations.append(data := Raw(encode_msgpack(operation)))
+        byte_count += len(data)
+        is_full = len(batch.operations) >= _MAX_REQUEST_OPERATION_COUNT
+        if is_full or byte_count >= _MAX_REQUEST_BYTES:
             yield batch
-            batch, byte_count = [], 0
-    if batch:
+            batch, byte_count = _Batch([], []), 0
+    if batch.operations:
         yield batch
 
 
