@@ -10,4 +10,7 @@ no complete point had the output of the jobs.
 **Fix.** The index records which point was the last at the failback, and that one keeps counting once it is refreshed. Comparing the
 time of any complete point was rejected, because an older point has a later time if a clock was set back.
 
+That alone gave no refusal, but no update either: a mirror that already had the refreshed point never applied it, and so still
+counted as used by jobs. It is now updated once to that point.
+
 **Test.** `test_refreshed_point_counts_after_a_later_partial_one` in `tests/recovery/test_second_promotion.py`.

@@ -142,6 +142,8 @@ class Mirror:
         call_despite_losses(self._repository.catalog, manifest, self._check_rollback)
         if has_unreplicated_output(state, manifest):
             return True
+        if state.was_released:  # The point that has the output can be the refreshed base.
+            return False
         if state.target or state.is_base_incomplete or self._retries_lost_files:
             return False
         return bool(state.base and state.base.point_id == self._select_point_id(manifest))
