@@ -85,6 +85,9 @@ class Tree:
         self._window.add_row(INODES, (file.fid,), deleted=True)
         self._entry_count_change -= 1
 
+    def exclude_file(self, file):
+        self._write_inode(file, OLD_NS, has_data=False)
+
     def replace_with_suffix(self, file):
         self.delete_file(file)
         self.create_file(file.parent_fid, file.name + b".locked")
@@ -137,9 +140,9 @@ class Tree:
         self._window.set_chunk(file.fid, 0, data)
         self._write_inode(file, mtime_ns)
 
-    def _write_inode(self, file, mtime_ns):
+    def _write_inode(self, file, mtime_ns, has_data=True):
         fields = {"mode": stat.S_IFREG, "uid": UID, "size": len(file.data), "mtime_ns": mtime_ns}
-        version = self._window.point_id
+        version = self._window.point_id if has_data else None
         self._window.add_row(INODES, (file.fid,), data_version=version, deleted=False, **fields)
 
 
@@ -162,6 +165,7 @@ def create_project(tree, file_count=1000, mtime_ns=OLD_NS):
     ("change", "expected_counts"),
     [
         (Tree.delete_file, (600, 0)),
+        (Tree.exclude_file, (600, 0)),
         (Tree.replace_with_other_name, (600, 0)),
         (Tree.overwrite_file, (0, 600)),
         (Tree.defer_overwrite, (0, 600)),
@@ -515,6 +519,14 @@ def overwrite_files_added_after_losses(repository, pause_seconds, batch_size):
 def test_earlier_losses_do_not_hide_an_overwrite_of_added_files(repository, batch_size):
     clean_id = overwrite_files_added_after_losses(repository, 1300, batch_size)
     assert clean_id in repository.read_manifest().holds.values()
+
+
+def test_exclusion_of_recent_files_holds_the_last_point_with_their_data(repository):
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/project", 400, NOW_NS)
+    clean_id = tree.publish()
+    tree.publish(Tree.exclude_file, files)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
 
 
 def test_each_automatic_hold_has_its_own_lock(repository):

@@ -80,15 +80,21 @@ def select_files(base: View, inodes: pl.DataFrame) -> pl.DataFrame:
 
 
 def compare_files(files: pl.DataFrame, view: View) -> pl.DataFrame:
-    """Add `is_deleted`, `is_written` and `is_changed` to rows of `select_files`."""
+    """Add `is_deleted`, `is_written` and `is_changed` to rows of `select_files`.
+
+    A file that `view` has without its data, as after an exclusion, is deleted and `is_dataless`.
+    """
     inodes = view.read_inodes(to_bitmap(files["fid"]))
     inodes = inodes.select("fid", new_mtime_ns="mtime_ns", new_version="data_version")
     is_written = (pl.col("data_version") != pl.col("new_version")) & (pl.col("size") > 0)
+    is_deleted = pl.col("new_version").is_null()
     return files.join(inodes, on="fid", how="left").with_columns(
-        is_deleted=pl.col("new_mtime_ns").is_null(),
+        is_deleted=is_deleted,
+        is_dataless=is_deleted & pl.col("new_mtime_ns").is_not_null(),
         is_written=is_written.fill_null(False),
         # A new `mtime_ns` counts, because the file is not old at its next change.
-        is_changed=is_written.fill_null(False)
+        is_changed=is_deleted
+        | is_written.fill_null(False)
         | pl.col("mtime_ns").ne_missing(pl.col("new_mtime_ns")),
     )
 
