@@ -152,16 +152,18 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`restore` called an intact symlink empty](excluded-symlink.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
+- [A failback advised removing the last intact copy of a file](failback-advised-removing-an-intact-file.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
-- [A failback to a new source is refused before that has published](failback-during-the-first-sync.md)
+- [A failback to the primary of a later epoch was refused](failback-during-the-first-sync.md)
 - [A failback overwrote a lost file that had the tree's size and time](failback-equal-size-and-time.md)
 - [Output after a failed last pass was never copied](failback-failed-after-its-commit.md)
 - [One recorded loss stopped every failback from a writable mount](failback-from-a-damaged-overlay.md)
 - [A failback from a stale mirror of a damaged point deleted newer files](failback-from-a-mirror-of-a-damaged-point.md)
+- [A mirror whose point was pruned made a failback delete newer files](failback-from-a-pruned-base.md)
 - [A failback from a promoted older copy was refused for good](failback-from-older-copy.md)
 - [A failback kept damaged files without listing them](failback-kept-damaged-files-unlisted.md)
 - [A failback passed over a later partial point in silence](failback-later-partial-point.md)
@@ -240,6 +242,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A sender that missed `resume` stopped replication](missed-resume.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
+- [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
@@ -275,6 +278,8 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A repeated mass change lost the hold that the release gave it](repeated-change-lost-its-hold.md)
+- [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
+- [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
@@ -300,6 +305,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`prune --save-retention` removed points without a question](save-retention-did-not-ask.md)
 - [A second overwrite got no hold under a short retention](second-change-with-a-pruned-base.md)
 - [After a second failback, a mirror deleted the output of the first failover](second-failback-without-the-mirror.md)
+- [A resumed mirror applied a point from before a manual copy](second-manual-copy.md)
 - [A second mass change got no hold](second-mass-change.md)
 - [A second partial promotion deleted the output of jobs](second-promotion-keeps-job-output.md)
 - [One sender that could not reach a storage server prevented complete points](sender-without-a-storage-server.md)

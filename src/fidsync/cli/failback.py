@@ -1,5 +1,6 @@
 """`fidsync failback`."""
 
+import functools
 import os
 import time
 from contextlib import ExitStack, closing
@@ -20,7 +21,7 @@ from fidsync.cli.recovery_options import (
     select_point,
     show_progress,
 )
-from fidsync.config import load_config
+from fidsync.config import Config, load_config
 from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.processes import reduce_garbage_collection
@@ -29,7 +30,7 @@ from fidsync.recovery.failback.changes import OverlayChanges
 from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import DelegatingClient, read_token
 from fidsync.recovery.failback.index import FailbackError, open_copy_index
-from fidsync.recovery.failback.procedure import Failback, PassReport
+from fidsync.recovery.failback.procedure import Failback, PassReport, has_unfinished_markers
 from fidsync.recovery.failback.promotion import (
     get_promotion_number,
     hold_last_points,
@@ -53,6 +54,7 @@ from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.client import Client
 from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.source.factory import open_source
+from fidsync.source.interface import Source
 
 DirectoryOption = Annotated[
     Path | None,
@@ -65,6 +67,10 @@ DirectoryOption = Annotated[
     ),
 ]
 NoCopyOption = Annotated[bool, typer.Option("--no-copy", help="The source already holds the data.")]
+AbandonOption = Annotated[
+    bool,
+    typer.Option("--abandon-copy", help="With --no-copy, accept a source that a pass has written."),
+]
 PreCopyOption = Annotated[
     bool, typer.Option("--pre-copy", help="Only copy, while jobs continue at the backup site.")
 ]
@@ -74,6 +80,14 @@ WriterOption = Annotated[
         "--writer",
         metavar="HOST:PORT",
         help="The address of `fidsync failback-writer`. Set FIDSYNC_WRITER_TOKEN as there.",
+    ),
+]
+StoppedWriterOption = Annotated[
+    str | None,
+    typer.Option(
+        "--stopped-writer",
+        metavar="HOST",
+        help="Confirm that the writer of an interrupted pass on this host has ended.",
     ),
 ]
 IndexOption = Annotated[
@@ -100,8 +114,10 @@ def run_command(
     point_id: PointOption = None,
     time_text: TimeOption = None,
     is_filled: NoCopyOption = False,
+    abandons_copy: AbandonOption = False,
     is_pre_copy: PreCopyOption = False,
     writer_address: WriterOption = None,
+    stopped_host_name: StoppedWriterOption = None,
     index_directory: IndexOption = None,
     mirror_index_path: MirrorIndexOption = None,
     allow_smaller: AllowSmallerOption = False,
@@ -117,6 +133,8 @@ def run_command(
         raise ConfigurationError("only one of --from, --point, --at and --no-copy can be given")
     if is_filled and is_pre_copy:
         raise ConfigurationError("--no-copy cannot be combined with --pre-copy")
+    if abandons_copy and not is_filled:
+        raise ConfigurationError("--abandon-copy requires --no-copy")
     config = load_config(config_path)
     if prints_filters:
         typer.echo(
@@ -134,10 +152,16 @@ def run_command(
             print_warning("--mirror-index is ignored without --from or --no-copy")
             mirror_index_path = None  # A point lacks the mirror's output.
         index_path = _get_index_path(index_directory, manifest, identity)
+        connect = functools.partial(
+            _connect_writer, stack, config, source, writer_address, is_filled
+        )
         if not needs_failback(manifest, identity):
+            if has_unfinished_markers(source, manifest):
+                consumer = config.replication.consumer
+                Failback(repository, manifest, source, consumer, connect()).record_completion()
             if directory and mirror_index_path and _get_scan_path(index_path).exists():
                 tree = stack.enter_context(
-                    open_local_tree(repository, manifest, directory, mirror_index_path)
+                    open_local_tree(repository, manifest, identity, directory, mirror_index_path)
                 )
                 _check_last_scan(tree, directory, index_path)
             print_warning("the failback to this source is already complete; nothing was copied")
@@ -148,25 +172,19 @@ def run_command(
             _print_result(manifest, identity, report, as_json)
             return
         hold_last_points(repository, manifest)  # `promote` may have been interrupted.
-        connection: WriterConnection
-        if writer_address:
-            client, token = Client(writer_address, config.primary_tls), read_token()
-            connection = DelegatingClient(client, token) if token else client
-            connection.call(CheckSource(identity))
-        elif is_filled:
-            connection = SourceControl(source, config.replication)
-        else:
-            connection = create_writer(stack, config, source, None)
+        connection = connect()
         failback = Failback(repository, manifest, source, config.replication.consumer, connection)
+        if stopped_host_name:
+            failback.remove_batch_markers(stopped_host_name)
         point_id = select_point(repository, point_id, time_text)
         if is_filled:
-            failback.check_filled()
+            failback.check_filled(abandons_copy=abandons_copy)
             if mirror_index_path:
                 stack.enter_context(open_copy_index(index_path))  # See `_release_indexes`.
         else:
             if directory and mirror_index_path:
                 tree = stack.enter_context(
-                    open_local_tree(repository, manifest, directory, mirror_index_path)
+                    open_local_tree(repository, manifest, identity, directory, mirror_index_path)
                 )
             else:
                 if point_id is None and manifest.newest_point:  # Names a later partial point.
@@ -183,6 +201,19 @@ def run_command(
     _print_result(manifest, identity, report, as_json)
     if report.inconsistent_paths:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _connect_writer(
+    stack: ExitStack, config: Config, source: Source, address: str | None, is_filled: bool
+) -> WriterConnection:
+    if address:
+        client, token = Client(address, config.primary_tls), read_token()
+        connection: WriterConnection = DelegatingClient(client, token) if token else client
+        connection.call(CheckSource(source.get_identity()))
+        return connection
+    if is_filled:
+        return SourceControl(source, config.replication)
+    return create_writer(stack, config, source, None)
 
 
 def _run_pass(
@@ -210,14 +241,14 @@ def _run_pass(
                 "repeat the command"
             )
         elif scan:
-            write_file_atomically(_get_scan_path(index_path), b"%d" % scan.change_time_sum)
+            write_file_atomically(_get_scan_path(index_path), b"%d" % scan.stable_signature)
     return report
 
 
 def _check_last_scan(tree: BackupTree, directory: Path, index_path: Path) -> None:
     """A last pass can fail after it has resumed replication, and jobs may then have continued."""
     assert tree.changes is not None
-    if _get_scan_path(index_path).read_bytes() != b"%d" % tree.changes.scan_tree().change_time_sum:
+    if _get_scan_path(index_path).read_bytes() != b"%d" % tree.changes.scan_tree().stable_signature:
         raise FailbackError(
             f"the failback to this source is already complete, but {directory} has changed since "
             "its last pass; copy those changes to the source yourself, and then pass --no-copy, "
