@@ -228,6 +228,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [One migrated file failed every window](lustre-unreadable-migration.md)
 - [A snapshot without any OST hung the client's agent](lustre-without-any-ost.md)
 - [Files that passed through an excluded path got no hold](mass-deletion-through-an-exclusion.md)
+- [An overwrite before a server's outage got no hold](mass-overwrite-before-an-outage.md)
 - [A revocation does not change the master key](master-key-rotation.md)
 - [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)

@@ -80,6 +80,15 @@ class Tree:
         )
         self._unread_fids.add(file.fid)
 
+    def mark_unread(self, file):
+        self._window.add_row(PENDING, (file.fid, 0, 0), length=0, deleted=False, resets_file=False)
+        self._unread_fids.add(file.fid)
+
+    def overwrite_unread_file(self, file):
+        self._window.add_row(PENDING, (file.fid, 0, 0), length=0, deleted=True, resets_file=False)
+        self._unread_fids.remove(file.fid)
+        self.overwrite_file(file)
+
     def delete_file(self, file):
         self._window.add_row(ENTRIES, (file.parent_fid, file.name), fid=file.fid, deleted=True)
         self._window.add_row(INODES, (file.fid,), deleted=True)
@@ -527,6 +536,22 @@ def test_exclusion_of_recent_files_holds_the_last_point_with_their_data(reposito
     clean_id = tree.publish()
     tree.publish(Tree.exclude_file, files)
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+
+
+@pytest.mark.parametrize("is_partial_before", [False, True])
+def test_overwrite_before_an_outage_holds_the_last_exact_point(repository, is_partial_before):
+    tree = Tree(repository)
+    tree.publish(Tree.defer_overwrite, tree.create_files(b"/other", int(is_partial_before)))
+    files = create_project(tree)
+    clean_id = tree.publish()
+    tree.publish(Tree.mark_unread, files)
+    for _ in range(2):
+        tree.advance_clock(1300)
+        tree.publish()
+        detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_unread_file, files)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+    assert clean_id in repository.read_manifest().holds.values()
 
 
 def test_each_automatic_hold_has_its_own_lock(repository):

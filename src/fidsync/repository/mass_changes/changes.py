@@ -113,7 +113,8 @@ def estimate_overwritten_fraction(
     That separates encryption and truncation from appends and short updates.
     """
     files = files.filter("is_written")
-    base_pending = base.read_rows(PENDING, to_bitmap(files["fid"]))
+    # A file of which only the inode is pending still has the data of its last exact version.
+    base_pending = base.read_rows(PENDING, to_bitmap(files["fid"])).filter(pl.col("length") > 0)
     files = files.join(base_pending, on="fid", how="anti")
     files = files.bottom_k(COMPARED_FILE_COUNT, by=FID_HASH).sort("fid")
     if files.is_empty():

@@ -21,7 +21,7 @@ from fidsync.changelog.columns import (
 )
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.mass_change import MassChange
-from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.format.tables import ENTRIES, PENDING
 from fidsync.repository.mass_changes.changes import (
     COMPARED_FILE_COUNT,
     FID_HASH,
@@ -114,7 +114,7 @@ class SubtreeComparison:
         clean_point_id, burst_base_id = self._find_base_ids(affected, directory.fids[-1])
         change = MassChange(
             hold_label="",
-            clean_point_id=clean_point_id,
+            clean_point_id=self._find_read_point_id(clean_point_id, to_bitmap(affected["fid"])),
             point_id=self._view.point_id,
             path=directory.path,
             uid=affected.group_by("uid").agg(pl.sum("weight")).sort("weight", "uid")["uid"][-1],
@@ -122,7 +122,23 @@ class SubtreeComparison:
             deleted_count=deleted_count,
             overwritten_count=overwritten_count,
         )
-        return change, [burst_base_id, self._find_margin_id(clean_point_id, directory.fids[-1])]
+        margin_id = self._find_margin_id(clean_point_id, directory.fids[-1])
+        return change, [clean_point_id, burst_base_id, margin_id]
+
+    def _find_read_point_id(self, point_id: int, fids: BitMap64) -> int:
+        """Return the last point up to `point_id` in which no inode of `fids` is pending.
+
+        A change before the outage of a server appears only in the point after its return.
+        """
+        repository, manifest = self._repository, self._view.manifest
+        max_id = point_id
+        for point in repository.catalog.scan_points(manifest):
+            if point.point_id <= max_id and point.epoch == self._base.point.epoch:
+                view = repository.open_view(manifest, point.point_id)
+                if (rows := view.read_rows(PENDING, fids).filter(length=0)).is_empty():
+                    return point.point_id
+                max_id = int(rows["point_id"].to_numpy().min()) - 1
+        return point_id
 
     def _find_margin_id(self, clean_point_id: int, directory_fid: int) -> int:
         """Return the point `MAX_PAUSE_NS` earlier, unless no loss can have followed that one."""
