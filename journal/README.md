@@ -283,6 +283,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A repeated mass change lost the hold that the release gave it](repeated-change-lost-its-hold.md)
+- [A repeated last pass took an unchanged writable mount for changed](repeated-failback-from-a-mount.md)
 - [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
 - [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)

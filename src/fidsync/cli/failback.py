@@ -26,6 +26,7 @@ from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.processes import reduce_garbage_collection
 from fidsync.recovery.destination.marker_file import get_state_directory
+from fidsync.recovery.failback.changes import OverlayChanges
 from fidsync.recovery.failback.control import SourceControl
 from fidsync.recovery.failback.delegation import DelegatingClient, read_token
 from fidsync.recovery.failback.index import FailbackError, open_copy_index
@@ -41,6 +42,7 @@ from fidsync.recovery.failback.selection import (
     explain_unrecorded_loss,
     open_local_tree,
     open_point_tree,
+    scan_local_tree,
 )
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.failback.writer import CheckSource, WriterClient, WriterConnection
@@ -54,6 +56,8 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Source
+
+_UPPER_LAYER_PREFIX = b"upper "  # Of the signature of a writable mount's upper layer.
 
 DirectoryOption = Annotated[
     Path | None,
@@ -158,11 +162,8 @@ def run_command(
             if has_unfinished_markers(source, manifest):
                 consumer = config.replication.consumer
                 Failback(repository, manifest, source, consumer, connect()).record_completion()
-            if directory and mirror_index_path and _get_scan_path(index_path).exists():
-                tree = stack.enter_context(
-                    open_local_tree(repository, manifest, identity, directory, mirror_index_path)
-                )
-                _check_last_scan(tree, directory, index_path)
+            if directory and _get_scan_path(index_path).exists():
+                _check_last_scan(repository, manifest, directory, index_path)
             print_warning("the failback to this source is already complete; nothing was copied")
             if mirror_index_path and mirror_index_path.exists() and not directory:
                 # With --from, it could have uncopied output.
@@ -243,14 +244,19 @@ def _run_pass(
                 "repeat the command"
             )
         elif scan:
-            write_file_atomically(_get_scan_path(index_path), b"%d" % scan.stable_signature)
+            prefix = _UPPER_LAYER_PREFIX * isinstance(tree.changes, OverlayChanges)
+            data = prefix + b"%d" % scan.stable_signature
+            write_file_atomically(_get_scan_path(index_path), data)
     return report
 
 
-def _check_last_scan(tree: BackupTree, directory: Path, index_path: Path) -> None:
+def _check_last_scan(
+    repository: Repository, manifest: Manifest, directory: Path, index_path: Path
+) -> None:
     """A last pass can fail after it has resumed replication, and jobs may then have continued."""
-    assert tree.changes is not None
-    if _get_scan_path(index_path).read_bytes() != b"%d" % tree.changes.scan_tree().stable_signature:
+    data = _get_scan_path(index_path).read_bytes()
+    scan = scan_local_tree(repository, manifest, directory, data.startswith(_UPPER_LAYER_PREFIX))
+    if data.removeprefix(_UPPER_LAYER_PREFIX) != b"%d" % scan.stable_signature:
         raise FailbackError(
             f"the failback to this source is already complete, but {directory} has changed since "
             "its last pass; copy those changes to the source yourself, and then pass --no-copy, "

@@ -12,7 +12,12 @@ from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_de
 from fidsync.recovery.destination.identity import is_indexed_tree
 from fidsync.recovery.destination.index import DestinationState, open_index, read_saved_state
 from fidsync.recovery.destination.update import Destination, resolve_local_path
-from fidsync.recovery.failback.changes import DirectoryChanges, MirrorChanges, OverlayChanges
+from fidsync.recovery.failback.changes import (
+    DirectoryChanges,
+    MirrorChanges,
+    OverlayChanges,
+    ScanResult,
+)
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.failback.tree import BackupTree
 from fidsync.recovery.overlay import find_overlay_directory, read_overlay_base
@@ -99,6 +104,18 @@ def open_local_tree(
         root = open_root(directory)
         changes = open_changes()
         yield BackupTree(repository.store, changes.view, root, changes)
+
+
+def scan_local_tree(
+    repository: Repository, manifest: Manifest, directory: Path, scans_upper_layer: bool
+) -> ScanResult:
+    """Scan what a finished pass has scanned. `open_local_tree` depends on the later points."""
+    path = resolve_local_path(directory)
+    if scans_upper_layer and (overlay_directory := find_overlay_directory(path)):
+        path = overlay_directory / "upper"
+    view = repository.open_view(manifest, manifest.last_point_id)
+    with closing_descriptor(os.open(path, DIRECTORY_FLAGS)) as root:
+        return DirectoryChanges(view, root).scan_tree()
 
 
 @contextmanager
