@@ -295,6 +295,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A resumed merge silently omitted deleted directories](resumed-merge-deleted-entries.md)
 - [A resumed `--skip-existing` mixed two points](resumed-merge-point.md)
 - [A resumed `--skip-existing` left a new destination private](resumed-merge-root.md)
+- [A mirror with the output of jobs claimed to equal its old point](resumed-mirror-equalled-its-base.md)
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
 - [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)

@@ -342,7 +342,8 @@ def test_only_a_mirror_of_the_whole_tree_is_accepted(empty_cluster, model, run_c
         client.mkdir("/run")
     manifest = model.repository.read_manifest()
     run_failback(empty_cluster, "--no-copy", "--mirror-index", tmp_path / "whole.fidsync-index")
-    run_command("mirror", "--once", "--workers", 1, tmp_path / "whole")
+    arguments = "mirror", "--once", "--workers", 1, tmp_path / "whole"
+    assert "between point 1 and the next" in run_command(*arguments, expected_exit_code=3).stdout
 
     # As a second command that was paused after it had read the manifest.
     with (

@@ -90,7 +90,7 @@ def test_released_mirror_is_finished_and_then_refuses_updates(model, run_command
         run_command("mirror", "--once", mirror)
     assert_trees_equal(mirror, expected)
     resume_mirror(index_path, model.repository.read_manifest())
-    run_command("mirror", "--once", mirror)
+    assert "is between" in run_command("mirror", "--once", mirror, expected_exit_code=3).stdout
     assert_trees_equal(mirror, expected)  # That point precedes the failback.
     model.add_file("later")
     model.publish()

@@ -86,7 +86,7 @@ def test_old_permissions_never_apply_to_new_content(model, run_command, tmp_path
     for *arguments, name in (["mirror", "--once", "mirror"], ["restore", "output"]):
         with pytest.raises(DestinationError):
             run_command(*arguments, tmp_path / name)
-        assert read_modes(tmp_path)[name] & 0o777 == 0o700
+        assert read_modes(tmp_path)[name] & ~stat.S_ISVTX == 0o700
     modes = read_modes(tmp_path / "mirror")
     assert (modes["directory"], modes["file"]) == (0o700, 0o600)
 

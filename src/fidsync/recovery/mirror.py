@@ -539,5 +539,6 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
     counts = state.omitted_count, state.rejected_count
-    is_equal = not (state.target or state.is_base_incomplete or any(counts))
+    awaits_output = state.was_released and not state.is_released  # It can have that of jobs.
+    is_equal = not (state.target or state.is_base_incomplete or awaits_output or any(counts))
     return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts)
