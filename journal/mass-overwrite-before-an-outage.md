@@ -17,6 +17,9 @@ comparison of contents, which then found no overwrite.
 A file is left out only if its data is pending. If only its inode is, the base still has its last exact version. The alert names the last point in which
 no affected inode is pending, which is held too. Holding only the complete point before the partial ones was rejected, because it can precede the files.
 
+A model tester of this fix showed that an outage of over an hour split an overwrite in two, because the count of the first half expired. No count
+now expires while a point omits a server.
+
 ## Cost and limit
 
 One more read of `pending` for each detection, and up to two more holds. The alert comes only after the server returns. Until then retention keeps the point
@@ -24,4 +27,4 @@ before each pending path.
 
 ## Test
 
-`test_overwrite_before_an_outage_holds_the_last_exact_point` in `tests/repository/test_mass_changes.py`
+`test_overwrite_before_an_outage_holds_the_last_exact_point` and `test_overwrite_that_a_long_outage_splits_is_held` in `tests/repository/test_mass_changes.py`

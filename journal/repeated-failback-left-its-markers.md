@@ -16,3 +16,5 @@ like a rollback.
 **Cost.** Two writes to the source's state store. Such a repetition needs the writer.
 
 **Test.** `test_repeated_last_pass_records_the_completion_on_the_source` in `tests/recovery/test_failback.py`.
+
+A model tester of this fix found that `--no-copy` at the backup site then failed without naming the remedy. The error now names `--writer`.

@@ -109,11 +109,18 @@ class Tree:
         chain = self.repository.chain
         chain.follow_clock(chain.read_newest().sequence, chain.read_clock() + seconds * 10**9)
 
-    def publish(self, change=None, files=()):
+    def set_unavailable_servers(self, names):
+        """They apply to the next point, which must have no rows yet."""
+        cut = replace(self._window.plan.cut, unavailable_servers=names)
+        self._open_window(cut=cut)
+
+    def publish(self, change=None, files=(), **position_fields):
         for file in files:
             change(self, file)
         stats = WindowStats(inserted_entry_count=self._entry_count_change)
-        manifest = self._window.publish(stats=stats, unread_fids=self._unread_fids)
+        manifest = self._window.publish(
+            stats=stats, unread_fids=self._unread_fids, **position_fields
+        )
         self._entry_count_change = 0
         self._open_window()
         return manifest.last_point_id
@@ -124,8 +131,8 @@ class Tree:
         prune_points(repository, KEEP_NOTHING, may_prune=detect_mass_changes(repository))
         return list_unacknowledged_changes(repository.read_manifest())
 
-    def _open_window(self):
-        self._window = Window(self.repository, time_ns=NOW_NS)
+    def _open_window(self, **plan_fields):
+        self._window = Window(self.repository, time_ns=NOW_NS, **plan_fields)
         self._window.rows |= {PARENTS: {}, PENDING: {}}
 
     def _ensure_directory(self, path):
@@ -552,6 +559,24 @@ def test_overwrite_before_an_outage_holds_the_last_exact_point(repository, is_pa
     tree.publish(Tree.overwrite_unread_file, files)
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
     assert clean_id in repository.read_manifest().holds.values()
+
+
+def test_overwrite_that_a_long_outage_splits_is_held(repository):
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = tree.publish()
+    tree.set_unavailable_servers(["oss1"])
+    for file in files[:400]:
+        tree.overwrite_file(file)
+    tree.publish(Tree.mark_unread, files[400:800])
+    for _ in range(4):
+        detect_mass_changes(repository)
+        tree.advance_clock(1300)
+        tree.set_unavailable_servers(["oss1"])
+        tree.publish()
+    detect_mass_changes(repository)
+    tree.publish(Tree.overwrite_unread_file, files[400:800])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
 
 
 def test_each_automatic_hold_has_its_own_lock(repository):

@@ -245,7 +245,8 @@ class Failback:
         except FidsyncError as error:
             raise FailbackError(
                 f"{error}; the copy is complete and replication has resumed, so let no job write "
-                "at the backup site, and repeat the command"
+                "at the backup site, and repeat the command, with the --writer of that pass if it "
+                "had one"
             ) from error
 
     def _describe_repository_rollback(self) -> str | None:

@@ -67,7 +67,9 @@ class ChangeCounters:
     def add_window(self, base: Point, point: Point, counts: pl.DataFrame) -> None:
         """Add the `COUNT_SCHEMA` rows of the changes between two points."""
         counts = counts.group_by(Scope._fields).agg(pl.sum("added_count"))
-        rows = self.rows.filter(pl.col("expiry_clock_ns") > base.clock_ns)
+        rows = self.rows
+        if not base.unavailable_servers:  # Their share of a change appears when they return.
+            rows = rows.filter(pl.col("expiry_clock_ns") > base.clock_ns)
         added, previous = pl.col("added_count"), pl.col("change_count").fill_null(0)
         old_limit, recent_limit = (
             Scope(0, flag).get_min_loss_count(base) for flag in (False, True)
