@@ -19,6 +19,8 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import SetAttributes
 from fidsync.source.simulator.writer import SimulatorExecutor
 from tests.recovery.test_failback import empty_cluster, isolate_index, run_failback  # noqa: F401
+from tests.support.backup import read_manifest
+from tests.support.trees import read_source_tree
 
 PAUSED_COMMAND = """
 import signal
@@ -52,8 +54,11 @@ def test_paused_writer_does_not_modify_a_source_in_use(
         if any(isinstance(item, SetAttributes) and item.fid == ROOT_FID for item in operations):
             monkeypatch.setattr(owner, "execute_operations", original)
             if is_batch_accepted:
+                old_tree = read_source_tree(cluster.config)
                 with pytest.raises(FidsyncError, match="has not finished a write"):
                     complete_other_failback()
+                assert read_manifest(cluster).promoted
+                assert read_source_tree(cluster.config) == old_tree
             else:
                 complete_other_failback()
         return original(instance, operations)

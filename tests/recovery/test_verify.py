@@ -306,7 +306,7 @@ def test_deletion_of_the_newest_manifests_is_an_error_until_a_repair(
         repository.store.delete_objects([key, get_copy_key(key)])
     with pytest.raises(FidsyncError, match=get_manifest_key(sequence)):
         run_command("verify", "--workers=1")
-    assert "its commit was undone" in run_command("verify", "--workers=1", "--repair").stderr
+    assert "no longer show" in run_command("verify", "--workers=1", "--repair").stderr
     assert "No damage found" in run_command("verify", "--workers=1").stdout
 
 

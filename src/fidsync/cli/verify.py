@@ -45,12 +45,6 @@ from fidsync.repository.store.base import open_store
 from fidsync.sender.client import hold_snapshot
 from fidsync.text import parse_rate
 
-_UNDONE_COMMIT_WARNING = (
-    "both copies of the newest manifest were lost, so its commit was undone; "
-    "repeat a last `promote`, `hold`, `release` or `failback` only if it did not finish, "
-    "or if an earlier release ran it"
-)
-
 
 def run_command(
     config_path: OptionalConfigOption = None,
@@ -98,7 +92,11 @@ def run_command(
     repository_id = repository.chain.read_newest().repository_id
     deleted_sequence = find_deleted_sequence(repository)
     if deleted_sequence and is_repair:
-        print_warning(_UNDONE_COMMIT_WARNING)
+        print_warning(
+            f"the newest manifests, up to {get_manifest_key(deleted_sequence)}, were deleted, so "
+            "their commits were undone; repeat each `promote`, `hold`, `release` or `failback` "
+            "that `fidsync points` and `fidsync status` no longer show"
+        )
 
     @contextmanager
     def hold_new_snapshot() -> Iterator[tuple[int, SnapshotHandle]]:
@@ -184,7 +182,11 @@ def run_command(
 
 def _supersede_lost_manifest(url: str) -> None:
     if Repository(open_store(url)).chain.supersede_lost_manifest():
-        print_warning(_UNDONE_COMMIT_WARNING)
+        print_warning(
+            "both copies of the newest manifest were lost, so its commit was undone; "
+            "repeat a last `promote`, `hold`, `release` or `failback` only if it did not finish, "
+            "or if an earlier release ran it"
+        )
 
 
 def _print_verification(verification: Verification) -> None:
