@@ -251,6 +251,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
+- [The parent index lacked a name after the loss of an `entries` run](parent-index-after-a-lost-removal.md)
 - [A partial promotion was refused after a failback to an idle source](partial-promotion-after-an-idle-failback.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
 - [A partial promotion could add no version to an immutable directory](partial-promotion-into-immutable-directories.md)

@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 from pyroaring import BitMap64
 
+from fidsync.repository.query.links import read_links
 from fidsync.sender.coordinator import changes, window
 from fidsync.source.interface import UnloggedChanges
 from tests.faults.model import STRIPE_BYTES
@@ -196,3 +197,18 @@ def test_excluded_file_is_not_read_after_a_lost_run(simulation, table_name):
         simulation.run_cycle()
     simulation.finish_replication()
     assert "path_rules" not in simulation.find_violations()
+
+
+def test_parent_index_has_a_name_whose_removal_was_lost(simulation):
+    """The loss revives the old entry, so the rebuild finds no difference after the name returns."""
+    write_blocks(simulation, "file", data_seed=1, block_count=1)
+    simulation.finish_replication()
+    rename_path(simulation, "file", "other")
+    destroy_newest_runs(simulation, simulation.run_cycle(), "entries")
+    simulation.scrub_repository()
+    rename_path(simulation, "other", "file")
+    assert simulation.run_cycle().last_point.is_complete
+    with simulation.open_repository().open_point() as view:
+        links = read_links(view, BitMap64([get_fid(simulation, "file")]))
+    assert links["name"].to_list() == [b"main-file"]
+    assert_replicated(simulation)

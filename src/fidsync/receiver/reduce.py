@@ -12,6 +12,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.receiver.messages import ReduceResult, ReduceTask
 from fidsync.receiver.tasks import TaskOutput, decode_frame, encode_frame
@@ -30,7 +31,14 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
     linked_fids, unlinked_fids = BitMap64(), BitMap64()
     frames: list[pl.DataFrame] = []
     has_old_fid, has_new_fid = pl.col("old_fid") != 0, pl.col("new_fid") != 0
-    for changes in map(merge_weights, _read_weight_batches(repository, task)):
+    rebuilt_fids = _select_rebuilt_directories(repository, task)
+    for weights in _read_weight_batches(repository, task):
+        changes = merge_weights(weights)
+        if rebuilt_fids:
+            # A lost tombstone revives its entry, but not the link. The name may have returned.
+            links = weights.filter(is_in_bitmap(rebuilt_fids, "parent_fid"), pl.col("weight") > 0)
+            links = links.join(changes, ENTRIES.key_columns, "anti")
+            output.write_rows(PARENTS, links.select(*ENTRY_SCHEMA))
         output.counters.update(
             changes.select(
                 deleted_entry_count=has_old_fid.sum(), inserted_entry_count=has_new_fid.sum()
@@ -51,6 +59,17 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
         [encode_frame(pl.concat(replacements))],
         linked_fids,
         unlinked_fids,
+    )
+
+
+def _select_rebuilt_directories(repository: Repository, task: ReduceTask) -> BitMap64:
+    """Return the listed directories of which the base has lost entries."""
+    if not task.listed_directories:
+        return BitMap64()
+    return union_bitmaps(
+        damage.select_fids(task.listed_directories)
+        for damage in repository.open_plan_view(task.window.plan_id).manifest.damage
+        if damage.table == ENTRIES.name  # A walk can list a directory after the repair.
     )
 
 
