@@ -157,6 +157,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
+- [The failback checker looked for a renamed directory too late](failback-checker-renamed-directory.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback to the primary of a later epoch was refused](failback-during-the-first-sync.md)

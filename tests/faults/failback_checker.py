@@ -10,7 +10,12 @@ from fidsync.source.errors import BarrierError
 from fidsync.source.factory import open_source
 from tests.faults.features import find_second_links, read_source
 from tests.faults.source_faults import DANGLING_NAMES, DIRECTORY_LINKS, FAULT_DIRECTORY
-from tests.support.failback import UNREPLICATED_PATTERN, check_failback, map_moved_paths
+from tests.support.failback import (
+    UNREPLICATED_PATTERN,
+    check_failback,
+    get_former_path,
+    map_moved_paths,
+)
 from tests.support.trees import omit_paths, read_source_files
 from tests.support.waiting import wait_until
 
@@ -26,6 +31,7 @@ class FailbackChecker:
         self._excluded_fids = set()
         self._is_former = False
         self._renamed_paths = {}  # By FID: below a directory that was renamed to an excluded path.
+        self._reverted_moves = {}  # By path and FID: the first result of `_is_reverted`.
         self._kept_paths = []  # They must stay.
         self._unique_versions = {}  # By former path. They must exist somewhere.
 
@@ -59,6 +65,16 @@ class FailbackChecker:
                 elif path not in self._kept_paths:
                     self._unreplicated_files.append((path, tree[path]))
 
+    def record_moves(self, cluster):
+        """Call after each failback command, because the next can rename a directory again."""
+        if not self._renamed_paths:
+            return
+        fids = wait_until(lambda: try_read_fids(cluster))
+        for path, fid in fids.items():
+            if old_path := get_former_path(path):
+                is_reverted = self._is_reverted(fids, path, old_path)
+                self._reverted_moves.setdefault((path, fid), is_reverted)
+
     def _is_listed(self, path, moved_paths):
         return path in moved_paths and path in dict(self._unreplicated_files)
 
@@ -71,6 +87,7 @@ class FailbackChecker:
 
     def check_source(self, cluster, live_tree, has_two_links=False):
         """With `has_two_links`, the failback has copied a point with both `DIRECTORY_LINKS`."""
+        self.record_moves(cluster)
         tree, fids = read_source(cluster), read_fids(cluster)
         versions = set(read_versions(cluster).values())
         lost_paths = [path for (path, _), v in self._unique_versions.items() if v not in versions]
@@ -88,7 +105,9 @@ class FailbackChecker:
             (old_path, tree[path])
             for path, old_path in map_moved_paths(tree).items()
             if fids[path] in self._excluded_fids
-            and (self.features.is_excluded(old_path) or self._is_reverted(fids, path, old_path))
+            and (
+                self.features.is_excluded(old_path) or self._reverted_moves.get((path, fids[path]))
+            )
         ]
         # The former primary and a mount keep both links to a directory, and a copy gets one.
         if has_two_links and not self._is_former and get_links(tree) != get_links(live_tree):
@@ -130,6 +149,12 @@ def read_fids(cluster, includes_directories=True):
             for path, item, _ in read_source_files(client, DANGLING_NAMES)
             if includes_directories or not stat.S_ISDIR(item.mode)
         }
+
+
+def try_read_fids(cluster):
+    with contextlib.suppress(FileNotFoundError):  # A writer is finishing a killed command's batch.
+        return read_fids(cluster)
+    return None
 
 
 def try_freeze(source):

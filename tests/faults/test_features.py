@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import subprocess
+from unittest import mock
 
 import pytest
 
@@ -116,3 +118,44 @@ def test_failback_must_keep_excluded_files_and_leave_no_others(
     fids |= changed_fids
     with pytest.raises(AssertionError, match=message):
         checker.check_source(None, features.omit_excluded_paths(source_tree))
+
+
+@pytest.mark.parametrize(
+    ("moved_path", "is_accepted"),
+    [("first/new", True), ("second/new", False), ("other/new", False), ("first/other", False)],
+)
+def test_file_is_moved_aside_from_where_that_pass_put_its_directory(
+    features, tmp_path, monkeypatch, moved_path, is_accepted
+):
+    """A client renames `first` to the excluded `g`. After one pass, jobs rename it to `second`."""
+
+    def read_fids(_cluster):
+        return {path: os.lstat(root / os.fsdecode(path)).st_ino for path in read_tree(root)}
+
+    def read_versions(_cluster):
+        fids = read_fids(None)
+        return {path: (fids[path], 1) for path in fids if (root / os.fsdecode(path)).is_file()}
+
+    root, name = tmp_path / "source", "fidsync-unreplicated-1"
+    for path in ("first", "other", "faults/g"):
+        (root / path).mkdir(parents=True)
+    monkeypatch.setattr(failback_checker, "read_source", lambda _: read_tree(root))
+    monkeypatch.setattr(failback_checker, "read_fids", read_fids)
+    monkeypatch.setattr(failback_checker, "read_versions", read_versions)
+    monkeypatch.setattr("tests.support.failback.SimulatorClient", client_type := mock.MagicMock())
+    client = client_type.return_value.__enter__.return_value
+    client.read_file.return_value = json.dumps({"path": f"/{moved_path}"}).encode()
+    checker, live_fids = failback_checker.FailbackChecker(features), read_fids(None)
+    (root / "first").rename(root / "g")
+    (root / "g/new").write_text("unreplicated")
+    checker.add_former_primary(None, {}, [], live_fids)
+    (root / "g").rename(root / "first")
+    (root / name / "files" / moved_path).parent.mkdir(parents=True)
+    (root / name / "changes-1.jsonl").touch()
+    (root / "first/new").rename(root / name / "files" / moved_path)
+    checker.record_moves(None)
+    (root / "first").rename(root / "second")
+    live_tree = features.omit_excluded_paths(omit_paths(read_tree(root), [name.encode()]))
+    rejection = pytest.raises(AssertionError, match=f"wrongly moved aside: ..b'{moved_path}'")
+    with contextlib.nullcontext() if is_accepted else rejection:
+        checker.check_source(mock.Mock(), live_tree)

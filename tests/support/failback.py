@@ -46,11 +46,16 @@ def check_failback(config, live_tree, unreplicated_files, source_tree=None):
 def map_moved_paths(source_tree):
     """Return the former path of each file that was moved aside."""
     return {
-        path: re.sub(rb"\.~\d+~(?=/|\Z)", b"", match[1])
+        path: old_path
         for path, fields in source_tree.items()
-        if (match := UNREPLICATED_PATTERN.match(path)) and match[1]
-        if not stat.S_ISDIR(fields["mode"])
+        if (old_path := get_former_path(path)) and not stat.S_ISDIR(fields["mode"])
     }
+
+
+def get_former_path(path):
+    """Return None unless `path` was moved aside."""
+    match = UNREPLICATED_PATTERN.match(path)
+    return re.sub(rb"\.~\d+~(?=/|\Z)", b"", match[1]) if match and match[1] else None
 
 
 def _describe_files(files):

@@ -4,6 +4,7 @@ The seed selects the tree at the backup site, the source that receives it, and t
 """
 
 import contextlib
+import functools
 import json
 import os
 import random
@@ -117,6 +118,7 @@ def run_scenario(procedure):
             command += ["--writer", writer.address]
             for _ in range(generator.randint(0, 3)):
                 writer.kill_during_pass(procedure, command)
+                checker.record_moves(target)
         run_passes(procedure, target, command, live, operation_count, checker)
         has_two_links = kind == "point" and live_tree.keys() >= set(DIRECTORY_LINKS)
         checker.check_source(target, read_live_tree(live), has_two_links)
@@ -152,9 +154,12 @@ def publish_partial_points(procedure, cluster, mountpoint):
 def run_passes(procedure, target, command, live, operation_count, checker):
     generator = procedure.random
     jobs_generator = random.Random(generator.random())
+    record_moves = functools.partial(checker.record_moves, target)
     for _ in range(generator.randint(0, 4)):
         with ThreadPoolExecutor() as executor:
-            future = executor.submit(repeat_with_kills, procedure, *command, "--pre-copy")
+            future = executor.submit(
+                repeat_with_kills, procedure, record_moves, *command, "--pre-copy"
+            )
             for _ in range(operation_count):
                 if wait([future], jobs_generator.expovariate(2)).not_done:
                     modify_tree(live, jobs_generator, 1)
@@ -163,9 +168,10 @@ def run_passes(procedure, target, command, live, operation_count, checker):
             time.sleep(TIMESTAMP_MARGIN_NS / 1e9)
             for _ in range(2):
                 check_pass(procedure, run_fidsync(*command, "--pre-copy", expected_exit_code=None))
+                record_moves()
         overwrite_source_file(target, generator, checker)
         modify_tree(live, generator, generator.randint(0, operation_count))
-    repeat_with_kills(procedure, *command)
+    repeat_with_kills(procedure, record_moves, *command)
 
 
 def separate_directory_links(tree):
@@ -185,12 +191,12 @@ def read_live_tree(live):
     return add_first_links(tree, inode_keys)
 
 
-def repeat_with_kills(procedure, *command):
+def repeat_with_kills(procedure, record_moves, *command):
     """A pass has about 100 distinct steps, and writes only in the later ones."""
-    while not (
-        result := procedure.run_attempt(*command, probability=0.03, expected_exit_code=None)
-    ):
-        pass
+    result = None
+    while not result:
+        result = procedure.run_attempt(*command, probability=0.03, expected_exit_code=None)
+        record_moves()
     check_pass(procedure, result)
 
 
