@@ -1,5 +1,6 @@
 """What a receiver derives from the repository alone, with no sender running."""
 
+import queue
 from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
@@ -122,6 +123,21 @@ def test_repeated_requests_use_a_bounded_share_of_the_time(monkeypatch):
         assert clock.seconds - result <= 21
         clock.seconds += 1
     assert clock.query_seconds <= 52
+
+
+@pytest.mark.parametrize(("idle_seconds", "expected"), [(30, "former"), (3600, None)])
+def test_slow_query_is_replaced_only_by_a_recent_result(monkeypatch, idle_seconds, expected):
+    clock = SimpleNamespace(seconds=1, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr(cache, "time", clock)
+    results = queue.SimpleQueue()
+    query = cache.CachedQuery(results.get)
+    results.put("former")
+    assert query.get_result(1, deadline=clock.seconds + 60) == "former"
+    clock.seconds += idle_seconds
+    result = query.get_result(2, deadline=clock.seconds)
+    results.put("current")
+    assert result == expected
+    assert query.get_result(2, deadline=clock.seconds + 60) == "current"
 
 
 @pytest.mark.parametrize(

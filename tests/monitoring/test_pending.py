@@ -16,6 +16,7 @@ SETTINGS = {
 CAP = 100
 UID = 54321
 MIB = 1 << 20
+USAGE_TIMEOUT_SECONDS = 180  # The leader repeats a query only after 20 times its duration.
 
 
 @pytest.fixture(scope="module")
@@ -42,8 +43,7 @@ def test_sent_data_is_attributed_to_its_first_file_even_after_deletion(cluster, 
     cluster.run("resume")
     sync_cluster(cluster)
 
-    status = cluster.run_json("status")
-    assert status["link_usage"]["sent"] == {
+    expected_usage = {
         "byte_count": 10 * MIB,
         "directories": [
             {"path": "/ocean", "byte_count": 8 * MIB},
@@ -51,6 +51,11 @@ def test_sent_data_is_attributed_to_its_first_file_even_after_deletion(cluster, 
         ],
         "owners": [{"uid": UID, "byte_count": 10 * MIB, "name": None}],
     }
+    wait_until(
+        lambda: (cluster.run_json("status")["link_usage"] or {}).get("sent") == expected_usage,
+        USAGE_TIMEOUT_SECONDS,
+    )
+    status = cluster.run_json("status")
     assert (status["pending_file_count"], status["pending_bytes"]) == (0, 0)
     assert status["partial_point_age_seconds"] == status["point_age_seconds"]
     assert status["certificate_seconds_left"] > 30 * 86400
@@ -71,7 +76,8 @@ def test_unreadable_file_is_named_and_flagged_above_the_cap(cluster, client):
     text = cluster.run("status").stdout
     assert "Pending:         1.0 MB in 1 file\n" in text
     assert r"files_unreadable: the source cannot read /ice/bad\nname;" in text
-    assert "Most pending data:\n         1.0 MB  100%  /ice\n" in text
+    expected_text = "Most pending data:\n         1.0 MB  100%  /ice\n"
+    wait_until(lambda: expected_text in cluster.run("status").stdout, USAGE_TIMEOUT_SECONDS)
     expected_metrics = {"fidsync_pending_files 1.0", 'fidsync_alert{name="files_unreadable"} 1.0'}
     wait_until(lambda: expected_metrics <= set(scrape_metrics(cluster.config.receivers[0])))
 

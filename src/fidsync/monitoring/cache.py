@@ -16,10 +16,11 @@ T = TypeVar("T")
 _TIME_FRACTION = 0.05
 _BURST_SECONDS = 20.0  # Idle time that is credited, so that occasional commands get a fresh result.
 _BACKGROUND_INTERVAL_SECONDS = 30.0
+_EXPIRY_SECONDS = 60.0  # From the time at which a query could have replaced the result.
 
 
 class CachedQuery(Generic[T]):
-    """Thread-safe. The result is None before the first query has ended, and after a failed one."""
+    """Thread-safe. The result is None until a recent query has ended, and after a failed one."""
 
     def __init__(self, query: Callable[[], T]) -> None:
         self._query = query
@@ -37,6 +38,8 @@ class CachedQuery(Generic[T]):
             is_due = deadline or now - self._start_time > _BACKGROUND_INTERVAL_SECONDS
             is_allowed = self._is_idle.is_set() and now >= self._next_allowed_time
             if is_due and is_allowed and (version != self._version or self._result is None):
+                if now > max(self._start_time, self._next_allowed_time) + _EXPIRY_SECONDS:
+                    self._result = None
                 self._version, self._start_time = version, now
                 self._is_idle.clear()
                 threading.Thread(target=self._run_query, daemon=True).start()
