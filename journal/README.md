@@ -236,6 +236,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
 - [`--skip-existing` and `--deleted-since` omitted the immutable and append flags](merge-locking-flags.md)
 - [A merge refused a stricter ACL](merge-with-stricter-acl.md)
+- [`restore --skip-existing` counted directories that it had not written](merged-directory-count.md)
 - [A mirror applied a point from before its output was copied](mirror-after-a-manual-copy.md)
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A failback from a point resumed a mirror that it had not copied](mirror-index-without-a-copy.md)
@@ -247,6 +248,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)

@@ -112,3 +112,9 @@ def test_host_that_the_others_have_removed_does_not_rejoin(tmp_path, monkeypatch
             assert 0 < set_timer.call_args.args[0] <= read_clock()
             assert not watchdog.create_successor().follows_pause
             assert not mailbox.list_names("members")
+
+
+def test_empty_inbox_of_a_dead_host_is_removed(tmp_path):
+    with open_mailbox_directory(path := tmp_path / "hosts"):
+        (path / "inboxes/dead").mkdir(parents=True)
+    assert not path.exists()

@@ -47,6 +47,26 @@ def test_resumed_merge_omits_nothing_silently(model, run_command, run_restore, o
     assert read_files(output) == {"ocean/a.nc": "first"}
 
 
+def test_existing_directories_do_not_count_as_written(model, run_restore, output):
+    model.add_directory("ocean/run")
+    model.add_file("ocean/run/b.nc", b"second")
+    model.publish()
+    assert "(entries: 4)" in run_restore("--skip-existing").stdout
+    (output / "ocean/run/b.nc").unlink()
+    assert "(entries: 1)" in run_restore("--skip-existing").stdout
+    shutil.rmtree(output / "ocean/run")
+    assert "(entries: 2)" in run_restore("--skip-existing").stdout
+
+
+def test_repeated_partial_merge_counts_no_entry(model, run_command, output):
+    model.publish()
+    model.pending = {model.add_file("ocean/burst"): 1}
+    model.publish()
+    arguments = "restore", "--workers=1", "--skip-existing", "--partial", output
+    assert "(entries: 2, omitted: 1)" in run_command(*arguments, expected_exit_code=3).stdout
+    assert "(entries: 0, omitted: 1)" in run_command(*arguments, expected_exit_code=3).stdout
+
+
 @pytest.mark.parametrize("has_chmod", [True, False])
 def test_partial_promotion_keeps_a_confirmed_file(model, run_command, output, has_chmod):
     model.publish()

@@ -178,6 +178,7 @@ class DestinationState(msgspec.Struct, kw_only=True):
     listing: Listing | None = None  # The steps begin when it has ended.
     checkpoint_count: int = 0  # Of a mirror's update. Its staging directory has at least as many.
     batched_count: int = 0  # The files that were written from `batches`.
+    merged_directory_count: int = 0  # The rows of `pending` for directories that already exist.
     step_index: int = 0
     resume_key: ResumeKey = FIRST_KEY  # The work of the step below this key is durable.
     is_base_incomplete: bool = False  # An update from `base` was abandoned.

@@ -133,6 +133,7 @@ def create_report(index: DestinationIndex, state: DestinationState, view: View) 
         unchecked_servers=point.unchecked_servers,
         written_entry_count=state.batched_count
         + count_rows("pending")
+        - state.merged_directory_count
         - count_rows(f"pending WHERE (parent_fid, name) IN ({lost_links})"),
         removed_entry_count=count_rows(
             "removed WHERE (parent_fid, name) NOT IN (SELECT parent_fid, name FROM pending)"

@@ -304,6 +304,8 @@ class CopyPlanner:
                 stack += [link.parent_fid for link in self._index.list_links("pending", fid)]
         statement = "DELETE FROM pending WHERE fid = ?"
         self._index.connection.executemany(statement, zip(self._listing.optional_fids))
+        merged_fids = self._listing.existing_fids - self._listing.optional_fids
+        self._state.merged_directory_count = len(merged_fids - BitMap64([get_root_fid(self._root)]))
 
     def _find_conflicts(self, existing: Directories, rows: pl.DataFrame) -> pl.Series:
         """Return whether each name exists, except for directories that exist as directories.

@@ -75,6 +75,6 @@ def open_mailbox_directory(path: Path) -> Iterator[Mailbox]:
         yield Mailbox(_MailboxDirectory(path))
     finally:
         with contextlib.suppress(OSError):
-            for directory in [*path.iterdir(), path]:
+            for directory in [*path.glob("*/*/"), *path.iterdir(), path]:
                 with contextlib.suppress(FileNotFoundError):
                     directory.rmdir()
