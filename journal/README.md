@@ -154,6 +154,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A failback advised removing the last intact copy of a file](failback-advised-removing-an-intact-file.md)
+- [A failback without a list of the source's changes reverted them unlisted](failback-after-an-unfinished-walk.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)

@@ -15,6 +15,7 @@ from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
 from fidsync.recovery.failback.batch_markers import check_other_batches, list_host_markers
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
+from fidsync.recovery.failback.comparison import find_differing_fids
 from fidsync.recovery.failback.control import (
     MARKER_PREFIX,
     CreateFailbackSnapshot,
@@ -155,7 +156,7 @@ class Failback:
             report_progress("Listing the changes of the source", 0, None)
             checkpoint = Checkpoint(index.connection)
             base = tree.base if self._has_base_fids(tree) else None
-            position, fids, listed_fids = self._list_changes(snapshot_name, tree, checkpoint)
+            position, fids = self._list_changes(snapshot_name, tree, checkpoint)
             state = SourceState(
                 self._source,
                 snapshot_name,
@@ -179,10 +180,15 @@ class Failback:
                 writer.warn(_UNKNOWN_CHANGES_MESSAGE)
             self._replace_baseline(index, Baseline(snapshot_name, position.cursor))
             staging = StagingDirectory(staging_name, self._source, index, writer)
-            listed_state = state
-            if listed_fids:
-                listed_state = SourceState(self._source, snapshot_name, index, base, listed_fids)
-            unreplicated.list_reverted_changes(listed_state, staging_name)
+            # Once a pass has written, the differences from the base include its own.
+            if base and not index.get_copy(ROOT_FID):
+                listed_state = state
+                if not position.follows_base:
+                    listed_fids = find_differing_fids(state)
+                    listed_state = SourceState(
+                        self._source, snapshot_name, index, base, listed_fids
+                    )
+                unreplicated.list_reverted_changes(listed_state, staging_name)
             unreplicated.collect_changes(staging_name)
             if state.base and tree.changes and (links := tree.changes.fallback_links):
                 pending_fids = to_bitmap(lookup_keys(tree.base.view, set(links))["fid"])
@@ -354,16 +360,12 @@ class Failback:
 
     def _list_changes(
         self, snapshot_name: str, tree: BackupTree, checkpoint: Checkpoint
-    ) -> tuple[SourcePosition, BitMap64 | None, BitMap64 | None]:
-        """Return at least the inodes that have changed since the previous pass, or the base.
-
-        If lost rows make that set incomplete, it is the last item instead, and only serves the list
-        of unreplicated changes.
-        """
+    ) -> tuple[SourcePosition, BitMap64 | None]:
+        """Return at least the inodes that have changed since the previous pass, or the base."""
         if previous := checkpoint.read_position(tree.key):
             cursor, fids = self._list_changed_fids(previous.cursor, snapshot_name)
             if fids is not None:
-                return previous._replace(cursor=cursor), fids, None
+                return previous._replace(cursor=cursor), fids
         checkpoint.clear_tables()
         manifest = self._manifest
         position = manifest.position if self._has_base_fids(tree) else None
@@ -372,17 +374,20 @@ class Failback:
         cursor, fids = self._list_changed_fids(
             position.cut.unlogged_cursor if position else None, snapshot_name
         )
-        if fids is None or not position or (position.walk and position.walk.start_point_id):
-            return SourcePosition(tree.key, cursor, follows_base=False), None, None
-        view = self._repository.open_view(manifest, position.point_id)
         point_id = tree.base.point.point_id
+        if (
+            fids is None
+            or not position
+            or (position.walk and position.walk.start_point_id)
+            or has_lost_rows(manifest, tree.base.point.epoch, point_id)
+        ):
+            return SourcePosition(tree.key, cursor, follows_base=False), None
+        view = self._repository.open_view(manifest, position.point_id)
         fids |= position.recheck_fids | PendingTree(view).fids
         for table in (INODES, ENTRIES) if point_id != view.point_id else ():
             for rows in view.scan_changes(table, point_id):
                 fids |= to_bitmap(rows[table.key_columns[0]])
-        if has_lost_rows(manifest, tree.base.point.epoch, point_id):
-            return SourcePosition(tree.key, cursor, follows_base=False), None, fids
-        return SourcePosition(tree.key, cursor, follows_base=True), fids, None
+        return SourcePosition(tree.key, cursor, follows_base=True), fids
 
     def _list_client_changes(
         self,

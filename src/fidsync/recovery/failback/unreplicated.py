@@ -86,8 +86,7 @@ class UnreplicatedDirectory:
 
     def list_reverted_changes(self, state: SourceState, staging_name: bytes) -> None:
         """List the attribute changes, renames and deletions among the `changed_fids` of `state`."""
-        # Once a pass has written, the differences from the base include its own.
-        if not state.base or not state.changed_fids or self._index.get_copy(ROOT_FID):
+        if not state.base or not state.changed_fids:
             return
         directories = _locate_changed_directories(state)
         self._index.commit_differences(
