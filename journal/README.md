@@ -180,6 +180,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
+- [A failback reverted the changes after a mirror's pruned point without listing them](failback-reverted-changes-after-a-pruned-point.md)
 - [A failback brought back names that a lost run had removed](failback-revived-old-names.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)

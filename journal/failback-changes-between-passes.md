@@ -12,16 +12,18 @@ list before it writes.
 attributes that it writes: as unknown before it sends a batch, and with their values once that is confirmed. The next pass compares the
 source with that snapshot and that log. What an unconfirmed batch touches is skipped, because it can be in any intermediate state.
 
-**Still open.** A change during a pass is not listed.
+**During a pre-copy.** The final snapshot hid what a client had changed during the pass, and the next pass reverted that unlisted. A pre-copy now ends
+with the comparison that follows an interrupted pass, before it replaces its initial snapshot. An earlier plan left that to the next pass, and was rejected
+because the jobs can be stopped then. The last pass needs no comparison: what it does not overwrite stays.
 
-- If the pass overwrites it, no fix is possible. A file system has no compare-and-set for attributes, so a `chmod` between any check and
-  the write leaves no trace.
-- Otherwise the log would find it, if each pre-copy were treated as interrupted. That is not done. The last pass, during which the jobs
-  are stopped, would then compare everything that the previous one wrote in two snapshots. And any attribute that Lustre stores
-  differently than it was written would be listed in every failback, which could not be tested.
+**Still open.** A change of attributes is not listed if the running pass overwrites it. No complete fix is possible. A file system has no
+compare-and-set for attributes, so a `chmod` between any check and the write leaves no trace: the inode, and even its change time, are as without it.
+A check in the writer would shorten the interval from the pass to one system call. It was not built.
 
 **Cost.** One snapshot on the fenced source between passes. During a pass, a row per written name and inode in the index, and two commits
-of the index per batch.
+of the index per batch. A pre-copy reads the inodes that it has written in two snapshots. An attribute that Lustre stores differently than
+it was written would be listed as a client's change, which could not be tested.
 
-**Tests.** `test_change_between_passes_is_listed` in `tests/recovery/test_failback.py`, and
-`tests/recovery/test_failback_interruptions.py`. `tests/known_issues/test_failback.py` has the expected failure.
+**Tests.** `test_change_between_passes_is_listed` in `tests/recovery/test_failback.py`,
+`tests/recovery/test_failback_interruptions.py`, and `test_changes_during_a_pre_copy_are_listed` in
+`tests/recovery/test_failback_reverted_changes.py`. `tests/known_issues/test_failback.py` has the expected failure.

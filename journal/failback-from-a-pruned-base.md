@@ -13,8 +13,7 @@ are newer than the mirror's point was rejected: the mirror can also lack older o
 
 **Cost.** The files that jobs have changed or deleted in such a tree are moved aside too, and sent in full.
 
-**Still open.** A model tester of this fix showed that the attribute changes, deletions and empty directories after the pruned point are reverted
-without being listed. The held last point has them. No fix was attempted, and `tests/known_issues/test_failback.py` has an expected failure. The same tester
+**Still open.** A model tester of this fix showed that [other changes were reverted unlisted](failback-reverted-changes-after-a-pruned-point.md), which is fixed. The same tester
 found that a mirror which release 0.2 has promoted counts as an ordinary directory once jobs have renamed every indexed path. That has no test.
 
 **Test.** `test_mirror_of_a_pruned_point_deletes_no_newer_file` in `tests/recovery/test_failback_other_base.py`.

@@ -12,6 +12,7 @@ for the report alone. A directory whose `inodes` row is lost is compared with th
 a directory. If that is lost too, a name can be listed as renamed or removed although it was not.
 
 **Limit.** If a name is in a lost run and the source has deleted it, neither the source nor the `entries` table shows that the source had it.
+Such a name is [now listed as `absent`](failback-reverted-changes-after-a-pruned-point.md), and a [comparison](failback-after-an-unfinished-walk.md) has replaced the list.
 
 **Cost.** The first pass reads the changed inodes twice.
 

@@ -2,56 +2,32 @@
 
 from unittest import mock
 
-import pytest
-
-from fidsync.recovery.failback.procedure import Failback
-from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
-from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
-from tests.recovery.test_failback import isolate_index, run_failback, run_in_process  # noqa: F401
-from tests.support.backup import sync_cluster
+from fidsync.source.operations import SetAttributes
+from fidsync.source.simulator.writer import SimulatorExecutor
+from tests.known_issues.support import check_promise, parametrize_trigger
+from tests.recovery.test_failback import empty_cluster, isolate_index, run_failback  # noqa: F401
 
 
-@pytest.fixture
-def live(model, tmp_path):
-    """The tree of the jobs at the promoted backup site."""
-    model.add_directory("run")
-    model.publish()
-    model.repository.promote_backup()
-    (tmp_path / "live/run").mkdir(parents=True)
-    return tmp_path / "live"
+@parametrize_trigger("is_overwritten", "no file system can compare and set attributes atomically")
+def test_change_during_a_pass_is_listed(empty_cluster, tmp_path, is_overwritten):  # noqa: F811
+    def execute_operations(executor, batch, original=SimulatorExecutor.execute_operations):
+        is_selected = any(isinstance(item, SetAttributes) and item.fid == fid for item in batch)
+        if is_selected and is_overwritten:
+            client.chmod("/run", 0o711)
+        results = original(executor, batch)
+        if is_selected and not is_overwritten:
+            client.chmod("/run", 0o711)
+        return results
 
-
-@mark_known_issue("a client's change during a pass is reverted without being listed")
-def test_change_during_a_pass_is_listed(cluster, source, live):
-    def end_pass(failback, index, original=Failback.prepare_next_pass):
-        source.client.chmod("/run/file", 0o400)
-        original(failback, index)
-
+    cluster, live = empty_cluster, tmp_path / "live"
+    (live / "run").mkdir(parents=True)
+    run_failback(cluster, "--from", live, "--pre-copy")
     (live / "run/file").write_bytes(b"data")
-    with mock.patch.object(Failback, "prepare_next_pass", end_pass):
-        run_failback(cluster, "--from", live, "--pre-copy")
-    changes = run_failback(cluster, "--from", live)["unreplicated_changes"]
-    with check_promise():
-        assert "/run/file" in [change["path"] for change in changes]
-
-
-@parametrize_trigger("is_pruned", "without the mirror's point, only data is compared")
-def test_chmod_after_the_point_of_a_mirror_is_listed(create_cluster, tmp_path, is_pruned):
-    cluster, live = create_cluster(shards=1, storage_nodes=1), tmp_path / "live"
-    repository = Repository.open(cluster.config.repository)
     with SimulatorClient(cluster.config) as client:
-        client.mkdir("/run")
-        sync_cluster(cluster)
-        run_in_process(cluster, "mirror", "--once", "--workers=1", live)
-        client.chmod("/run", 0o700)
-        sync_cluster(cluster)
-    if is_pruned:
-        repository.release_hold(*repository.read_manifest().holds)
-        retention = {f"keep_{name}_seconds": 0 for name in ("all", "hourly", "daily")}
-        cluster.update_settings({"retention": retention})
-        run_in_process(cluster, "prune", "--yes", "--no-reclaim")
-    repository.promote_backup()
+        fid = client.resolve_path(b"/run")
+        with mock.patch.object(SimulatorExecutor, "execute_operations", execute_operations):
+            run_failback(cluster, "--from", live, "--pre-copy")
     changes = run_failback(cluster, "--from", live)["unreplicated_changes"]
     with check_promise():
         assert "/run" in [change["path"] for change in changes]

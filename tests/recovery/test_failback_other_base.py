@@ -63,6 +63,7 @@ def test_mirror_of_an_earlier_epoch_is_copied_to_the_primary(create_cluster, mod
     report = run_failback(cluster, "--from", live)
     check_failback(cluster.config, read_tree(live), [(path, old_tree[path]) for path in paths])
     assert list_changes(report) == {
+        "/run/output": "absent",
         "/run/replicated": "unconfirmed",
         "/run/unreplicated": "created",
     }

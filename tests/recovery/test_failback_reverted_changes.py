@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.recovery.failback.namespace import NamespacePass
 from fidsync.recovery.failback.procedure import Failback
 from fidsync.repository.format.position import Walk
 from fidsync.repository.repository import Repository
@@ -89,3 +90,60 @@ def test_changes_in_a_lost_run_of_a_later_point_are_listed(cluster, client, live
     site.lose_objects("inodes")
     site.record_losses()
     assert list_changes(cluster, live, "--allow-smaller") >= EXPECTED_CHANGES
+
+
+def prune_mirror_point(cluster):
+    sync_cluster(cluster)
+    repository = Repository.open(cluster.config.repository)
+    repository.release_hold(*repository.read_manifest().holds)
+    retention = {f"keep_{name}_seconds": 0 for name in ("all", "hourly", "daily")}
+    cluster.update_settings({"retention": retention})
+    run_in_process(cluster, "prune", "--yes", "--no-reclaim")
+    repository.promote_backup()
+
+
+@pytest.mark.parametrize("has_pre_copy", [False, True])
+def test_changes_after_the_pruned_point_of_a_mirror_are_listed(cluster, client, live, has_pre_copy):
+    modify_source(client)
+    client.mkdir("/a/new/empty")
+    prune_mirror_point(cluster)
+    client.unlink("/a/b/unchanged")
+    (live / "output.tmp").touch()
+    if has_pre_copy:
+        run_failback(cluster, "--from", live, "--pre-copy")
+        (live / "a/b").chmod(0o700)
+    assert list_changes(cluster, live) == {
+        ("attributes", "/"),
+        ("attributes", "/a"),
+        ("attributes", "/a/b/attributes"),
+        ("absent", "/a/b/removed"),
+        ("absent", "/a/b/renamed"),
+        ("removed", "/a/b/unchanged"),
+        ("unconfirmed", "/a/new"),
+        ("unconfirmed", "/a/new/empty"),
+        ("unconfirmed", "/a/new/name"),
+        ("unconfirmed", "/a/link"),
+    }
+
+
+def test_deletion_of_a_name_that_the_backup_has_lost_is_listed(cluster, client, live):
+    site = Site(cluster, client)
+    run_in_process(cluster, "promote", "--yes", "--workers=1", "--mirror", live)
+    client.unlink("/run/deleted")
+    site.lose_objects("entries")
+    site.record_losses()
+    assert ("absent", "/run/deleted") in list_changes(cluster, live)
+
+
+def test_changes_during_a_pre_copy_are_listed(cluster, client, live):
+    def copy_tree(namespace, report_progress, original=NamespacePass.copy_tree):
+        original(namespace, report_progress)
+        modify_source(client)
+        client.chmod("/output", 0o400)
+
+    Repository.open(cluster.config.repository).promote_backup()
+    for name in ("output", "other-output"):
+        (live / name).write_bytes(b"data")
+    with mock.patch.object(NamespacePass, "copy_tree", copy_tree):
+        run_failback(cluster, "--from", live, "--pre-copy")
+    assert list_changes(cluster, live) == EXPECTED_CHANGES | {("attributes", "/output")}

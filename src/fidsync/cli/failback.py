@@ -237,7 +237,7 @@ def _run_pass(
         report, is_complete = failback.copy_tree(tree, index, writer, report_progress)
         report_progress("Checking for further changes", 0, None)
         if is_pre_copy:
-            failback.prepare_next_pass(index)
+            failback.prepare_next_pass(tree, index, writer)
         elif not is_complete or (tree.changes and tree.changes.scan_tree() != scan):
             raise FailbackError(
                 "the tree changed while it was read; stop the programs that write to it, and "

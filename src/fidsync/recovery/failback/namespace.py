@@ -113,8 +113,8 @@ class NamespacePass:
     def copy_tree(self, report_progress: ReportProgress) -> None:
         root, point = self._tree.read_root(), self._tree.base.point
         inode = self._state.read_inodes(BitMap64([ROOT_FID]))[ROOT_FID]
-        if self._merges_directories and not self._index.get_copy(ROOT_FID):
-            self._unreplicated.list_directory_attributes(b"/", inode, root.inode)
+        if self._state.lacks_tree_point and not self._index.get_copy(ROOT_FID):
+            self._unreplicated.list_attributes(b"/", inode, root.inode)
         self._index.commit_copies([Copy(ROOT_FID, root.identity.key, None, None, 0, 0)])
         stack = self._keep_lost_attributes(
             [_Directory(ROOT_FID, b"/", root, inode, compile_patterns(point.exclude_patterns))]
@@ -160,7 +160,7 @@ class NamespacePass:
         lost_fids, results = self._state.select_lost_directories(inodes), []
         for directory in directories:
             if directory.fid in lost_fids and directory.node.inode.mode != PLACEHOLDER_MODE:
-                self._unreplicated.list_directory_attributes(
+                self._unreplicated.list_attributes(
                     directory.path, inodes[directory.fid], directory.node.inode
                 )
             elif directory.fid in lost_fids:
@@ -206,7 +206,33 @@ class NamespacePass:
                     )
                 elif node:
                     raise FailbackError(f"failback needs the name /{name.decode()}; rename it")
+        self._list_absent_names(entries)
         return entries
+
+    def _list_absent_names(self, entries: list[_Entry]) -> None:
+        """List the names that only the tree has, where a client's deletion would look the same."""
+        state = self._state
+        if not (state.lacks_tree_point or (state.base and state.base.damage)):
+            return
+        paths: dict[tuple[int, bytes], bytes] = {}
+        for entry in entries:
+            parent, name, node, fid = entry
+            if fid or not node or node.omission:
+                continue
+            # A new directory replaces one whose name is lost.
+            parent_fid = parent.fid if parent.inode else parent.node.identity.base_fid
+            is_excluded = parent.matcher.matches_name(name, stat.S_ISDIR(node.inode.mode))
+            if not is_excluded and (parent.inode or parent_fid in state.damaged_fids):
+                paths[parent_fid, name] = entry.path
+        parent_fids = state.select_unconfirmed_directories(BitMap64(fid for fid, _ in paths))
+        paths = {link: path for link, path in paths.items() if link[0] in parent_fids}
+        pages = list(state.lookup_entries(list(paths)))
+        if state.base and paths:  # The deletion of a name that the base has is listed as such.
+            pages.append(lookup_keys(state.base.view, set(paths)))
+        for page in pages:
+            for link in page["parent_fid", "name"].rows():
+                paths.pop(link, None)
+        self._unreplicated.list_absent_paths(paths.values())
 
     def _list_source_entries(
         self,
@@ -286,6 +312,9 @@ class NamespacePass:
             if target and (target.fid or not is_first_link):
                 added_links.append((entry, target))
 
+        for entry, target in links if self._state.lacks_tree_point else ():
+            if target.inode and target.needs_update and not self._index.get_copy(target.fid):
+                self._unreplicated.list_attributes(entry.path, target.inode, target.node.inode)
         merged_entries = self._remove_entries(removed_entries, inodes, replaceable_fids)
         while merged_entries:
             merged_entries = self._unmerge_directories(merged_entries)
@@ -428,7 +457,6 @@ class NamespacePass:
             if not node or node.omission or not old or entry.fid in free_fids:
                 continue
             if stat.S_ISDIR(node.inode.mode) and stat.S_ISDIR(old.mode):
-                self._unreplicated.list_directory_attributes(entry.path, old, node.inode)
                 fids.append(entry.fid)
                 free_fids.add(entry.fid)
 

@@ -84,6 +84,7 @@ class Failback:
         self._baseline_name: str | None = None  # The snapshot that this command has kept.
         self._number = get_promotion_number(manifest)
         self._staging_name = b".fidsync-failback-%d" % self._number
+        self._unreplicated_name = b"fidsync-unreplicated-%d" % self._number
         self._marker_key = _get_marker_key(manifest)
         # The number of a promotion repeats after an accepted rollback. Earlier releases gave it no
         # ID, so its last cut stands for one.
@@ -171,7 +172,7 @@ class Failback:
             state.is_former_primary = self._manifest.source_identity == self._identity
             self._mark_source(state)
             state.record_creations()
-            name = b"fidsync-unreplicated-%d" % self._number
+            name = self._unreplicated_name
             inconsistencies = Inconsistencies(self._source, state, writer)
             unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
             if baseline and not self._list_client_changes(
@@ -220,12 +221,24 @@ class Failback:
         )
         return report, not namespace.incomplete_fids
 
-    def prepare_next_pass(self, index: CopyIndex) -> None:
-        """Keep a snapshot, against which that pass finds the changes of other clients."""
+    def prepare_next_pass(self, tree: BackupTree, index: CopyIndex, writer: WriterClient) -> None:
+        """List what other clients have changed during this pass, because the next reverts it.
+
+        Keep a snapshot, against which that pass finds their later changes.
+        """
+        baseline = index.get_baseline()
+        assert baseline
         with self._create_snapshot(index) as name:
+            state = SourceState(self._source, name, index)
+            inconsistencies = Inconsistencies(self._source, state, writer)
+            unreplicated = UnreplicatedDirectory(
+                self._unreplicated_name, state, index, writer, inconsistencies
+            )
+            if not self._list_client_changes(baseline, tree, index, unreplicated, name):
+                writer.warn(_UNKNOWN_CHANGES_MESSAGE)
             cursor = self._connection.call(ListSourceChanges(None, name)).cursor
             self._replace_baseline(index, Baseline(name, cursor))
-        SourceState(self._source, name, index).record_data_versions()
+        state.record_data_versions()
 
     def resume_replication(self, point_id: int | None) -> Manifest:
         if self._baseline_name:

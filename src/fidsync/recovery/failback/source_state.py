@@ -81,6 +81,11 @@ class SourceState:
         self._index = index
         self._rewritten_fids = rewritten_fids or BitMap64()
 
+    @property
+    def lacks_tree_point(self) -> bool:
+        """Whether it is unknown which site has caused a difference from the tree."""
+        return self.is_former_primary and (self.has_other_base or not self.base)
+
     @functools.cached_property
     def _unread_fids(self) -> BitMap64:
         """The base has the name of such a file, but not its inode if it is new."""
@@ -200,6 +205,14 @@ class SourceState:
             return BitMap64()
         fids = BitMap64(fid for fid, inode in inodes.items() if stat.S_ISDIR(inode.mode))
         return find_damaged_inodes(self.base.view, fids)
+
+    def select_unconfirmed_directories(self, fids: BitMap64) -> BitMap64:
+        """Return the directories in which the tree's point can have names that the base lacks."""
+        if not self.base or not fids:
+            return fids if self.lacks_tree_point else BitMap64()
+        if self.has_other_base:
+            return to_bitmap(self.base.view.read_inodes(fids)["fid"])
+        return find_damaged_directories(self.base.view, fids)
 
     def has_base_link(self, parent_fid: int, name: bytes, fid: int) -> bool:
         """If the name may be in a lost `entries` run, the parent index decides."""

@@ -82,7 +82,7 @@ class StagingDirectory:
             inodes = state.read_inodes(BitMap64(fid for _, _, fid, _ in batch))
             state.check_base_data(store, (inodes[fid] for fid in inodes if fid not in claimed_fids))
             replaceable_fids = state.select_replaceable(inodes)
-            directory_paths, removals, moved_entries = {}, [], []
+            directory_paths, removals, moved_entries, unconfirmed_entries = {}, [], [], []
             levels.append([])
             batch = [entry for entry in batch if entry[:2] not in renamed_links]
             uncounted_entries = inconsistencies.select_uncounted(
@@ -103,6 +103,12 @@ class StagingDirectory:
                     is_replaceable = False
                 if not is_replaceable:
                     moved_entries.append(SourceEntry(parent_fid, name, path, inode))
+                elif (
+                    state.base
+                    and state.has_other_base
+                    and (not self._index.get_copy(fid) if is_directory else inode.link_count > 1)
+                ):
+                    unconfirmed_entries.append(SourceEntry(parent_fid, name, path, inode))
                 if is_directory:
                     directory_paths[fid] = path
                     levels[-1].append(Remove(parent_fid, name, fid, None))
@@ -110,6 +116,7 @@ class StagingDirectory:
                     is_checked = stat.S_ISREG(inode.mode) and not is_claimed
                     expected_state = (inode.size, inode.mtime_ns) if is_checked else None
                     removals.append(Remove(parent_fid, name, fid, expected_state))
+            unreplicated.list_unconfirmed_entries(unconfirmed_entries)
             unreplicated.move_entries(moved_entries)
             self._writer.execute_operations(removals)
             stack += self._list_entries(state, directory_paths)

@@ -6,7 +6,7 @@ import json
 import os
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import polars as pl
@@ -38,6 +38,7 @@ class Change(enum.StrEnum):
     ATTRIBUTES = "attributes"  # Reverted. The list has the attributes that the source had.
     RENAMED = "renamed"  # The new name or link of a replicated inode. Reverted.
     REMOVED = "removed"  # Reverted.
+    ABSENT = "absent"  # Copied, although it is unknown whether a client has removed the name.
 
 
 class SourceEntry(NamedTuple):
@@ -232,10 +233,22 @@ class UnreplicatedDirectory:
             self._state.moved_links.add((parent_fid, name))
         self._writer.execute_operations(renames)
 
-    def list_directory_attributes(self, path: bytes, inode: Inode, expected: Inode) -> None:
-        """List a directory that has no base, if its attributes are not those of `expected`."""
+    def list_attributes(self, path: bytes, inode: Inode, expected: Inode) -> None:
+        """List an inode that has no usable base, if its attributes are not those of `expected`.
+
+        The time is not compared, because a file with another one is moved aside.
+        """
         if not has_attributes(inode, expected._replace(mtime_ns=inode.mtime_ns)):
             self._index.commit_differences([_describe_change(path, Change.ATTRIBUTES, inode)])
+
+    def list_unconfirmed_entries(self, entries: Iterable[SourceEntry]) -> None:
+        """List directories and links that the tree lacks, and that are deleted without any data."""
+        self._index.commit_differences(
+            _describe_change(entry.path, Change.UNCONFIRMED, entry.inode) for entry in entries
+        )
+
+    def list_absent_paths(self, paths: Iterable[bytes]) -> None:
+        self._index.commit_differences(_describe_change(path, Change.ABSENT) for path in paths)
 
     def reserve_displaced_link(self, path: bytes) -> tuple[int, bytes]:
         """Return a parent FID and a name for what cannot be at `path`."""
