@@ -190,6 +190,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
+- [A new coordinator ignores what its predecessor has frozen](frozen-time-after-restart.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
 - [`mount --all` lost the groups of a caller in another PID namespace](groups-across-pid-namespaces.md)
 - [A refused `hold --at` locked one of its points](half-applied-hold.md)
