@@ -1,5 +1,6 @@
 """Restores that add entries to existing directories."""
 
+import json
 import os
 import shutil
 import stat
@@ -65,6 +66,20 @@ def test_repeated_partial_merge_counts_no_entry(model, run_command, output):
     arguments = "restore", "--workers=1", "--skip-existing", "--partial", output
     assert "(entries: 2, omitted: 1)" in run_command(*arguments, expected_exit_code=3).stdout
     assert "(entries: 0, omitted: 1)" in run_command(*arguments, expected_exit_code=3).stdout
+
+
+def test_pending_directory_is_named_although_it_exists(model, run_command, output):
+    model.publish()
+    model.pending = {model.add_directory("ocean/run"): 0, model.add_file("ocean/kept"): 1}
+    model.add_file("ocean/run/b.nc", b"second")
+    model.publish()
+    for path, mode in {output: 0o755, output / "ocean": 0o700, output / "ocean/run": 0o755}.items():
+        path.mkdir(mode, parents=True)
+    (output / "ocean/kept").touch()
+    arguments = "restore", "--workers=1", "--skip-existing", "--partial", "--json", output
+    report = json.loads(run_command(*arguments, expected_exit_code=3).stdout)
+    assert [file["path"] for file in report["pending_files"]] == ["ocean/run"]
+    assert report["written_entry_count"] == 1
 
 
 @pytest.mark.parametrize("has_chmod", [True, False])

@@ -305,19 +305,23 @@ class CopyPlanner:
         statement = "DELETE FROM pending WHERE fid = ?"
         self._index.connection.executemany(statement, zip(self._listing.optional_fids))
         merged_fids = self._listing.existing_fids - self._listing.optional_fids
-        self._state.merged_directory_count = len(merged_fids - BitMap64([get_root_fid(self._root)]))
+        self._state.merged_directory_count = sum(
+            len(self._index.list_links("pending", fid)) for fid in merged_fids
+        )
 
     def _find_conflicts(self, existing: Directories, rows: pl.DataFrame) -> pl.Series:
         """Return whether each name exists, except for directories that exist as directories.
 
         A mountpoint is recorded as a conflict, because no restored entry can be moved into it.
+        An entry of unknown type can have absent entries, so a directory does not hide its omission.
         """
         has_conflict = [False] * rows.height
         mount_key = read_mount_key(existing.open_directory(get_root_fid(self._root)))
-        rows = rows.select("parent_fid", "name", "fid", _IS_DIRECTORY).with_row_index()
+        columns = *ENTRY_SCHEMA, _IS_DIRECTORY, pl.col("mode").alias("stored_mode")
+        rows = rows.select(columns).with_row_index()
         parent_fids = self._listing.existing_fids & to_bitmap(rows["parent_fid"])
         for row in rows.filter(is_in_bitmap(parent_fids, "parent_fid")).iter_rows():
-            row_index, parent_fid, name, fid, is_directory = row
+            row_index, parent_fid, name, fid, is_directory, stored_mode = row
             try:
                 mode = os.lstat(
                     name, dir_fd=(parent := existing.open_directory(parent_fid))
@@ -325,6 +329,8 @@ class CopyPlanner:
                 is_merged = is_directory and stat.S_ISDIR(mode)
                 is_mountpoint = is_merged and is_writable_mount(parent, name, mount_key)
             except OSError:  # Absent, or reported when the entry is moved there.
+                continue
+            if stored_mode is None and stat.S_ISDIR(mode):
                 continue
             if is_mountpoint:
                 self._index.add_problems([Problem(ProblemKind.MOUNTPOINT, parent_fid, name, "")])
