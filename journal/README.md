@@ -99,6 +99,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
 - [Appends hid a gradual overwrite](appends-during-mass-change.md)
+- [`mount --all` served the attributes and symlinks of a directory that had become private](attributes-in-mount.md)
 - [`status` did not name the audit](audit-in-status.md)
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
@@ -266,6 +267,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
 - [Pending appends raise `mass_deletion`](pending-append-counts-as-overwrite.md)
+- [`restore --skip-existing` did not name a pending directory that the destination had](pending-directory-in-merge.md)
 - [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
@@ -291,6 +293,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A repeated last pass took an unchanged writable mount for changed](repeated-failback-from-a-mount.md)
 - [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
 - [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
+- [A restriction did not protect a version that `rename` had replaced](replaced-version-in-mount.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)

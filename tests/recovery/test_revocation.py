@@ -1,7 +1,9 @@
 """In `mount --all`, later restrictions protect the older points."""
 
 import os
+import stat
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -9,7 +11,7 @@ import pytest
 from fidsync.recovery.times import format_time
 from fidsync.repository.format.tables import ENTRIES, INODES
 from tests.recovery.conftest import NOBODY_UID
-from tests.recovery.model import delete_run
+from tests.recovery.model import Node, delete_run
 from tests.recovery.test_mount import mount_point
 from tests.recovery.test_mount import pytestmark as requires_fuse
 from tests.support.cli import build_command, run_fidsync
@@ -18,6 +20,17 @@ pytestmark = [requires_fuse, pytest.mark.skipif(os.geteuid() != 0, reason="reads
 
 FIRST_TIME_NS = 10**18
 SUPPLEMENTARY_GID = 5678
+READ_METADATA_PROGRAM = """
+import contextlib, os, sys
+os.setgid(1234), os.setgroups([]), os.setuid(int(sys.argv[1]))
+os.readlink("latest"), os.listxattr("latest", follow_symlinks=False)
+os.stat(sys.argv[2] + "/file")
+calls = (os.getxattr, "file", "user.note"), (os.listxattr, "file"), (os.readlink, "link")
+for function, name, *arguments in calls:
+    with contextlib.suppress(PermissionError):
+        function(f"{sys.argv[2]}/{name}", *arguments)
+        print(function.__name__)
+"""
 
 
 @pytest.fixture
@@ -61,6 +74,62 @@ def test_move_into_a_private_directory_protects_older_paths(
     model.publish(4 * FIRST_TIME_NS)
     with mount_point(mountpoint, *repository_arguments, "--all"):
         assert select_readable(mountpoint, denied_paths + permitted_paths) == permitted_paths
+
+
+def test_restriction_protects_the_versions_that_a_rename_replaced(
+    model, repository_arguments, mountpoint
+):
+    def save_files(paths, time_ns):
+        for path in paths:
+            model.add_file(path, b"data")  # A new inode takes the name.
+        model.publish(time_ns)
+
+    denied_paths = ["moved", "deleted", "run/file", "renamed", "moved-and-replaced"]
+    permitted_paths = ["public", "removed", "reused"]
+    model.add_directory("private", 0o700)
+    model.add_directory("run")
+    for index in (1, 2, 3):
+        save_files(denied_paths + permitted_paths, index * FIRST_TIME_NS)
+    model.rename("renamed", "final")
+    model.unlink("reused")
+    model.publish(4 * FIRST_TIME_NS)
+    for path in ("moved", "moved-and-replaced"):
+        model.rename(path, f"private/{path}")
+    save_files(["final", "reused", "moved-and-replaced"], 5 * FIRST_TIME_NS)
+    for path in ("deleted", "run/file", "final", "reused"):
+        model[path].mode &= ~0o077
+    model.publish(6 * FIRST_TIME_NS)
+    for path in ("deleted", "removed", "reused"):
+        model.unlink(path)
+    model.rename("run", "run.old")
+    model.publish(7 * FIRST_TIME_NS)
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        assert select_readable(mountpoint, denied_paths + permitted_paths) == permitted_paths
+
+
+@pytest.mark.parametrize(
+    ("changed_path", "expected"),
+    [
+        (None, ["getxattr", "listxattr", "readlink"]),
+        ("home/file", ["listxattr", "readlink"]),
+        ("home", []),
+    ],
+)
+def test_restriction_protects_attributes_and_symlinks(
+    model, repository_arguments, mountpoint, changed_path, expected
+):
+    model.add_directory("home")
+    model.add_file("home/file", xattrs={b"user.note": b"secret"})
+    model.add_node(model.get_key("home/link"), Node(stat.S_IFLNK | 0o777, symlink_target=b"secret"))
+    model.publish(FIRST_TIME_NS)
+    if changed_path:
+        model[changed_path].mode &= ~0o077
+    model.publish(2 * FIRST_TIME_NS)
+    home = Path(format_time(FIRST_TIME_NS), "home")
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        command = sys.executable, "-c", READ_METADATA_PROGRAM, str(NOBODY_UID), home
+        output = subprocess.check_output(command, cwd=mountpoint, text=True)
+    assert output.split() == expected
 
 
 @pytest.mark.parametrize("is_recorded", [False, True])

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import polars as pl
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.access import ACL_NAMES, DEFAULT_ACL, Permissions, has_permission
 from fidsync.recovery.point import Omission, PointTree
@@ -60,14 +61,15 @@ class LaterPermissions:
         )
         self._read_last_version = functools.lru_cache(_CACHED_INODE_COUNT)(self._read_version)
         self._list_last_parents = functools.lru_cache(_CACHED_INODE_COUNT)(self._list_parents)
+        self._list_replacements = functools.lru_cache(_CACHED_INODE_COUNT)(self._find_replacements)
         self._read_newest_inode = functools.lru_cache(_CACHED_INODE_COUNT)(self._read_inode)
 
     def permits_access(
-        self, epoch: int, path: bytes, inodes: list[Inode], caller: Caller, last_bit: int
+        self, epoch: int, path: bytes, inodes: list[Inode], caller: Caller, last_bit: int | None
     ) -> bool:
         """`inodes` are those from the root to `path`, in a point of `epoch`.
 
-        `last_bit`, `S_IROTH` or `S_IXOTH`, is the permission that the last of them must grant.
+        `last_bit`, `S_IROTH` or `S_IXOTH`, is any permission that the last of them must grant.
         The kernel has checked the permissions that `inodes` have.
         """
         names, reachable_fids = split_path(path), {ROOT_FID}
@@ -79,10 +81,18 @@ class LaterPermissions:
                 newest = self._read_newest_inode(b"/" + b"/".join(names[:depth]))
                 if newest is None or not self._is_reachable(epoch, old.fid, caller, reachable_fids):
                     return False
+                later = newest.copy()
+                for fid in self._list_replacements(epoch, old.fid):
+                    version = self._read_last_version(epoch, fid)
+                    if not version or not self._is_reachable(epoch, fid, caller, reachable_fids):
+                        return False
+                    later.append(version.permissions)
                 reachable_fids.add(old.fid)
-                successors += [new for new in newest if not stat.S_IFMT(new.mode ^ old.mode)]
+                successors += [new for new in later if not stat.S_IFMT(new.mode ^ old.mode)]
             bit, checked = last_bit if depth == len(names) else stat.S_IXOTH, _get_permissions(old)
-            if not all(new == checked or caller.is_permitted(new, bit) for new in successors):
+            if bit and not all(
+                new == checked or caller.is_permitted(new, bit) for new in successors
+            ):
                 return False
         return True
 
@@ -124,6 +134,27 @@ class LaterPermissions:
         links = tree.read_all_entries(read_links(tree.view, BitMap64([fid])))
         parent_fids = set(links.filter(pl.col("mode").is_not_null())["parent_fid"])
         return parent_fids if parent_fids or list_damage(tree.view, ENTRIES) else {ROOT_FID}
+
+    def _find_replacements(self, epoch: int, fid: int) -> BitMap64:
+        """Return the later versions of a file that was saved by `rename` over its name.
+
+        Of the inodes that had a name in succession, only the last and those that still exist count.
+        """
+        view = self._open_tree(self._point_ids[epoch].max()).view
+        found_fids, stack = BitMap64([fid]), [fid]
+        while stack:
+            last = self._read_last_version(epoch, replaced_fid := stack.pop())
+            if not last or last.point_id == view.point_id:
+                continue
+            links = read_links(self._open_tree(last.point_id).view, BitMap64([replaced_fid]))
+            for key in links["parent_fid", "name"].iter_rows():
+                rows = view.list_versions(ENTRIES, key).filter(pl.col("point_id") > last.point_id)
+                rows = rows.filter(pl.col("deleted").cum_sum() == 0)
+                fids = to_bitmap(view.read_inodes(to_bitmap(rows["fid"]))["fid"])
+                fids = (fids | to_bitmap(rows["fid"].tail(1))) - found_fids
+                found_fids |= fids
+                stack += fids
+        return found_fids - BitMap64([fid])
 
     def _read_inode(self, path: bytes) -> list[Permissions] | None:
         """Return None if a lost run can have the inode of `path`."""

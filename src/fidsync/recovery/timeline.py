@@ -96,11 +96,25 @@ class TimelineFileSystem(FileSystem):
         self._check_later_permissions(path, stat.S_IROTH)
         return super().opendir(path)
 
+    def readlink(self, path: str) -> str:
+        self._check_later_permissions(path, None)
+        return super().readlink(path)
+
+    def listxattr(self, path: str) -> list[str]:
+        self._check_later_permissions(path, None)
+        return super().listxattr(path)
+
+    def getxattr(self, path: str, name: str, position: int = 0) -> bytes:
+        if name.startswith("user."):  # The kernel reads ACLs and labels for its own checks.
+            self._check_later_permissions(path, stat.S_IROTH)
+        return super().getxattr(path, name, position)
+
     @translate_errors()
-    def _check_later_permissions(self, path: str, bit: int) -> None:
+    def _check_later_permissions(self, path: str, bit: int | None) -> None:
         """The kernel has checked the permissions that the point has."""
         uid, gid, pid = mfusepy.fuse_get_context()
-        if uid in (0, os.geteuid()) or path == "/":  # These users can read the repository.
+        can_read_repository = uid in (0, os.geteuid())
+        if can_read_repository or path in ("/", f"/{LATEST_NAME}"):
             return
         caller = identify_caller(uid, gid, pid)
 
