@@ -253,6 +253,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
 - [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
@@ -342,6 +343,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A static SQLite left the index of a restore unprotected](static-sqlite.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
+- [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)

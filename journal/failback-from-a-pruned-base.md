@@ -13,7 +13,7 @@ are newer than the mirror's point was rejected: the mirror can also lack older o
 
 **Cost.** The files that jobs have changed or deleted in such a tree are moved aside too, and sent in full.
 
-**Still open.** A model tester of this fix showed that [other changes were reverted unlisted](failback-reverted-changes-after-a-pruned-point.md), which is fixed. The same tester
-found that a mirror which release 0.2 has promoted counts as an ordinary directory once jobs have renamed every indexed path. That has no test.
+**Later finds.** A model tester of this fix showed that [other changes were reverted unlisted](failback-reverted-changes-after-a-pruned-point.md), and
+that [an older mirror was not recognized](older-mirror-with-renamed-entries.md).
 
 **Test.** `test_mirror_of_a_pruned_point_deletes_no_newer_file` in `tests/recovery/test_failback_other_base.py`.

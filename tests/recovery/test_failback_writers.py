@@ -13,13 +13,14 @@ from msgspec.structs import replace
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.cli.source_access import open_source_state
 from fidsync.errors import FidsyncError
-from fidsync.recovery.failback import batch_markers
+from fidsync.recovery.failback import batch_markers, procedure
 from fidsync.recovery.failback.writer import WriterClient
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import SetAttributes
 from fidsync.source.simulator.writer import SimulatorExecutor
 from tests.recovery.test_failback import empty_cluster, isolate_index, run_failback  # noqa: F401
 from tests.support.backup import read_manifest
+from tests.support.failback import start_writer
 from tests.support.trees import read_source_tree
 
 PAUSED_COMMAND = """
@@ -98,6 +99,8 @@ def test_failback_continues_once_a_paused_writer_has_ended(
             for options in ([], ["--no-copy", "--abandon-copy"]):
                 with pytest.raises(FidsyncError, match=f"process {process.pid} on host"):
                     run_failback(cluster, *options)
+                with pytest.raises(FidsyncError, match="--stopped-writer is refused"):
+                    run_failback(cluster, *options, "--stopped-writer", socket.gethostname())
         finally:
             process.send_signal(signal.SIGKILL)
     options = ("--stopped-writer", socket.gethostname()) if needs_confirmation else ()
@@ -109,3 +112,15 @@ def test_failback_continues_once_a_paused_writer_has_ended(
     with open_source_state(cluster.config) as (source, _):
         store = source.shards[0].state_store
         assert not batch_markers.list_host_markers(store, socket.gethostname())
+
+
+def test_writer_keeps_the_marker_of_a_running_batch_on_its_host(cluster):
+    with (
+        open_source_state(cluster.config) as (source, _),
+        batch_markers.mark_batch(store := source.shards[0].state_store, "earlier attempt"),
+        start_writer(cluster) as (address, _),
+        mock.patch.object(procedure, "check_marker_removal"),  # The command is on another host.
+    ):
+        with pytest.raises(FidsyncError, match="--stopped-writer is refused"):
+            run_failback(cluster, "--writer", address, "--stopped-writer", socket.gethostname())
+        assert batch_markers.list_host_markers(store, socket.gethostname())

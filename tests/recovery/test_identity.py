@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from fidsync.recovery.destination.identity import is_indexed_tree
 from fidsync.recovery.destination.index import DestinationError, open_index, read_saved_state
 from fidsync.recovery.destination.update import open_root
 from fidsync.recovery.mirror import get_default_index_path, open_mirror
@@ -61,6 +62,22 @@ def test_root_of_another_file_system_is_refused(
         with pytest.raises(DestinationError, match="another directory"):
             run_command(*command.split(), mirror)
     assert os.listdir(mirror) == ["unrelated"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_released_mirror_of_release_0_2_is_recognized_after_renames(model, tmp_path, is_replaced):
+    model.add_directory("run")
+    model.add_file("run/file", b"data")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    modify_state(mirror, directory_id=None, change_time_ns=0, is_released=True)
+    if is_replaced:
+        shutil.copytree(mirror / "run", mirror / "moved")
+        shutil.rmtree(mirror / "run")
+    else:
+        (mirror / "run").rename(mirror / "moved")
+    with open_root(mirror) as root, open_index(get_default_index_path(mirror)) as index:
+        assert is_indexed_tree(root, index, index.read_state()) != is_replaced
 
 
 def test_each_replaced_index_is_kept(model, tmp_path, mount_tmpfs):

@@ -5,11 +5,14 @@ The tree cannot store an identifier either, because it must equal its point.
 """
 
 import os
+from array import array
+from bisect import bisect_left
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 
 from fidsync.recovery.destination.directories import Directories
 from fidsync.recovery.destination.index import DestinationIndex, DestinationState, compute_signature
+from fidsync.recovery.destination.properties import get_short_path
 from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.syscalls import read_birth_time
 
@@ -32,7 +35,12 @@ def is_indexed_tree(
     # XFS and NFS derive the file system ID from a device number, which can change on reboot.
     if _has_recorded_inode(destination, index, state):
         return True
-    return not state.directory_id and _matches_without_signatures(destination, index, state)
+    if state.directory_id:
+        return False
+    may_have_renames = state.is_released or state.was_released
+    return _matches_without_signatures(destination, index, state) or (
+        may_have_renames and _has_moved_inode(destination, index)
+    )
 
 
 def accept_modified_root(
@@ -68,6 +76,24 @@ def _has_recorded_inode(
     if compute_signature(os.fstat(destination.descriptor)) == index.get_signature(root_fid):
         return True
     return any(_compare_signatures(destination, index, state))
+
+
+def _has_moved_inode(destination: Destination, index: DestinationIndex) -> bool:
+    """Search every path. The entries of a renamed directory keep their signatures."""
+    query = "SELECT signature FROM signatures WHERE signature IS NOT NULL ORDER BY signature"
+    signatures = array("q", (signature for (signature,) in index.connection.execute(query)))
+    stack = [get_short_path(destination.descriptor, b"")]
+    while stack:
+        with suppress(OSError), os.scandir(stack.pop()) as entries:
+            for entry in entries:
+                with suppress(OSError):
+                    signature = compute_signature(entry.stat(follow_symlinks=False))
+                    position = bisect_left(signatures, signature)
+                    if signature in signatures[position : position + 1]:
+                        return True
+                    if entry.is_dir(follow_symlinks=False):
+                        stack.append(entry.path)
+    return False
 
 
 def _compare_signatures(

@@ -62,6 +62,16 @@ def check_other_batches(store: StateStore, attempt_key: str) -> list[str]:
     return ended_keys
 
 
+def check_marker_removal(key: str) -> None:
+    """Refuse if `key`, without `MARKER_PREFIX`, marks a batch that is running on this host."""
+    key = MARKER_PREFIX + key
+    if key.startswith(_BATCH_PREFIX) and _is_socket_bound(key):
+        raise FailbackError(
+            f"a writer on host {socket.gethostname()} is still executing a write of an earlier "
+            "pass, so --stopped-writer is refused; end that process, and repeat the command"
+        )
+
+
 def list_host_markers(store: StateStore, host_name: str) -> list[str]:
     """The keys are without `MARKER_PREFIX`."""
     keys = (key for key, owner in _list_batches(store) if owner.host_name == host_name)
@@ -78,15 +88,17 @@ def _has_ended(key: str, owner: _Owner, current: _Owner) -> bool:
     """Return False if that is unknown, as for another host or container."""
     if owner.boot_id != current.boot_id:
         return owner.host_name == current.host_name  # It has rebooted.
-    if owner.network_namespace != current.network_namespace:
-        return False
+    return owner.network_namespace == current.network_namespace and not _is_socket_bound(key)
+
+
+def _is_socket_bound(key: str) -> bool:
     try:
         with _bind_socket(key):
-            return True
+            return False
     except OSError as error:
         if error.errno != errno.EADDRINUSE:
             raise
-        return False
+        return True
 
 
 def _get_owner(attempt_key: str) -> _Owner:

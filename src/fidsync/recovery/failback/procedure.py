@@ -13,7 +13,11 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
-from fidsync.recovery.failback.batch_markers import check_other_batches, list_host_markers
+from fidsync.recovery.failback.batch_markers import (
+    check_marker_removal,
+    check_other_batches,
+    list_host_markers,
+)
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
 from fidsync.recovery.failback.comparison import find_differing_fids
 from fidsync.recovery.failback.control import (
@@ -120,6 +124,7 @@ class Failback:
     def remove_batch_markers(self, host_name: str) -> None:
         """The operator has confirmed that the writers of earlier passes on that host have ended."""
         for key in list_host_markers(self._state_store, host_name):
+            check_marker_removal(key)  # The writer checks its own host.
             self._connection.call(SetMarker(key, is_present=False))
 
     def copy_tree(

@@ -19,8 +19,12 @@ from msgspec import Raw
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.config import ReplicationConfig
 from fidsync.encoding import Buffer, decode_msgpack, encode_msgpack
-from fidsync.recovery.failback.batch_markers import check_other_batches, mark_batch
-from fidsync.recovery.failback.control import MARKER_PREFIX, SourceControl
+from fidsync.recovery.failback.batch_markers import (
+    check_marker_removal,
+    check_other_batches,
+    mark_batch,
+)
+from fidsync.recovery.failback.control import MARKER_PREFIX, SetMarker, SourceControl
 from fidsync.recovery.failback.index import FailbackError
 from fidsync.recovery.failback.write_log import WriteLog
 from fidsync.recovery.progress import ReportWarning
@@ -88,6 +92,11 @@ class Writer(SourceControl):
                 f"the writer has source {identity}, but the configuration has source "
                 f"{request.source_identity}"
             )
+
+    def _set_marker(self, request: SetMarker) -> None:
+        if not request.is_present:
+            check_marker_removal(request.key)
+        super()._set_marker(request)
 
     def _open_session(self, request: OpenSession) -> None:
         with self._condition:
