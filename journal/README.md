@@ -125,6 +125,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
 - [An intact copy inherited the record of a lost pack](copy-inherits-damage-record.md)
 - [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
+- [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)

@@ -205,3 +205,19 @@ def test_name_without_an_inode_returns_if_its_fid_is_reused(create_cluster):
     with Repository.open(cluster.config.repository).open_point(sync_cluster(cluster)) as view:
         assert view.lookup_entry(parent_fid, b"dangling") is not None
         assert fid in view.manifest.position.miscounted_fids
+
+
+def test_failback_that_copies_accepts_no_later_rollback(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    cluster = create_cluster({"replication": MANUAL_CUTS}, shards=1, storage_nodes=1)
+    repository = Repository.open(cluster.config.repository)
+    with lose_changes(cluster, ["oss0"]):
+        write_files(cluster, ["/replicated"], length=10)
+        cluster.start_nodes()
+        sync_cluster(cluster)
+        cluster.kill_node("sender0")
+        position = repository.promote_backup().position
+        run_failback(cluster)
+    cluster.start_nodes()
+    wait_until(lambda: "oss0 was rolled back to before" in str(cluster.get_status()["alerts"]))
+    assert repository.read_manifest().position == position

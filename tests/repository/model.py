@@ -50,6 +50,7 @@ class Window:
         defaults = {
             "source_identity": source_identity or manifest.source_identity or "source",
             "consumer": "fidsync",
+            "failback_count": manifest.failback_count,
             "base_snapshot_name": manifest.position and manifest.position.cut.snapshot_name,
             "point_id": self.point_id,
             "start_indexes": [0],

@@ -198,7 +198,8 @@ def run_command(
             )
             point_id = tree.base.point.point_id
         if not is_pre_copy:
-            manifest = failback.resume_replication(point_id)
+            # A pass has found no rollback, and a later one would lose what it has copied.
+            manifest = failback.resume_replication(point_id, accepts_rollback=is_filled)
             _release_indexes(index_path, mirror_index_path, manifest)
     _print_result(manifest, identity, report, as_json)
     if report.inconsistent_paths:

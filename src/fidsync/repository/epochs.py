@@ -13,7 +13,13 @@ PRELOAD_POINT_ID = (1 << 63) - 1  # Selects their newest rows.
 
 
 def accept_source(
-    catalog: Catalog, manifest: Manifest, source_identity: str, consumer: str, point_id: int | None
+    catalog: Catalog,
+    manifest: Manifest,
+    source_identity: str,
+    consumer: str,
+    point_id: int | None,
+    *,
+    accepts_rollback: bool,
 ) -> Manifest:
     if not manifest.promoted:
         check_source(manifest, source_identity, consumer)
@@ -27,7 +33,7 @@ def accept_source(
             promoted=False,
             promotion_id=UNSET,
             resumption_count=manifest.resumption_count + 1,
-            accepts_rollback=True,
+            accepts_rollback=accepts_rollback,
         )
     point = manifest.newest_point or manifest.last_point
     if point_id is not None:

@@ -70,7 +70,7 @@ def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
     check_source(manifest, plan.source_identity, plan.consumer)
     if manifest.plan == plan:
         return manifest
-    if manifest.accepts_rollback and plan.failback_count != manifest.failback_count:
+    if plan.failback_count != manifest.failback_count:
         # Its point would lack what the failback has copied, and a mirror would delete that.
         raise StalePlanError(f"the cut {plan.cut.snapshot_name} may precede the last failback")
     if plan.rollback and not _is_accepted(manifest, plan.rollback):

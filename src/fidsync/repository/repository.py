@@ -161,15 +161,28 @@ class Repository:
         return self._commit_twice(promote_manifest)
 
     def begin_epoch(
-        self, source_identity: str, consumer: str, point_id: int | None = None
+        self,
+        source_identity: str,
+        consumer: str,
+        point_id: int | None = None,
+        *,
+        accepts_rollback: bool = False,
     ) -> Manifest:
         """Let a source publish after a promotion. Idempotent.
 
         The former primary continues its epoch from its position. The tables of any other source
-        start empty, and share the data of `point_id`, by default the newest point.
+        start empty, and share the data of `point_id`, by default the newest point. With
+        `accepts_rollback`, servers of the former primary can lack the last published cut.
         """
         return self._commit_twice(
-            lambda base: accept_source(self.catalog, base, source_identity, consumer, point_id)
+            lambda base: accept_source(
+                self.catalog,
+                base,
+                source_identity,
+                consumer,
+                point_id,
+                accepts_rollback=accepts_rollback,
+            )
         )
 
     def add_hold(

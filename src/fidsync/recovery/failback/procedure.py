@@ -245,7 +245,7 @@ class Failback:
             self._replace_baseline(index, Baseline(name, cursor))
         state.record_data_versions()
 
-    def resume_replication(self, point_id: int | None) -> Manifest:
+    def resume_replication(self, point_id: int | None, *, accepts_rollback: bool) -> Manifest:
         if self._baseline_name:
             self._connection.call(DestroyFailbackSnapshots(self._baseline_name))
         with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
@@ -253,7 +253,9 @@ class Failback:
             self._connection.call(SetMarker(key, is_present=True))
         self._check_promotion()
         self._check_attempt()
-        manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
+        manifest = self._repository.begin_epoch(
+            self._identity, self._consumer, point_id, accepts_rollback=accepts_rollback
+        )
         self.record_completion()
         return manifest
 

@@ -135,7 +135,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     origin_point_id: int | None = None  # The point of an earlier epoch that filled the source.
     preload_identity: str | None = None  # The source that a failback is preloading data for.
     resumption_count: int = 0  # Of failbacks to the former primary, which keep the epoch.
-    accepts_rollback: bool = False  # From such a failback until the next publication.
+    accepts_rollback: bool = False  # From such a failback without a copy to the next publication.
     rollbacks: list[Rollback] = []
     position: ResumePosition | None = None
     entry_count: int = 0  # At `position`.
