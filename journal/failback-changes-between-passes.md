@@ -21,7 +21,8 @@ compare-and-set for attributes, so a `chmod` between any check and the write lea
 A check in the writer would shorten the interval from the pass to one system call. It was not built.
 
 **Cost.** One snapshot on the fenced source between passes. During a pass, a row per written name and inode in the index, and two commits
-of the index per batch. A pre-copy reads the inodes that it has written in two snapshots. An attribute that Lustre stores differently than
+of the index per batch. A pre-copy reads the inodes that it has written in two snapshots: 2.6 s of 34 s for 20,000 new files of 100 bytes,
+in one run on a loaded 2-core machine. An attribute that Lustre stores differently than
 it was written would be listed as a client's change, which could not be tested.
 
 **Tests.** `test_change_between_passes_is_listed` in `tests/recovery/test_failback.py`,
