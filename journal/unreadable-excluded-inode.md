@@ -15,5 +15,8 @@ whose attributes are unknown in a complete point, which every reader would have 
 
 **Test.** `test_unreadable_file_of_an_excluded_path_leaves_points_complete`, an expected failure.
 
+**Directories.** A model tester of the core showed the same for a directory, which `fidsync exclude` refuses. Its placeholder would be
+a file, and would drop the readable entries below it.
+
 **A consequence.** If a new pattern matches a file while its attributes are unreadable, its earlier pending ranges stay, and a job
 reads them once it can. Seed 103314 of the simulation, with `--directed --add resync_deep_directory`, reports that read.

@@ -34,9 +34,7 @@ def test_every_documented_option_is_started(pytestconfig):
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize("options", [SOURCE_OPTIONS, LOAD_OPTIONS], ids=["source", "load"])
 def test_trial_without_faults_lacks_only_their_events(options, tmp_path_factory, pytestconfig):
-    tmp_path = tmp_path_factory.mktemp(
-        "t"
-    )  # The path of a socket below it is limited to 107 bytes.
+    tmp_path = tmp_path_factory.mktemp("t")  # A socket path below it is limited to 107 bytes.
     if "--s3-nodes" in options:
         require_minio()
     options = options.format(path=tmp_path / "repositories", host=get_host_address())
