@@ -125,6 +125,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
 - [An intact copy inherited the record of a lost pack](copy-inherits-damage-record.md)
 - [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
+- [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
@@ -155,9 +156,11 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A failback advised removing the last intact copy of a file](failback-advised-removing-an-intact-file.md)
+- [A failback without a list of the source's changes reverted them unlisted](failback-after-an-unfinished-walk.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
+- [The failback checker looked for a renamed directory too late](failback-checker-renamed-directory.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback to the primary of a later epoch was refused](failback-during-the-first-sync.md)
@@ -179,6 +182,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
+- [A failback reverted the changes after a mirror's pruned point without listing them](failback-reverted-changes-after-a-pruned-point.md)
 - [A failback brought back names that a lost run had removed](failback-revived-old-names.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
@@ -250,6 +254,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
 - [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
@@ -339,6 +344,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A static SQLite left the index of a restore unprotected](static-sqlite.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
+- [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)

@@ -198,7 +198,8 @@ def run_command(
             )
             point_id = tree.base.point.point_id
         if not is_pre_copy:
-            manifest = failback.resume_replication(point_id)
+            # A pass has found no rollback, and a later one would lose what it has copied.
+            manifest = failback.resume_replication(point_id, accepts_rollback=is_filled)
             _release_indexes(index_path, mirror_index_path, manifest)
     _print_result(manifest, identity, report, as_json)
     if report.inconsistent_paths:
@@ -237,7 +238,7 @@ def _run_pass(
         report, is_complete = failback.copy_tree(tree, index, writer, report_progress)
         report_progress("Checking for further changes", 0, None)
         if is_pre_copy:
-            failback.prepare_next_pass(index)
+            failback.prepare_next_pass(tree, index, writer)
         elif not is_complete or (tree.changes and tree.changes.scan_tree() != scan):
             raise FailbackError(
                 "the tree changed while it was read; stop the programs that write to it, and "

@@ -13,8 +13,13 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.receiver.commits import summarize_manifest
-from fidsync.recovery.failback.batch_markers import check_other_batches, list_host_markers
+from fidsync.recovery.failback.batch_markers import (
+    check_marker_removal,
+    check_other_batches,
+    list_host_markers,
+)
 from fidsync.recovery.failback.checkpoint import Checkpoint, SourcePosition
+from fidsync.recovery.failback.comparison import find_differing_fids
 from fidsync.recovery.failback.control import (
     MARKER_PREFIX,
     CreateFailbackSnapshot,
@@ -83,6 +88,7 @@ class Failback:
         self._baseline_name: str | None = None  # The snapshot that this command has kept.
         self._number = get_promotion_number(manifest)
         self._staging_name = b".fidsync-failback-%d" % self._number
+        self._unreplicated_name = b"fidsync-unreplicated-%d" % self._number
         self._marker_key = _get_marker_key(manifest)
         # The number of a promotion repeats after an accepted rollback. Earlier releases gave it no
         # ID, so its last cut stands for one.
@@ -118,6 +124,7 @@ class Failback:
     def remove_batch_markers(self, host_name: str) -> None:
         """The operator has confirmed that the writers of earlier passes on that host have ended."""
         for key in list_host_markers(self._state_store, host_name):
+            check_marker_removal(key)  # The writer checks its own host.
             self._connection.call(SetMarker(key, is_present=False))
 
     def copy_tree(
@@ -155,7 +162,7 @@ class Failback:
             report_progress("Listing the changes of the source", 0, None)
             checkpoint = Checkpoint(index.connection)
             base = tree.base if self._has_base_fids(tree) else None
-            position, fids, listed_fids = self._list_changes(snapshot_name, tree, checkpoint)
+            position, fids = self._list_changes(snapshot_name, tree, checkpoint)
             state = SourceState(
                 self._source,
                 snapshot_name,
@@ -170,7 +177,7 @@ class Failback:
             state.is_former_primary = self._manifest.source_identity == self._identity
             self._mark_source(state)
             state.record_creations()
-            name = b"fidsync-unreplicated-%d" % self._number
+            name = self._unreplicated_name
             inconsistencies = Inconsistencies(self._source, state, writer)
             unreplicated = UnreplicatedDirectory(name, state, index, writer, inconsistencies)
             if baseline and not self._list_client_changes(
@@ -179,10 +186,15 @@ class Failback:
                 writer.warn(_UNKNOWN_CHANGES_MESSAGE)
             self._replace_baseline(index, Baseline(snapshot_name, position.cursor))
             staging = StagingDirectory(staging_name, self._source, index, writer)
-            listed_state = state
-            if listed_fids:
-                listed_state = SourceState(self._source, snapshot_name, index, base, listed_fids)
-            unreplicated.list_reverted_changes(listed_state, staging_name)
+            # Once a pass has written, the differences from the base include its own.
+            if base and not index.get_copy(ROOT_FID):
+                listed_state = state
+                if not position.follows_base:
+                    listed_fids = find_differing_fids(state)
+                    listed_state = SourceState(
+                        self._source, snapshot_name, index, base, listed_fids
+                    )
+                unreplicated.list_reverted_changes(listed_state, staging_name)
             unreplicated.collect_changes(staging_name)
             if state.base and tree.changes and (links := tree.changes.fallback_links):
                 pending_fids = to_bitmap(lookup_keys(tree.base.view, set(links))["fid"])
@@ -214,14 +226,26 @@ class Failback:
         )
         return report, not namespace.incomplete_fids
 
-    def prepare_next_pass(self, index: CopyIndex) -> None:
-        """Keep a snapshot, against which that pass finds the changes of other clients."""
+    def prepare_next_pass(self, tree: BackupTree, index: CopyIndex, writer: WriterClient) -> None:
+        """List what other clients have changed during this pass, because the next reverts it.
+
+        Keep a snapshot, against which that pass finds their later changes.
+        """
+        baseline = index.get_baseline()
+        assert baseline
         with self._create_snapshot(index) as name:
+            state = SourceState(self._source, name, index)
+            inconsistencies = Inconsistencies(self._source, state, writer)
+            unreplicated = UnreplicatedDirectory(
+                self._unreplicated_name, state, index, writer, inconsistencies
+            )
+            if not self._list_client_changes(baseline, tree, index, unreplicated, name):
+                writer.warn(_UNKNOWN_CHANGES_MESSAGE)
             cursor = self._connection.call(ListSourceChanges(None, name)).cursor
             self._replace_baseline(index, Baseline(name, cursor))
-        SourceState(self._source, name, index).record_data_versions()
+        state.record_data_versions()
 
-    def resume_replication(self, point_id: int | None) -> Manifest:
+    def resume_replication(self, point_id: int | None, *, accepts_rollback: bool) -> Manifest:
         if self._baseline_name:
             self._connection.call(DestroyFailbackSnapshots(self._baseline_name))
         with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
@@ -229,7 +253,9 @@ class Failback:
             self._connection.call(SetMarker(key, is_present=True))
         self._check_promotion()
         self._check_attempt()
-        manifest = self._repository.begin_epoch(self._identity, self._consumer, point_id)
+        manifest = self._repository.begin_epoch(
+            self._identity, self._consumer, point_id, accepts_rollback=accepts_rollback
+        )
         self.record_completion()
         return manifest
 
@@ -354,16 +380,12 @@ class Failback:
 
     def _list_changes(
         self, snapshot_name: str, tree: BackupTree, checkpoint: Checkpoint
-    ) -> tuple[SourcePosition, BitMap64 | None, BitMap64 | None]:
-        """Return at least the inodes that have changed since the previous pass, or the base.
-
-        If lost rows make that set incomplete, it is the last item instead, and only serves the list
-        of unreplicated changes.
-        """
+    ) -> tuple[SourcePosition, BitMap64 | None]:
+        """Return at least the inodes that have changed since the previous pass, or the base."""
         if previous := checkpoint.read_position(tree.key):
             cursor, fids = self._list_changed_fids(previous.cursor, snapshot_name)
             if fids is not None:
-                return previous._replace(cursor=cursor), fids, None
+                return previous._replace(cursor=cursor), fids
         checkpoint.clear_tables()
         manifest = self._manifest
         position = manifest.position if self._has_base_fids(tree) else None
@@ -372,17 +394,20 @@ class Failback:
         cursor, fids = self._list_changed_fids(
             position.cut.unlogged_cursor if position else None, snapshot_name
         )
-        if fids is None or not position or (position.walk and position.walk.start_point_id):
-            return SourcePosition(tree.key, cursor, follows_base=False), None, None
-        view = self._repository.open_view(manifest, position.point_id)
         point_id = tree.base.point.point_id
+        if (
+            fids is None
+            or not position
+            or (position.walk and position.walk.start_point_id)
+            or has_lost_rows(manifest, tree.base.point.epoch, point_id)
+        ):
+            return SourcePosition(tree.key, cursor, follows_base=False), None
+        view = self._repository.open_view(manifest, position.point_id)
         fids |= position.recheck_fids | PendingTree(view).fids
         for table in (INODES, ENTRIES) if point_id != view.point_id else ():
             for rows in view.scan_changes(table, point_id):
                 fids |= to_bitmap(rows[table.key_columns[0]])
-        if has_lost_rows(manifest, tree.base.point.epoch, point_id):
-            return SourcePosition(tree.key, cursor, follows_base=False), None, fids
-        return SourcePosition(tree.key, cursor, follows_base=True), fids, None
+        return SourcePosition(tree.key, cursor, follows_base=True), fids
 
     def _list_client_changes(
         self,
