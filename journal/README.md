@@ -149,6 +149,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
+- [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [`restore` called an intact symlink empty](excluded-symlink.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)

@@ -20,11 +20,7 @@ attempt failed.
 
 Skipped files that lose the data of most of a subtree raise `mass_deletion` too. The hold keeps that data until it is released.
 
-## Still open
-
-A model tester of this fix showed that a new pattern, or the move of a directory, rewrites no row of the files, so nothing is counted. The detector
-samples changed inodes, and finds the clean point from the IDs of their rows. It would need the paths of every renamed directory in two points,
-and another search for the clean point. That was not attempted. The expected failure is in `tests/known_issues/test_storage.py`.
+A new pattern and the move of a directory needed [another fix](excluded-directory-got-no-hold.md).
 
 ## Tests
 

@@ -42,17 +42,6 @@ def test_overwrite_in_small_batches_holds_the_clean_point(repository, has_pauses
         assert clean_id in repository.read_manifest().holds.values()
 
 
-@parametrize_trigger("keeps_rows", "the exclusion of a directory rewrites no row of its files")
-def test_exclusion_of_a_project_holds_the_last_point_that_restores_it(repository, keeps_rows):
-    tree = Tree(repository)
-    files = create_project(tree)
-    clean_id = tree.publish()
-    tree.publish(Tree.exclude_file, [] if keeps_rows else files, exclude_patterns=["*.nc"])
-    tree.apply_retention()
-    with check_promise():
-        assert clean_id in repository.read_manifest().holds.values()
-
-
 @parametrize_trigger("has_no_pause", "every compared base precedes the overwritten files")
 def test_overwrite_soon_after_losses_and_new_files_is_held(repository, has_no_pause):
     clean_id = overwrite_files_added_after_losses(repository, 0 if has_no_pause else 1300, 300)

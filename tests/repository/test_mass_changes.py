@@ -97,6 +97,14 @@ class Tree:
     def exclude_file(self, file):
         self._write_inode(file, OLD_NS, has_data=False)
 
+    def move_directory(self, path, new_path):
+        fid = self._directory_fids[new_path] = self._directory_fids.pop(path)
+        for entry_path, is_deleted in ((path, True), (new_path, False)):
+            parent, _, name = entry_path.rpartition(b"/")
+            parent_fid = self._ensure_directory(parent)
+            self._window.add_row(ENTRIES, (parent_fid, name), fid=fid, deleted=is_deleted)
+            self._window.add_row(PARENTS, (fid, parent_fid, name), deleted=is_deleted)
+
     def replace_with_suffix(self, file):
         self.delete_file(file)
         self.create_file(file.parent_fid, file.name + b".locked")

@@ -204,8 +204,8 @@ def _check_mass_changes(backup: BackupStatus) -> Iterator[Alert]:
     if labels := [label for label in backup.automatic_hold_labels if label not in named_labels]:
         yield Alert(
             AlertName.MASS_DELETION,
-            f"these holds also precede a mass change or a part of it: {', '.join(labels)}; "
-            "acknowledge each with `fidsync release`",
+            "these holds precede a mass change, a part of one, or an exclusion that is too large "
+            f"to examine: {', '.join(labels)}; acknowledge each with `fidsync release`",
         )
 
 

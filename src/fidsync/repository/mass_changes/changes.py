@@ -16,6 +16,7 @@ from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.runs import Bounds
 from fidsync.repository.format.tables import INODES, PENDING
+from fidsync.repository.mass_changes.exclusions import select_excluded_fids
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 
@@ -75,6 +76,7 @@ def list_changed_fids(
 def select_files(base: View, inodes: pl.DataFrame) -> pl.DataFrame:
     """Return the regular files whose data is backed up, with the column `is_old`."""
     files = inodes.filter(has_file_type(stat.S_IFREG), pl.col("data_version").is_not_null())
+    files = files.remove(is_in_bitmap(select_excluded_fids(base, to_bitmap(files["fid"]))))
     is_old = pl.col("mtime_ns") <= base.point.cut_time_ns - OLD_FILE_AGE_NS
     return files.select("fid", "uid", "size", "mtime_ns", "data_version", "point_id", is_old=is_old)
 
@@ -82,10 +84,12 @@ def select_files(base: View, inodes: pl.DataFrame) -> pl.DataFrame:
 def compare_files(files: pl.DataFrame, view: View) -> pl.DataFrame:
     """Add `is_deleted`, `is_written` and `is_changed` to rows of `select_files`.
 
-    A file that `view` has without its data, as after an exclusion, is deleted and `is_dataless`.
+    A file that `view` excludes, or has without its data, is deleted and `is_dataless`.
     """
     inodes = view.read_inodes(to_bitmap(files["fid"]))
-    inodes = inodes.select("fid", new_mtime_ns="mtime_ns", new_version="data_version")
+    is_excluded = is_in_bitmap(select_excluded_fids(view, to_bitmap(inodes["fid"])))
+    new_version = pl.when(~is_excluded).then("data_version")
+    inodes = inodes.select("fid", new_mtime_ns="mtime_ns", new_version=new_version)
     is_written = (pl.col("data_version") != pl.col("new_version")) & (pl.col("size") > 0)
     is_deleted = pl.col("new_version").is_null()
     return files.join(inodes, on="fid", how="left").with_columns(

@@ -9,6 +9,7 @@ import functools
 import itertools
 import logging
 import math
+import operator
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -18,7 +19,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.repository.automatic_holds import hold_before_mass_change
+from fidsync.repository.automatic_holds import add_automatic_hold, hold_before_mass_change
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES
@@ -37,6 +38,7 @@ from fidsync.repository.mass_changes.counters import (
     read_counters,
     write_counters,
 )
+from fidsync.repository.mass_changes.exclusions import find_new_exclusions
 from fidsync.repository.mass_changes.subtree import (
     MAX_PAUSE_NS,
     MIN_RECENT_LOSS_COUNT,
@@ -119,6 +121,13 @@ def _examine_windows(
         repository, points[-1:], lambda view: list_changed_fids(view, points, interval)
     )
     for (base, point), batches in zip(itertools.pairwise(points), windows, strict=True):
+        exclusions = _apply_to_views(repository, [base, point], find_new_exclusions)
+        if not exclusions.is_complete:
+            _hold_before_exclusion(repository, base)
+        if excluded_fids := functools.reduce(operator.sub, batches, exclusions.fids):
+            batches.append(
+                select_fids(to_series(excluded_fids).to_frame(), FID_HASH % interval == 0)
+            )
         counts = [
             _apply_to_views(
                 repository, [base, point], functools.partial(_count_changes, fids, interval)
@@ -133,15 +142,30 @@ def _examine_windows(
         counters.point_id = point.point_id
 
 
+def _hold_before_exclusion(repository: Repository, base: Point) -> None:
+    """The paths that were not searched can have a mass change."""
+    logger.warning("exclusion is too large to examine", extra={"clean_point_id": base.point_id})
+
+    def add_hold(manifest: Manifest) -> Manifest:
+        point_id = repository.catalog.find_point(manifest, base.point_id).point_id
+        return add_automatic_hold(manifest, repository.catalog.scan_points(manifest), point_id)[0]
+
+    repository.chain.commit(add_hold)
+    repository.chain.duplicate_newest()
+
+
 def _select_compared_points(points: list[Point]) -> list[Point]:
     """Skip most points, because a comparison has a fixed cost.
 
     Those after a large growth stay, or the new files could be lost without being seen.
+    So do those around a change of the patterns.
     """
     indexes = {*range(0, len(points), _WINDOWS_PER_COMPARISON), len(points) - 1}
     for index, (base, point) in enumerate(itertools.pairwise(points), start=1):
         if point.entry_count > base.entry_count * (1 + MIN_RECENT_LOSS_FRACTION):
             indexes |= {index, index + 1}
+        if point.exclude_patterns != base.exclude_patterns:
+            indexes |= {index - 1, index}
     return [point for index, point in enumerate(points) if index in indexes]
 
 

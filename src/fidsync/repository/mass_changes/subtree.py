@@ -32,6 +32,7 @@ from fidsync.repository.mass_changes.changes import (
     scan_inode_versions,
     select_files,
 )
+from fidsync.repository.mass_changes.exclusions import scan_exclusion_ids, select_excluded_fids
 from fidsync.repository.query.directories import join_first_links, read_parent_directories
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -225,7 +226,20 @@ class SubtreeComparison:
 
     def _list_change_ids(self, files: pl.DataFrame, aggregation: pl.Expr) -> NDArray[np.int64]:
         """Return, sorted, one aggregate per file of the IDs of the points that changed it."""
-        pages = scan_inode_versions(self._view, self._base.point_id, to_bitmap(files["fid"]))
+        repository, base, view = self._repository, self._base, self._view
+        fids = to_bitmap(files["fid"])
+        versions = scan_inode_versions(view, base.point_id, fids)
+        pages = [page.select("fid", "point_id") for page in versions]
+        if excluded_fids := select_excluded_fids(view, fids):
+            views = [
+                repository.open_view(view.manifest, point.point_id)
+                for point in repository.catalog.list_points(view.manifest)
+                if base.point_id <= point.point_id <= view.point_id
+            ]
+            pages += (
+                to_series(group).to_frame().with_columns(point_id=pl.lit(point_id, pl.Int64))
+                for group, point_id in scan_exclusion_ids(views, excluded_fids)
+            )
         return np.sort(pl.concat(pages).group_by("fid").agg(aggregation)["point_id"].to_numpy())
 
     def _has_loss(self, base: View, view: View, fids: BitMap64, directory_fid: int) -> bool:
