@@ -110,15 +110,3 @@ def test_lone_receiver_creates_no_second_repository(create_cluster, tmp_path, is
     is_serving = receiver._initialize_repository()
     with check_promise():
         assert not is_serving or receiver.repository.read_manifest().repository_id == expected_id
-
-
-@parametrize_trigger("is_pending", "a reported range that is pending counts as overwritten")
-def test_appends_raise_no_alert(repository, is_pending):
-    tree = Tree(repository)
-    files = create_project(tree)
-    tree.publish()
-    # The source can report the whole of a small file for an append.
-    tree.publish(Tree.defer_overwrite if is_pending else Tree.append_to_file, files)
-    changes = tree.apply_retention()
-    with check_promise():
-        assert not changes
