@@ -280,6 +280,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A reduce task's memory grew with the backlog](reduce-task-memory.md)
+- [A released automatic hold returned](released-hold-returned.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)

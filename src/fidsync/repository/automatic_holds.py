@@ -85,5 +85,19 @@ def _is_continued(earlier: MassChange, change: MassChange) -> bool:
     return is_nested and earlier.clean_point_id <= change.clean_point_id <= earlier.point_id
 
 
+def is_acknowledged(manifest: Manifest, change: MassChange, last_change_id: int) -> bool:
+    """Return whether the hold of `change` was released, and no file has changed since its report.
+
+    `last_change_id` is the last point that changed one of its files.
+    """
+    return any(
+        earlier.hold_label not in manifest.holds
+        and last_change_id <= earlier.point_id
+        and posixpath.commonpath([earlier.path, change.path]) == earlier.path
+        and (earlier.path == change.path or earlier.clean_point_id == change.clean_point_id)
+        for earlier in manifest.mass_changes
+    )
+
+
 def list_unacknowledged_changes(manifest: Manifest) -> list[MassChange]:
     return [change for change in manifest.mass_changes if change.hold_label in manifest.holds]

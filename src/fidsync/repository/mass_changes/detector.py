@@ -19,7 +19,11 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.repository.automatic_holds import add_automatic_hold, hold_before_mass_change
+from fidsync.repository.automatic_holds import (
+    add_automatic_hold,
+    hold_before_mass_change,
+    is_acknowledged,
+)
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.mass_change import MassChange
@@ -143,7 +147,8 @@ def _decide_change(repository: Repository, undecided: UndecidedChange, points: l
         comparison = SubtreeComparison(repository, base, view, undecided.scope)
         if comparison.is_mass_change:
             change, other_point_ids = comparison.describe_change()
-            _hold_points(repository, change, other_point_ids + undecided.list_point_ids()[1:])
+            other_point_ids += [undecided.change.clean_point_id, *undecided.other_point_ids]
+            _hold_points(repository, change, other_point_ids, comparison.find_last_change_id())
         return not comparison.is_undecided
 
     base = _find_retained_point(points, undecided.base_point_id)
@@ -152,15 +157,22 @@ def _decide_change(repository: Repository, undecided: UndecidedChange, points: l
     # No later point can be compared with the base.
     clean = _find_retained_point(points, undecided.change.clean_point_id)
     change = replace(undecided.change, clean_point_id=clean.point_id)
-    _hold_points(repository, change, undecided.other_point_ids)
+    _hold_points(repository, change, undecided.other_point_ids, change.point_id)
     return True
 
 
-def _hold_points(repository: Repository, change: MassChange, other_point_ids: list[int]) -> None:
+def _hold_points(
+    repository: Repository, change: MassChange, other_point_ids: list[int], last_change_id: int
+) -> None:
+    """A change can be found again, because its hold and the cursor are not written together."""
+
+    def add_holds(manifest: Manifest) -> Manifest:
+        if is_acknowledged(manifest, change, last_change_id):
+            return manifest
+        return hold_before_mass_change(repository.catalog, change, other_point_ids, manifest)
+
     logger.warning("mass change detected", extra=asdict(change))
-    repository.chain.commit(
-        functools.partial(hold_before_mass_change, repository.catalog, change, other_point_ids)
-    )
+    repository.chain.commit(add_holds)
     repository.chain.duplicate_newest()  # The cursor moves on, so nothing would repeat it.
 
 
@@ -289,7 +301,9 @@ def _examine_subtree(
     def compare_subtree(base: View, view: View) -> SubtreeComparison:
         comparison = SubtreeComparison(repository, base, view, counter.scope)
         if comparison.is_mass_change:
-            _hold_points(repository, *comparison.describe_change())
+            _hold_points(
+                repository, *comparison.describe_change(), comparison.find_last_change_id()
+            )
         elif comparison.is_undecided and not any(
             (item.scope, item.base_point_id) == (counter.scope, base.point_id)
             for item in undecided_changes
@@ -300,7 +314,7 @@ def _examine_subtree(
                     UndecidedChange(counter.scope, base.point_id, *description)
                 )
             else:
-                _hold_points(repository, *description)
+                _hold_points(repository, *description, comparison.find_last_change_id())
         return comparison
 
     def reset_counter(due_count: int, loss_point_id: int) -> ChangeCounter:

@@ -131,6 +131,10 @@ class SubtreeComparison:
         margin_id = self._find_margin_id(clean_point_id, directory.fids[-1])
         return change, [clean_point_id, burst_base_id, margin_id]
 
+    def find_last_change_id(self) -> int:
+        """Return the last point that changed one of the sampled files that are affected."""
+        return int(self._list_change_ids(self._files.filter(_IS_AFFECTED), pl.max("point_id"))[-1])
+
     def _find_read_point_id(self, point_id: int, fids: BitMap64) -> int:
         """Return the last point up to `point_id` in which no inode of `fids` is pending.
 
