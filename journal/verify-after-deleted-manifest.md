@@ -29,7 +29,8 @@ confirmed](lost-manifest-undid-publication.md), and senders report a lost point 
 
 ## Test
 
-`test_deletion_of_the_newest_manifests_is_an_error_until_a_repair` in `tests/recovery/test_verify.py`
+`test_deletion_of_the_newest_manifests_is_an_error_until_a_repair` in `tests/recovery/test_verify.py`. The limit has two expected failures in
+`tests/known_issues/test_verify.py`. One shows that the deletion restores every byte of the repository from before a hold.
 
 A model tester of this fix found that `--repair` called finished commands safe, although the deletion of two manifests had undone a hold. It now
 advises checking each.

@@ -13,8 +13,9 @@ from pyroaring import BitMap64
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
-from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
+from fidsync.repository.store.base import PROBE_KEY, ObjectMissingError, Store, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.repository.store.s3 import S3Store
 
 CHECKPOINT_INTERVAL_SECONDS = 10.0
 VERIFY_PREFIX = "verify/"  # Of the checkpoints and the mailboxes in the repository.
@@ -83,6 +84,7 @@ class CheckpointFile(NamedTuple):
     Each save replaces it, so that even a block-level clone has it only if that is as recent.
     If `store` refuses the marker, the change time of its root directory does, which no program
     can copy. It would not do for a writable one, where each new entry changes it.
+    In a bucket, the upload time of `PROBE_KEY` stands for that of the root.
     """
 
     path: Path
@@ -121,8 +123,11 @@ class CheckpointFile(NamedTuple):
                 self.store.delete(_get_marker_key(marker_id))
 
     def _read_root_ctime_ns(self) -> int | None:
-        url = self.store.url
-        return None if url.startswith("s3://") else Path(url).stat().st_ctime_ns
+        if not (url := self.store.url).startswith("s3://"):
+            return Path(url).stat().st_ctime_ns
+        with suppress(ObjectMissingError):
+            return S3Store(url).read_upload_time_ns(PROBE_KEY)
+        return None
 
 
 def _get_marker_key(marker_id: str) -> str:
@@ -142,10 +147,10 @@ def _has_marker(store: Store, key: str, checkpoint: Checkpoint) -> bool:
 
 
 def _read_identity(store: Store, key: str) -> str:
-    """Return a property of the object `key` that differs in a clone: a URL or a change time."""
+    """Return a property of the object `key` that differs in a clone: its upload or change time."""
     store.get(key)
     if store.url.startswith("s3://"):
-        return store.url
+        return f"{store.url} {S3Store(store.url).read_upload_time_ns(key)}"
     try:
         with Path(store.url, key).open("rb") as file:  # NFS refreshes attributes at an `open`.
             return str(os.fstat(file.fileno()).st_ctime_ns)

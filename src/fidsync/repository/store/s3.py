@@ -100,6 +100,11 @@ class S3Store(Store):
     def get(self, key: str) -> bytes:
         return bytes(self._send("read", validate_key(key), lambda: self._client.get(key).bytes()))
 
+    def read_upload_time_ns(self, key: str) -> int:
+        """Return the `Last-Modified` time, which the server sets, in whole seconds."""
+        reply = self._send("read", validate_key(key), lambda: self._client.get(key))
+        return int(reply.meta["last_modified"].timestamp()) * 10**9
+
     def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         """Ranges that are close to each other share a request."""
         requests: list[ObjectRange] = []
