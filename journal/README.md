@@ -99,6 +99,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
 - [Appends hid a gradual overwrite](appends-during-mass-change.md)
+- [`mount --all` served the attributes and symlinks of a directory that had become private](attributes-in-mount.md)
 - [`status` did not name the audit](audit-in-status.md)
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
@@ -191,6 +192,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
+- [A new coordinator ignores what its predecessor has frozen](frozen-time-after-restart.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
 - [`mount --all` lost the groups of a caller in another PID namespace](groups-across-pid-namespaces.md)
 - [A refused `hold --at` locked one of its points](half-applied-hold.md)
@@ -237,6 +239,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
 - [`--skip-existing` and `--deleted-since` omitted the immutable and append flags](merge-locking-flags.md)
 - [A merge refused a stricter ACL](merge-with-stricter-acl.md)
+- [`restore --skip-existing` counted directories that it had not written](merged-directory-count.md)
 - [A mirror applied a point from before its output was copied](mirror-after-a-manual-copy.md)
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A failback from a point resumed a mirror that it had not copied](mirror-index-without-a-copy.md)
@@ -248,6 +251,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
@@ -263,7 +267,9 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
+- [Pending appends raise `mass_deletion`](pending-append-counts-as-overwrite.md)
 - [Pending appends raised `mass_deletion`](pending-append-counts-as-overwrite.md)
+- [`restore --skip-existing` did not name a pending directory that the destination had](pending-directory-in-merge.md)
 - [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
@@ -290,6 +296,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A repeated last pass took an unchanged writable mount for changed](repeated-failback-from-a-mount.md)
 - [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
 - [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
+- [A restriction did not protect a version that `rename` had replaced](replaced-version-in-mount.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
