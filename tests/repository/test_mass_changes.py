@@ -107,12 +107,19 @@ class Tree:
         self._write_inode(file, OLD_NS, has_data=False)
 
     def move_directory(self, path, new_path):
-        fid = self._directory_fids[new_path] = self._directory_fids.pop(path)
-        for entry_path, is_deleted in ((path, True), (new_path, False)):
-            parent, _, name = entry_path.rpartition(b"/")
-            parent_fid = self._ensure_directory(parent)
-            self._window.add_row(ENTRIES, (parent_fid, name), fid=fid, deleted=is_deleted)
-            self._window.add_row(PARENTS, (fid, parent_fid, name), deleted=is_deleted)
+        fid = self.unlink_directory(path)
+        self.link_inode(new_path, fid)
+        self._directory_fids[new_path] = fid
+
+    def unlink_directory(self, path):
+        self.link_inode(path, fid := self._directory_fids.pop(path), is_deleted=True)
+        return fid
+
+    def link_inode(self, path, fid, is_deleted=False):
+        parent, _, name = path.rpartition(b"/")
+        parent_fid = self._ensure_directory(parent)
+        self._window.add_row(ENTRIES, (parent_fid, name), fid=fid, deleted=is_deleted)
+        self._window.add_row(PARENTS, (fid, parent_fid, name), deleted=is_deleted)
 
     def replace_with_suffix(self, file):
         self.delete_file(file)

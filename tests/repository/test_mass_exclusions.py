@@ -82,3 +82,30 @@ def test_pattern_is_held_if_its_search_is_too_large(repository, monkeypatch, pat
     publish_windows(tree, 3, [*PATTERNS, pattern])
     assert tree.apply_retention() == []
     assert get_held_ids(repository) == ({clean_id} if is_held else set())
+
+
+def test_files_with_new_entries_are_compared_although_their_rows_are_unchanged(repository):
+    """A migration gives a directory another FID, and its files new entries."""
+    tree = Tree(repository)
+    files = tree.create_files(b"/project", 1000)
+    clean_id = publish_windows(tree)
+    for file in files:
+        tree.link_inode(b"/project/" + file.name, file.fid, is_deleted=True)
+        tree.link_inode(b"/scratch/project/" + file.name, file.fid)
+    publish_windows(tree)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+
+
+@pytest.mark.parametrize("excluded_name", [b"a.tmp", b"z.tmp"])
+def test_move_is_held_if_a_walk_removes_the_former_name_later(repository, excluded_name):
+    tree = Tree(repository)
+    files = tree.create_files(b"/project", 1000)
+    publish_windows(tree)
+    tree.apply_retention()
+    tree.link_inode(b"/" + excluded_name, files[0].parent_fid)
+    tree.mark_unread(tree.create_files(b"/other", 1)[0])  # The points of a walk are partial.
+    publish_windows(tree)
+    tree.apply_retention()
+    tree.unlink_directory(b"/project")
+    publish_windows(tree)
+    assert [item.deleted_count for item in tree.apply_retention()] == [1000]

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
@@ -25,7 +24,7 @@ _Directories = defaultdict[tuple[Matcher, Matcher], BitMap64]
 
 
 class Exclusions(NamedTuple):
-    fids: BitMap64  # Can include files that the base excludes too, or that have another link.
+    fids: BitMap64  # A superset: `select_excluded_fids` decides for each point.
     is_complete: bool  # False if the search stopped at `MAX_SEARCHED_ENTRY_COUNT`.
 
 
@@ -38,16 +37,19 @@ def select_excluded_fids(view: View, fids: BitMap64) -> BitMap64:
 
 def find_new_exclusions(base: View, view: View) -> Exclusions:
     """List only the directories of `base` below which `view` can exclude further paths."""
-    fids, entry_count = BitMap64(), 0
+    if not view.point.exclude_patterns:
+        return Exclusions(BitMap64(), True)
+    fids, moved_fids = _list_moved_inodes(base, view)
+    directories, entry_count = _find_search_roots(base, view, moved_fids), 0
     visited_fids = _Directories(BitMap64)  # A moved directory can have two pairs of matchers.
-    directories = _find_search_roots(base, view) if view.point.exclude_patterns else _Directories()
     while directories:
         (old, new), parent_fids = directories.popitem()
         if old.includes_matches(new) or not (parent_fids := parent_fids - visited_fids[old, new]):
             continue
         visited_fids[old, new] |= parent_fids
         for entries in base.list_entries(parent_fids):
-            is_directory = is_in_bitmap(_select_directories(base, entries))
+            inodes = base.read_inodes(to_bitmap(entries["fid"]))
+            is_directory = is_in_bitmap(select_fids(inodes, has_file_type(stat.S_IFDIR)))
             files = entries.remove(is_directory)
             fids |= to_bitmap(files["fid"].gather(new.match_file_names(files["name"].to_list())))
             for name, fid in entries.filter(is_directory)["name", "fid"].iter_rows():
@@ -71,11 +73,20 @@ def scan_exclusion_ids(views: Sequence[View], fids: BitMap64) -> Iterator[tuple[
         yield from scan_exclusion_ids(views[middle:], fids - earlier_fids)
 
 
-def _find_search_roots(base: View, view: View) -> _Directories:
-    """Return the root, and the directories of `base` that have another entry in `view`."""
-    moved_fids = BitMap64()
+def _list_moved_inodes(base: View, view: View) -> tuple[BitMap64, BitMap64]:
+    """Return the files and the directories of `base` that have gained or lost an entry."""
+    file_fids, directory_fids = BitMap64(), BitMap64()
     for entries in view.scan_changes(ENTRIES, base.point_id):
-        moved_fids |= _select_directories(base, entries.remove("deleted"))
+        fids = to_bitmap(entries.remove("deleted")["fid"])
+        if not base.point.is_complete:  # A walk can remove the former name of a directory later.
+            fids |= to_bitmap(base.lookup_entries(entries)["fid"])
+        inodes = base.read_inodes(fids)
+        file_fids |= select_fids(inodes, has_file_type(stat.S_IFREG))
+        directory_fids |= select_fids(inodes, has_file_type(stat.S_IFDIR))
+    return file_fids, directory_fids
+
+
+def _find_search_roots(base: View, view: View, moved_fids: BitMap64) -> _Directories:
     old, new = (
         match_directories(
             read_ancestor_links(functools.partial(read_links, item), moved_fids),
@@ -87,7 +98,3 @@ def _find_search_roots(base: View, view: View) -> _Directories:
     for fid in {ROOT_FID, *moved_fids} & old.keys() & new.keys():
         directories[old[fid], new[fid]].add(fid)
     return directories
-
-
-def _select_directories(view: View, entries: pl.DataFrame) -> BitMap64:
-    return select_fids(view.read_inodes(to_bitmap(entries["fid"])), has_file_type(stat.S_IFDIR))
