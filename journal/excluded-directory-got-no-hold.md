@@ -18,6 +18,10 @@ The detector applies each point's patterns as readers do, both to select the fil
 directories of the base below which the later point can exclude more, starting at the root and at each moved directory. They then enter the same
 counters and rules as deleted files. A bisection of the retained points finds the one that excluded each.
 
+A first version saw a move only if one window had both names. A full walk after lost records can find them in different windows, in either order. So the
+removal of a name from a partial base starts a search too, and a directory that has no path in the base is compared with the last complete point. The alert
+can then name a partial point that lacks the directory, and the complete one before it is held with it.
+
 The search stops after 500,000 entries, and the base is then held whatever was found.
 
 | Option | Why not |
@@ -30,13 +34,6 @@ The search stops after 500,000 entries, and the base is then held whatever was f
 
 Only where a point has patterns: each comparison reads the entries that changed and the paths of its sampled files. In a tree of over 500,000
 entries, a new pattern without a `/` always adds a hold, and so can any change of a list that has a negation.
-
-## Still open
-
-A full walk after lost records can remove the former name of a directory some windows before it finds the new one. The base of the later window then has no path for
-the directory, so its files count for no subtree. Comparing the inodes of removed entries too fixed only the opposite order. Counting the files when they lose their path was rejected without a trial, because every ordinary move that a walk
-finds in two steps would raise the alert. A comparison with the last complete point before the walk remains to be tried. The expected failure is
-`test_move_to_an_excluded_path_that_a_walk_finds_later_is_held` in `tests/known_issues/test_storage.py`.
 
 ## Tests
 

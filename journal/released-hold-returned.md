@@ -22,6 +22,8 @@ The rule for the whole tree holds at publication, and the detector examines the 
 by one more hold, which names the subtree. This is kept on purpose: the fall of the entry count does not show which subtree lost files, so suppressing the
 second report could hide a replacement of files elsewhere. The tester's record does not show which of the two cases occurred.
 
+A hold for an exclusion that is too large to examine has no record, so a repeated examination adds it again.
+
 ## Test
 
 `tests/repository/test_released_holds.py`

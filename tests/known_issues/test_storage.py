@@ -42,22 +42,6 @@ def test_overwrite_in_small_batches_holds_the_clean_point(repository, has_pauses
         assert clean_id in repository.read_manifest().holds.values()
 
 
-@parametrize_trigger("is_split", "a directory without a path in the base counts for no subtree")
-def test_move_to_an_excluded_path_that_a_walk_finds_later_is_held(repository, is_split):
-    tree = Tree(repository)
-    tree.create_files(b"/project", 1000)
-    clean_id = tree.publish(exclude_patterns=["/scratch"])
-    fid = tree.unlink_directory(b"/project")
-    if is_split:
-        tree.publish(exclude_patterns=["/scratch"])
-        detect_mass_changes(repository)
-    tree.link_inode(b"/scratch/project", fid)
-    tree.publish(exclude_patterns=["/scratch"])
-    tree.apply_retention()
-    with check_promise():
-        assert clean_id in repository.read_manifest().holds.values()
-
-
 @parametrize_trigger("has_no_pause", "every compared base precedes the overwritten files")
 def test_overwrite_soon_after_losses_and_new_files_is_held(repository, has_no_pause):
     clean_id = overwrite_files_added_after_losses(repository, 0 if has_no_pause else 1300, 300)

@@ -109,3 +109,19 @@ def test_move_is_held_if_a_walk_removes_the_former_name_later(repository, exclud
     tree.unlink_directory(b"/project")
     publish_windows(tree)
     assert [item.deleted_count for item in tree.apply_retention()] == [1000]
+
+
+@pytest.mark.parametrize(("new_path", "is_held"), [(b"/scratch/project", True), (b"/other", False)])
+def test_move_is_held_if_a_walk_finds_the_new_name_later(repository, new_path, is_held):
+    tree = Tree(repository)
+    tree.create_files(b"/project", 1000)
+    complete_id = publish_windows(tree)
+    tree.mark_unread(tree.create_files(b"/unlisted", 1)[0])
+    fid = tree.unlink_directory(b"/project")
+    for _ in range(2):
+        publish_windows(tree)
+        assert tree.apply_retention() == []
+    tree.link_inode(new_path, fid)
+    publish_windows(tree)
+    assert [item.path for item in tree.apply_retention()] == [b"/project"] * is_held
+    assert (complete_id in get_held_ids(repository)) == is_held

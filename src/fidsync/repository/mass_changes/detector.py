@@ -44,7 +44,11 @@ from fidsync.repository.mass_changes.counters import (
     read_counters,
     write_counters,
 )
-from fidsync.repository.mass_changes.exclusions import find_new_exclusions
+from fidsync.repository.mass_changes.exclusions import (
+    Exclusions,
+    find_new_exclusions,
+    search_directories,
+)
 from fidsync.repository.mass_changes.subtree import (
     MAX_PAUSE_NS,
     MIN_RECENT_LOSS_COUNT,
@@ -184,8 +188,10 @@ def _examine_windows(
     windows = _apply_to_views(
         repository, points[-1:], lambda view: list_changed_fids(view, points, interval)
     )
-    for (base, point), batches in zip(itertools.pairwise(points), windows, strict=True):
-        exclusions = _apply_to_views(repository, [base, point], find_new_exclusions)
+
+    def count_window(
+        base: Point, point: Point, batches: list[BitMap64], exclusions: Exclusions
+    ) -> None:
         if not exclusions.is_complete:
             _hold_before_exclusion(repository, base)
         if excluded_fids := functools.reduce(operator.sub, batches, exclusions.fids):
@@ -205,6 +211,17 @@ def _examine_windows(
                     _examine_subtree(repository, due, counters.undecided_changes, retained, point)
                     for due in counters.list_due()
                 ]
+            )
+
+    for (base, point), batches in zip(itertools.pairwise(points), windows, strict=True):
+        exclusions = _apply_to_views(repository, [base, point], find_new_exclusions)
+        count_window(base, point, batches, exclusions)
+        # A walk can remove the former name of a directory before it finds the new one.
+        earlier = (p for p in reversed(retained) if p.is_complete and p.point_id < base.point_id)
+        if exclusions.unlinked_fids and (complete := next(earlier, None)):
+            search = functools.partial(search_directories, exclusions.unlinked_fids)
+            count_window(
+                complete, point, [], _apply_to_views(repository, [complete, point], search)
             )
         counters.point_id = point.point_id
 

@@ -26,6 +26,7 @@ _Directories = defaultdict[tuple[Matcher, Matcher], BitMap64]
 class Exclusions(NamedTuple):
     fids: BitMap64  # A superset: `select_excluded_fids` decides for each point.
     is_complete: bool  # False if the search stopped at `MAX_SEARCHED_ENTRY_COUNT`.
+    unlinked_fids: BitMap64  # Directories that were not searched, because the base has no path.
 
 
 def select_excluded_fids(view: View, fids: BitMap64) -> BitMap64:
@@ -36,11 +37,29 @@ def select_excluded_fids(view: View, fids: BitMap64) -> BitMap64:
 
 
 def find_new_exclusions(base: View, view: View) -> Exclusions:
-    """List only the directories of `base` below which `view` can exclude further paths."""
     if not view.point.exclude_patterns:
-        return Exclusions(BitMap64(), True)
-    fids, moved_fids = _list_moved_inodes(base, view)
-    directories, entry_count = _find_search_roots(base, view, moved_fids), 0
+        return Exclusions(BitMap64(), True, BitMap64())
+    file_fids, directory_fids = _list_moved_inodes(base, view)
+    exclusions = search_directories(directory_fids | BitMap64([ROOT_FID]), base, view)
+    return exclusions._replace(fids=exclusions.fids | file_fids)
+
+
+def search_directories(root_fids: BitMap64, base: View, view: View) -> Exclusions:
+    """List only the directories of `base` below which `view` can exclude further paths."""
+    old_matchers, new_matchers = (
+        match_directories(
+            read_ancestor_links(functools.partial(read_links, item), root_fids),
+            item.point.exclude_patterns,
+        )
+        for item in (base, view)
+    )
+    directories, unlinked_fids = _Directories(BitMap64), BitMap64()
+    for fid in filter(new_matchers.__contains__, root_fids):
+        if fid in old_matchers:
+            directories[old_matchers[fid], new_matchers[fid]].add(fid)
+        else:
+            unlinked_fids.add(fid)
+    fids, entry_count = BitMap64(), 0
     visited_fids = _Directories(BitMap64)  # A moved directory can have two pairs of matchers.
     while directories:
         (old, new), parent_fids = directories.popitem()
@@ -55,8 +74,8 @@ def find_new_exclusions(base: View, view: View) -> Exclusions:
             for name, fid in entries.filter(is_directory)["name", "fid"].iter_rows():
                 directories[old.enter_directory(name), new.enter_directory(name)].add(fid)
             if (entry_count := entry_count + len(entries)) > MAX_SEARCHED_ENTRY_COUNT:
-                return Exclusions(fids, False)
-    return Exclusions(fids, True)
+                return Exclusions(fids, False, unlinked_fids)
+    return Exclusions(fids, True, unlinked_fids)
 
 
 def scan_exclusion_ids(views: Sequence[View], fids: BitMap64) -> Iterator[tuple[BitMap64, int]]:
@@ -84,17 +103,3 @@ def _list_moved_inodes(base: View, view: View) -> tuple[BitMap64, BitMap64]:
         file_fids |= select_fids(inodes, has_file_type(stat.S_IFREG))
         directory_fids |= select_fids(inodes, has_file_type(stat.S_IFDIR))
     return file_fids, directory_fids
-
-
-def _find_search_roots(base: View, view: View, moved_fids: BitMap64) -> _Directories:
-    old, new = (
-        match_directories(
-            read_ancestor_links(functools.partial(read_links, item), moved_fids),
-            item.point.exclude_patterns,
-        )
-        for item in (base, view)
-    )
-    directories = _Directories(BitMap64)
-    for fid in {ROOT_FID, *moved_fids} & old.keys() & new.keys():
-        directories[old[fid], new[fid]].add(fid)
-    return directories
