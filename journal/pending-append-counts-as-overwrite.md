@@ -31,6 +31,10 @@ The alert for an overwrite that makes small files longer waits for the data of u
 comparison per pass. At 64 of them, or in a new epoch, a change is held and reported as before. If the first 32 files to arrive are overwrites and the rest
 are appends, the estimate is wrong. If `detection/counters` is lost, only the changes of the last hour become undecided again.
 
+Other pending ranges still count as overwritten, also after a short update, or an append on a source that reports no ranges. Their rows are those of any overwrite,
+so waiting for them would delay the alert for every mass overwrite that exceeds the link, by hours for large files. The expected failure is
+`test_pending_short_updates_raise_no_alert` in `tests/known_issues/test_storage.py`.
+
 An earlier release reads counters with an undecided change as lost, and counts again.
 
 ## Tests
