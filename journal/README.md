@@ -151,6 +151,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
+- [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [`restore` called an intact symlink empty](excluded-symlink.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
@@ -271,7 +272,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
-- [Pending appends raise `mass_deletion`](pending-append-counts-as-overwrite.md)
+- [Pending appends raised `mass_deletion`](pending-append-counts-as-overwrite.md)
 - [`restore --skip-existing` did not name a pending directory that the destination had](pending-directory-in-merge.md)
 - [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
@@ -289,6 +290,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A reduce task's memory grew with the backlog](reduce-task-memory.md)
+- [A released automatic hold returned](released-hold-returned.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)

@@ -42,17 +42,6 @@ def test_overwrite_in_small_batches_holds_the_clean_point(repository, has_pauses
         assert clean_id in repository.read_manifest().holds.values()
 
 
-@parametrize_trigger("keeps_rows", "the exclusion of a directory rewrites no row of its files")
-def test_exclusion_of_a_project_holds_the_last_point_that_restores_it(repository, keeps_rows):
-    tree = Tree(repository)
-    files = create_project(tree)
-    clean_id = tree.publish()
-    tree.publish(Tree.exclude_file, [] if keeps_rows else files, exclude_patterns=["*.nc"])
-    tree.apply_retention()
-    with check_promise():
-        assert clean_id in repository.read_manifest().holds.values()
-
-
 @parametrize_trigger("has_no_pause", "every compared base precedes the overwritten files")
 def test_overwrite_soon_after_losses_and_new_files_is_held(repository, has_no_pause):
     clean_id = overwrite_files_added_after_losses(repository, 0 if has_no_pause else 1300, 300)
@@ -123,13 +112,12 @@ def test_lone_receiver_creates_no_second_repository(create_cluster, tmp_path, is
         assert not is_serving or receiver.repository.read_manifest().repository_id == expected_id
 
 
-@parametrize_trigger("is_pending", "a reported range that is pending counts as overwritten")
-def test_appends_raise_no_alert(repository, is_pending):
+@parametrize_trigger("is_pending", "a pending range of a file that has not grown is an overwrite")
+def test_pending_short_updates_raise_no_alert(repository, is_pending):
     tree = Tree(repository)
     files = create_project(tree)
-    tree.publish()
-    # The source can report the whole of a small file for an append.
-    tree.publish(Tree.defer_overwrite if is_pending else Tree.append_to_file, files)
+    # The source reports the whole of a small file for a short update.
+    tree.publish(Tree.defer_overwrite if is_pending else Tree.patch_file, files)
     changes = tree.apply_retention()
     with check_promise():
         assert not changes
