@@ -6,7 +6,7 @@ import posixpath
 import stat
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -37,11 +37,12 @@ from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
 
 _EntryKey = tuple[int, bytes, int]  # Parent FID, name and FID.
+_LACKS_DATA = has_file_type(stat.S_IFREG) & pl.col("data_version").is_null()
 # An earlier point may have a version of such a file.
 _IS_UNAVAILABLE = (
     pl.col("omission")
     .is_in([Omission.PENDING.value, Omission.NO_INODE.value])
-    .fill_null(has_file_type(stat.S_IFREG) & pl.col("data_version").is_null())
+    .fill_null(_LACKS_DATA)
 )
 
 
@@ -178,13 +179,9 @@ def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletion
     """Yield newer points first."""
     (last_view, last_group), *epochs = _open_epochs(restore, points)
 
-    def select_absent(paths: Sequence[bytes]) -> list[bytes]:
-        steps = resolve_paths(last_view, paths)
-        return [path for path in paths if not is_resolved(path, steps[path])]
-
     def list_absent(view: View, group: list[Point], fids: BitMap64) -> Iterator[_Deletions]:
         for point_id, *path_lists in _list_epoch_deletions(restore, view, group, fids):
-            yield _Deletions(point_id, *map(select_absent, path_lists))
+            yield _Deletions(point_id, *(_select_absent(last_view, p) for p in path_lists))
 
     yield from list_absent(last_view, last_group, BitMap64())
     for view, group in epochs:
@@ -195,6 +192,11 @@ def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletion
             for path in _get_root_paths(restore)
         )
         yield from list_absent(view, group, omitted_fids)
+
+
+def _select_absent(view: View, paths: Sequence[bytes]) -> list[bytes]:
+    steps = resolve_paths(view, paths)
+    return [path for path in paths if not is_resolved(path, steps[path])]
 
 
 def _find_directories(view: View, path: bytes, points: list[Point]) -> BitMap64:
@@ -226,7 +228,19 @@ def _list_epoch_deletions(
     unavailable: dict[_EntryKey, tuple[int, bytes]] = {}  # The last point ID, and the path.
     excluded: dict[int, list[bytes]] = {}  # The last paths of each FID.
     searched_fids = omitted_fids  # Any of their names is selected.
-    for point, successor in zip(reversed(points), [None, *reversed(points)], strict=False):
+    restored_paths: set[bytes] = set()
+
+    def scan_points() -> Iterator[Point]:
+        """The data of a deleted file can precede `points`."""
+        yield from reversed(points)
+        fids = BitMap64(key[2] for key in unavailable) | BitMap64(excluded)
+        moved_fids.intersection_update(fids)
+        for point in _list_earlier_points(restore, last_view, points[0], fids):
+            if unavailable or excluded:
+                yield point
+
+    for successor, point in itertools.pairwise(itertools.chain([None], scan_points())):
+        assert point
         if keys := keys_by_point[point.point_id]:
             assert successor
             views = _open_view(restore, point), _open_view(restore, successor)
@@ -244,37 +258,85 @@ def _list_epoch_deletions(
         if successor and (other_keys := keys - paths.keys() - unavailable.keys()):
             moved_paths = _find_moved_paths(restore, tree, successor, other_keys)
             yield _Deletions(point.point_id, [], [], [], moved_paths)
-        rows = tree.read_all_entries(pl.DataFrame(list(paths), ENTRY_SCHEMA, orient="row"))
+        rows = _read_entries(tree, paths)
         if patterns := restore.selection.include_patterns:
             rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
-        later_fids = {key[2] for key in unavailable} | excluded.keys()
-        for key in _list_keys(rows.filter(_IS_UNAVAILABLE)):
+        last_paths = {key[2]: path for key, (_, path) in unavailable.items()}
+        later_fids = last_paths.keys() | excluded.keys()
+        unavailable_keys = set(_list_keys(rows.filter(_IS_UNAVAILABLE)))
+        for key in unavailable_keys:
             unavailable.setdefault(key, (point.point_id, paths[key]))
         excluded_paths = defaultdict(list)
         for key in _list_keys(rows.filter(IS_EXCLUDED)):
             excluded_paths[key[2]].append(paths[key])
         excluded = dict(excluded_paths) | excluded
         rows = rows.remove(_IS_UNAVAILABLE | IS_EXCLUDED)
-        found_keys, found_fids = set(_list_keys(rows)), to_bitmap(rows["fid"]) & deleted_fids
-        outdated_keys = _list_keys(rows.filter(has_file_type(stat.S_IFREG)))
-        outdated_paths = [paths[key] for key in outdated_keys if key[2] in later_fids]
+        # A file stays unavailable if another file has the path that it had with its data.
+        found = {key: paths[key] for key in _list_keys(rows)}
+        old_paths = [path for key, path in found.items() if last_paths.get(key[2], path) != path]
+        taken_paths = set(old_paths) - (set(_select_absent(last_view, old_paths)) - restored_paths)
+        found = {key: path for key, path in found.items() if path not in taken_paths}
+        found_fids = BitMap64(key[2] for key in found) & deleted_fids
         unavailable = {
             key: value
             for key, value in unavailable.items()
-            if key not in found_keys and key[2] not in found_fids
+            if key in unavailable_keys or (key not in found and key[2] not in found_fids)
         }
         deleted_fids -= found_fids
         searched_fids = BitMap64(key[2] for key in unavailable) & deleted_fids
         excluded = {fid: value for fid, value in excluded.items() if fid not in found_fids}
-        yield _Deletions(
-            point.point_id, [paths[key] for key in _list_keys(rows)], [], outdated_paths
-        )
+        outdated_fids = later_fids & set(rows.filter(has_file_type(stat.S_IFREG))["fid"])
+        # After an atomic save, the version without data has the same path but another FID.
+        later_paths = {path for _, path in unavailable.values()}.union(*excluded.values())
+        outdated_paths = [
+            path
+            for key, path in found.items()
+            if (key[2] in outdated_fids or path in later_paths) and path not in restored_paths
+        ]
+        restored_paths.update(found.values())
+        yield _Deletions(point.point_id, list(found.values()), [], outdated_paths)
 
     yield _Deletions(last_view.point_id, [], list(itertools.chain(*excluded.values())), [])
     unavailable_paths = defaultdict(list)  # Their restore reports them.
     for point_id, path in unavailable.values():
         unavailable_paths[point_id].append(path)
     yield from (_Deletions(*item, [], []) for item in unavailable_paths.items())
+
+
+def _list_earlier_points(restore: Restore, view: View, first: Point, fids: BitMap64) -> list[Point]:
+    """Return the points before `first` that can have the data of one of `fids`, newest first."""
+    start_id = first.point_id
+    for page in _scan_versions(view, INODES, fids):
+        start_id = min([start_id, *page.remove(pl.col("deleted") | _LACKS_DATA)["point_id"]])
+    points = restore.repository.catalog.scan_points(restore.manifest)
+    points = itertools.takewhile(lambda point: point.point_id >= start_id, points)
+    return [p for p in points if p.epoch == first.epoch and p.point_id < first.point_id]
+
+
+def _read_entries(tree: PointTree, paths: dict[_EntryKey, bytes]) -> pl.DataFrame:
+    """An entry below an unavailable directory is pending: a restore stops at that directory."""
+    rows = tree.read_all_entries(_create_entry_frame(paths))
+    ancestors = _resolve_ancestors(tree.view, paths)
+    inodes = tree.read_inodes(BitMap64(itertools.chain(*ancestors.values())))
+    unavailable_fids = set(inodes.filter(_IS_UNAVAILABLE)["fid"])
+    parent_fids = BitMap64(fid for fid in ancestors if unavailable_fids & set(ancestors[fid]))
+    if_pending = pl.when(is_in_bitmap(parent_fids, "parent_fid") & ~IS_EXCLUDED)
+    omission = if_pending.then(pl.lit(Omission.PENDING.value)).otherwise("omission")
+    return rows.with_columns(omission=omission)
+
+
+def _resolve_ancestors(view: View, paths: dict[_EntryKey, bytes]) -> dict[int, list[int]]:
+    """By parent FID, return the FIDs in `view` of the ancestors in `paths`, from the root on."""
+    child_paths = {key[0]: path for key, path in paths.items()}
+    steps = resolve_paths(view, child_paths.values())
+    return {
+        fid: [step.fid for step in steps[path][: len(split_path(path))]]
+        for fid, path in child_paths.items()
+    }
+
+
+def _create_entry_frame(keys: Iterable[_EntryKey]) -> pl.DataFrame:
+    return pl.DataFrame(list(keys), ENTRY_SCHEMA, orient="row")
 
 
 def _find_moved_paths(
@@ -284,7 +346,7 @@ def _find_moved_paths(
 
     No point shows whether the deletion or the rename came first.
     """
-    rows = tree.read_entries(pl.DataFrame(list(keys), ENTRY_SCHEMA, orient="row"))
+    rows = tree.read_entries(_create_entry_frame(keys))
     view, directories = _open_view(restore, successor), dict[int, bytes]()
     rows = rows.join(view.read_inodes(to_bitmap(rows["fid"])), on="fid", how="anti")
     for root_path in _get_root_paths(restore):

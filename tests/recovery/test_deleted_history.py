@@ -1,0 +1,129 @@
+"""`--deleted-since` restores or names each deleted file, whatever preceded its deletion."""
+
+import json
+
+import pytest
+
+from tests.recovery.test_selection import SINCE_START, output, read_files  # noqa: F401
+
+MINUTE_NS = 60 * 10**9
+SINCE_THIRD_MINUTE = "--deleted-since=1970-01-01T00:03Z"
+
+
+@pytest.fixture
+def run_restore(run_command, output):  # noqa: F811
+    """Return the restored files, and the paths in each list of the report that has any."""
+
+    def run_restore(*options, expected_exit_code=0):
+        arguments = "restore", "--workers=1", "--json", *options, output
+        report = json.loads(run_command(*arguments, expected_exit_code=expected_exit_code).stdout)
+        named_paths = {
+            name: [item["path"] if isinstance(item, dict) else item for item in items]
+            for name, items in report.items()
+            if name.endswith("_files") and items
+        }
+        return read_files(output), named_paths
+
+    return run_restore
+
+
+@pytest.mark.parametrize("pending_path", ["", "project", "project/data"])
+@pytest.mark.parametrize("root", ["/", "/project", "/project/data"])
+def test_file_below_a_pending_directory_is_restored(model, run_restore, root, pending_path):
+    model.add_directory("project")
+    model.add_directory("project/data")
+    model.add_file("project/data/result", b"data")
+    model.publish()
+    model.pending[model.resolve_path(pending_path)] = 0
+    model.publish()
+    model.unlink("project/data/result")
+    model.pending.clear()
+    model.publish()
+    path = "/project/data/result".removeprefix(root).lstrip("/")
+    result = run_restore(SINCE_START, "--path", root)
+    assert result == ({path: "data"}, {"outdated_files": [path]})
+
+
+@pytest.mark.parametrize("cause", ["pending", "exclude", "paths.exclude"])
+def test_data_comes_from_a_point_before_the_time(model, run_restore, cause):
+    fid = model.add_file("file", b"version 1")
+    model.add_file("earlier", b"deleted before the time")
+    model.publish(0)
+    model["file"].write_chunk(0, b"version 2")
+    model.publish(MINUTE_NS)
+    if cause == "pending":
+        model.pending[fid] = 1
+    else:
+        model["file"].data_version, model["file"].chunks = None, {}
+    model.exclude_patterns = ["file"] * (cause == "paths.exclude")
+    model.unlink("earlier")
+    model.publish(2 * MINUTE_NS)
+    model.publish(3 * MINUTE_NS)
+    model.unlink("file")
+    model.pending.clear()
+    model.publish(4 * MINUTE_NS)
+    assert run_restore(SINCE_THIRD_MINUTE) == ({"file": "version 2"}, {"outdated_files": ["file"]})
+
+
+@pytest.mark.parametrize("cause", ["pending", "exclude"])
+def test_version_before_an_atomic_save_without_data_is_named(model, run_restore, cause):
+    model.add_file("result", b"version 1")
+    model.publish()
+    if cause == "pending":
+        model.pending[model.add_file("result", b"version 2")] = 1
+    else:
+        model.add_file("result", size=9, data_version=None)
+    model.publish()
+    model.unlink("result")
+    model.pending.clear()
+    model.publish()
+    assert run_restore(SINCE_START) == ({"result": "version 1"}, {"outdated_files": ["result"]})
+
+
+def test_version_after_a_pending_one_is_not_outdated(model, run_restore):
+    model.add_file("result", b"version 1")
+    model.publish()
+    model.pending[model.add_file("result", b"version 2")] = 1
+    model.publish()
+    model.add_file("result", b"version 3")
+    model.pending.clear()
+    model.publish()
+    model.unlink("result")
+    model.publish()
+    assert run_restore(SINCE_START) == ({"result": "version 3"}, {})
+
+
+@pytest.mark.parametrize("is_successor_deleted", [False, True])
+def test_pending_file_whose_earlier_path_is_taken_is_named(
+    model, run_restore, is_successor_deleted
+):
+    fid = model.add_file("log", b"first")
+    model.publish()
+    model.rename("log", "log.1")
+    model.add_file("log", b"second")
+    model.pending[fid] = 1
+    model.publish()
+    model.unlink("log.1")
+    if is_successor_deleted:
+        model.unlink("log")
+    model.pending.clear()
+    model.publish()
+    files, named_paths = run_restore(SINCE_START, expected_exit_code=3)
+    assert files == ({"log": "second"} if is_successor_deleted else {})
+    assert named_paths == {"pending_files": ["log.1"]}
+
+
+def test_hard_link_below_a_pending_directory_is_restored(model, run_restore):
+    fid = model.add_directory("project")
+    model.add_file("file", b"data")
+    model.link("file", "project/link")
+    model.publish()
+    model.pending[fid] = 0
+    model.publish()
+    model.unlink("file")
+    model.unlink("project/link")
+    model.pending.clear()
+    model.publish()
+    files, named_paths = run_restore(SINCE_START)
+    assert files == {"file": "data", "project/link": "data"}
+    assert named_paths == {"outdated_files": ["project/link"]}
