@@ -1,5 +1,6 @@
 """`--deleted-since`, `diff --path` and `mount --all` agree with the trees of the points."""
 
+import itertools
 import json
 import os
 import stat
@@ -94,12 +95,46 @@ def change_randomly(model):
         model.rename(path, new_path)
 
 
+def predict_restore(deletions, trees, keys_by_point):
+    """Return the data by path, and the named paths.
+
+    In `deletions`, a directory has no data, and an entry that was never selected has no path.
+    """
+    files, conflicts, named_paths, occupants = {}, set(), set(), dict(trees[-1])
+    selected_fids = {fid for path, fid in trees[-1].items() if b"trash" not in path}
+    for fid, (index, path, data) in sorted(deletions.items(), key=lambda item: -item[1][0]):
+        if not path:
+            continue
+        tree, key, next_keys = trees[index], keys_by_point[index][fid], keys_by_point[index + 1]
+        names = path.split(b"/")
+        ancestors = [b"/".join(names[:count]) for count in range(len(names) - 1, 0, -1)]
+        changed = itertools.takewhile(lambda p: occupants.get(p) != tree[p], ancestors)  # noqa: B023
+        is_displaced = any(p in occupants and tree[p] in selected_fids for p in changed)
+        has_deleted_successor = any(
+            keys.get(other_fid) == key
+            for other_fid, (other_index, *_) in deletions.items()
+            for keys in keys_by_point[max(index + 1, other_index) :]
+        )
+        is_replaced = data and fid not in next_keys and key in next_keys.values()
+        is_replaced = is_replaced and not has_deleted_successor
+        if (key[0], path) in conflicts:
+            continue
+        if is_replaced or is_displaced:
+            conflicts.add((key[0], path))
+            named_paths |= set() if is_replaced and path in trees[-1] else {path}
+            continue
+        occupants = {p: tree[p] for p in ancestors} | occupants
+        if data and path not in trees[-1]:
+            files.setdefault(path, data)
+    return files, named_paths
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("HISTORY_SEED_COUNT", 4))))
 def test_random_history_matches_the_model(model, run_command, restore_deleted, seed):
     model.random.seed(seed)
     model.exclude_patterns, trees, last_keys, versions = ["trash"], [], {}, {}
     model.add_directory("in")
-    outside_keys, moved_paths = {}, {}
+    outside_keys, moved_paths, keys_by_point = {}, {}, []
     for point_index in range(8):
         for _ in range(15 * bool(point_index)):
             change_randomly(model)
@@ -110,21 +145,27 @@ def test_random_history_matches_the_model(model, run_command, restore_deleted, s
         for fid, (parent_fid, name) in outside_keys.items():
             if fid not in model.nodes and parent_fid in directories:
                 moved_paths[fid] = os.path.join(directories[parent_fid], name)
-        last_keys |= {fid: key for key, fid in model.entries.items()}
+        keys_by_point.append({fid: key for key, fid in model.entries.items()})
+        last_keys |= keys_by_point[-1]
         outside_fids = {fid for p, fid in paths if p != b"." and b"trash" not in p}
         outside_keys = {fid: last_keys[fid] for fid in outside_fids - directories.keys()}
         for path, fid in trees[-1].items():
-            if stat.S_ISREG(model.nodes[fid].mode) and b"trash" not in path:
-                versions[fid] = point_index, path, model.nodes[fid].chunks[0]
-    named_paths = {
-        path.removeprefix(b"in/").decode()
+            if b"trash" not in path:
+                versions[fid] = point_index, path, model.nodes[fid].chunks.get(0)
+    deletions = {
+        fid: versions.get(fid, (0, None, None))
+        for fid, key in last_keys.items()
+        if fid not in model.nodes and key not in model.entries
+    }
+    files, named_paths = predict_restore(deletions, trees, keys_by_point)
+    named_paths |= {
+        path
         for fid, path in moved_paths.items()
         if last_keys[fid] not in model.entries and path not in trees[-1]
     }
+    named_paths = {path.removeprefix(b"in/").decode() for path in named_paths}
     assert restore_deleted("/in", named_paths) == {
-        path.removeprefix(b"in/").decode(): data.decode()
-        for fid, (_, path, data) in sorted(versions.items(), key=lambda item: item[1])
-        if fid not in model.nodes and last_keys[fid] not in model.entries and path not in trees[-1]
+        path.removeprefix(b"in/").decode(): data.decode() for path, data in files.items()
     }
     for old_id, (old, new) in enumerate(zip(trees, trees[2:], strict=False), 1):
         if old or new:

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from tests.recovery.test_change_queries import remove_subtree
 from tests.recovery.test_selection import SINCE_START, output, read_files  # noqa: F401
 
 MINUTE_NS = 60 * 10**9
@@ -127,3 +128,62 @@ def test_hard_link_below_a_pending_directory_is_restored(model, run_restore):
     files, named_paths = run_restore(SINCE_START)
     assert files == {"file": "data", "project/link": "data"}
     assert named_paths == {"outdated_files": ["project/link"]}
+
+
+@pytest.mark.parametrize("directory", ["", "step/"])
+@pytest.mark.parametrize("is_second_run_deleted", [False, True])
+def test_files_of_a_rotated_directory_are_named(
+    model, run_restore, directory, is_second_run_deleted
+):
+    def add_run(data, *names):
+        model.add_directory("current")
+        if directory:
+            model.add_directory("current/step")
+        for name in names:
+            model.add_file(f"current/{directory}{name}", data)
+        model.publish()
+
+    add_run(b"run 1", "DONE", "out.nc")
+    model.rename("current", "run1")
+    for name in ("DONE", "out.nc"):
+        model.unlink(f"run1/{directory}{name}")
+    add_run(b"run 2", "out.nc")
+    if is_second_run_deleted:
+        remove_subtree(model, "current")
+        model.publish()
+    files, named_paths = run_restore(SINCE_START, expected_exit_code=3)
+    assert files == ({f"current/{directory}out.nc": "run 2"} if is_second_run_deleted else {})
+    assert named_paths == {"lost_files": [f"current/{directory}{n}" for n in ("DONE", "out.nc")]}
+
+
+def test_directory_that_moved_to_the_new_parent_gets_its_file(model, run_restore):
+    model.add_directory("current")
+    model.add_directory("current/input")
+    model.add_file("current/input/grid", b"data")
+    model.publish()
+    model.rename("current", "run1")
+    model.add_directory("current")
+    model.rename("run1/input", "current/input")
+    model.unlink("current/input/grid")
+    model.publish()
+    assert run_restore(SINCE_START) == ({"current/input/grid": "data"}, {})
+
+
+@pytest.mark.parametrize("is_deletion_visible", [False, True])
+def test_file_that_a_renamed_one_had_replaced_is_only_named(
+    model, run_restore, is_deletion_visible
+):
+    for version in (1, 2):
+        model.add_file("draft", b"version %d" % version)
+        model.publish()
+    if is_deletion_visible:
+        model.unlink("draft")
+        model.publish()
+    model.add_file("draft", b"version 3")
+    model.publish()
+    model.rename("draft", "final")
+    model.publish()
+    if is_deletion_visible:
+        assert run_restore(SINCE_START) == ({"draft": "version 2"}, {})
+    else:
+        assert run_restore(SINCE_START, expected_exit_code=3) == ({}, {"lost_files": ["draft"]})

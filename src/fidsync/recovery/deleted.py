@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import polars as pl
 from pyroaring import BitMap64
@@ -52,12 +52,15 @@ class _Deletions(NamedTuple):
     excluded_paths: list[bytes]
     outdated_paths: list[bytes]  # Among `paths`. A later point has the file without its data.
     moved_paths: Sequence[bytes] = ()  # The point has their directory outside the selection.
+    replaced_paths: Sequence[bytes] = ()  # Another file took their name, and was then renamed.
+    displaced_paths: Sequence[bytes] = ()  # Their directory moved, and another has its path.
 
 
 class _Removals(NamedTuple):
     keys_by_point: dict[int, set[_EntryKey]]  # By the last point that has the entry.
     deleted_fids: BitMap64  # Without the files that another has replaced.
     move_point_ids: BitMap64  # After each, a directory changed its path.
+    replaced_keys: set[_EntryKey]  # Their name passed directly to another file.
 
 
 def restore_deleted_files(restore: Restore, time_text: str, destination_path: Path) -> Report:
@@ -75,11 +78,9 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     total = Report(point_id=points[-1].point_id, unmatched_patterns=patterns)
     creating_point_ids: dict[bytes, list[int]] = {}
     for deletions in _list_deletions(restore, points):
-        point_id, paths, excluded_paths, outdated_paths, moved_paths = deletions
+        point_id, paths, excluded_paths, outdated_paths, *_ = deletions
         total.excluded_entry_count += len(excluded_paths)
-        for path in moved_paths:
-            reason = f"deleted, and under another path in point {point_id}; see `fidsync diff`"
-            total.lost_files.append(PathProblem(_get_relative_path(restore, path), reason))
+        total.lost_files += _list_problems(restore, deletions)
         if paths:
             part = dataclasses.replace(
                 restore,
@@ -96,6 +97,19 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
         total.outdated_files += (_get_relative_path(restore, path) for path in outdated_paths)
     restore.set_flags(destination_path, total)
     return total
+
+
+def _list_problems(restore: Restore, deletions: _Deletions) -> Iterator[PathProblem]:
+    point = f"point {deletions.point_id}"
+    paths_by_reason = {
+        f"deleted, and under another path in {point}; see `fidsync diff`": deletions.moved_paths,
+        f"deleted or overwritten after {point} by a file that was then renamed; "
+        f"restore it from {point} if it is needed": deletions.replaced_paths,
+        f"deleted from a renamed directory whose old path has another directory; "
+        f"restore it from {point} into the renamed one": deletions.displaced_paths,
+    }
+    for reason, paths in paths_by_reason.items():
+        yield from (PathProblem(_get_relative_path(restore, path), reason) for path in paths)
 
 
 def _warn_of_pruned_start(restore: Restore, time_text: str, points: list[Point]) -> None:
@@ -180,8 +194,9 @@ def _list_deletions(restore: Restore, points: list[Point]) -> Iterator[_Deletion
     (last_view, last_group), *epochs = _open_epochs(restore, points)
 
     def list_absent(view: View, group: list[Point], fids: BitMap64) -> Iterator[_Deletions]:
-        for point_id, *path_lists in _list_epoch_deletions(restore, view, group, fids):
-            yield _Deletions(point_id, *(_select_absent(last_view, p) for p in path_lists))
+        for point_id, *path_lists, displaced in _list_epoch_deletions(restore, view, group, fids):
+            absent_paths = (_select_absent(last_view, paths) for paths in path_lists)
+            yield _Deletions(point_id, *absent_paths)._replace(displaced_paths=displaced)
 
     yield from list_absent(last_view, last_group, BitMap64())
     for view, group in epochs:
@@ -217,11 +232,88 @@ def _find_omitted_files(store: Store, old: View, new: View, path: bytes) -> BitM
     return fids | BitMap64([old_fid] if old_fid and not fid else [])
 
 
+class _ConflictFinder:
+    """Finds the deleted entries that may not belong at their path. It gets newer points first."""
+
+    def __init__(self, restore: Restore, last_view: View, replaced_keys: set[_EntryKey]) -> None:
+        self._restore = restore
+        self._last_view = last_view
+        self._replaced_keys = replaced_keys
+        self._later_links: set[tuple[int, bytes]] = set()  # Of the deletions in later points.
+        self._conflicts: set[tuple[int, bytes]] = set()  # Parent FID and path.
+        self._restored_directories: dict[tuple[bytes, ...], int] = {}  # FIDs by path components.
+
+    def find_conflicts(
+        self, view: View, paths: dict[_EntryKey, bytes], rows: pl.DataFrame
+    ) -> tuple[_Deletions, set[_EntryKey]]:
+        """Return the paths to report, and the keys of the `rows` that must not be restored."""
+        paths = {key: paths[key] for key in _list_keys(rows)}
+        new_paths = {
+            key: path for key, path in paths.items() if (key[0], path) not in self._conflicts
+        }
+        parent_fids = self._find_displaced_parents(view, new_paths)
+        displaced_keys = {key for key in new_paths if key[0] in parent_fids}
+        replaced_keys = {
+            key
+            for key in _list_keys(rows.remove(has_file_type(stat.S_IFDIR)))
+            if key in new_paths and key in self._replaced_keys and key[:2] not in self._later_links
+        }
+        self._conflicts.update((key[0], paths[key]) for key in displaced_keys | replaced_keys)
+        deletions = _Deletions(
+            view.point_id,
+            [],
+            [],
+            [],
+            replaced_paths=sorted(paths[key] for key in replaced_keys),
+            displaced_paths=sorted(paths[key] for key in displaced_keys - replaced_keys),
+        )
+        return deletions, {key for key, path in paths.items() if (key[0], path) in self._conflicts}
+
+    def add_deletions(
+        self, view: View, keys: set[_EntryKey], paths: dict[_EntryKey, bytes]
+    ) -> None:
+        """Record the removed `keys` of `view`, and the `paths` that are restored from it."""
+        self._later_links.update(key[:2] for key in keys)
+        child_paths = {key[0]: path for key, path in paths.items()}
+        for parent_fid, fids in _resolve_ancestors(view, paths).items():
+            names = tuple(split_path(child_paths[parent_fid]))
+            for depth, fid in enumerate(fids):
+                self._restored_directories.setdefault(names[:depth], fid)
+
+    def _find_displaced_parents(self, view: View, paths: dict[_EntryKey, bytes]) -> set[int]:
+        """Return the parents at or below a directory that is still selected, but whose path in
+        `view` leads to another directory in the last point or in a later part of the restore.
+        """
+        child_paths = {key[0]: path for key, path in paths.items()}
+        last_ancestors, displaced = _resolve_ancestors(self._last_view, paths), defaultdict(set)
+        for parent_fid, fids in _resolve_ancestors(view, paths).items():
+            names, last_fids = (
+                tuple(split_path(child_paths[parent_fid])),
+                last_ancestors[parent_fid],
+            )
+            for depth in reversed(range(len(fids))):
+                if depth < len(last_fids):
+                    last_fid: int | None = last_fids[depth]
+                else:
+                    last_fid = self._restored_directories.get(names[:depth])
+                if last_fid == fids[depth]:
+                    break
+                if last_fid:
+                    displaced[fids[depth]].add(parent_fid)
+        if not displaced:
+            return set()
+        keys = _find_entry_paths(self._restore, self._last_view, set(), BitMap64(displaced))
+        rows = PointTree(self._last_view).read_entries(_create_entry_frame(keys))
+        return {parent_fid for fid in rows["fid"] for parent_fid in displaced[fid]}
+
+
 def _list_epoch_deletions(
     restore: Restore, last_view: View, points: list[Point], omitted_fids: BitMap64
 ) -> Iterator[_Deletions]:
     """`omitted_fids` are in the last of `points`, but did not reach the next epoch."""
-    keys_by_point, deleted_fids, move_point_ids = _find_removals(restore, last_view, points)
+    removals = _find_removals(restore, last_view, points)
+    keys_by_point, deleted_fids, move_point_ids, replaced_keys = removals
+    conflict_finder = _ConflictFinder(restore, last_view, replaced_keys)
     deleted_fids |= omitted_fids  # Those that have no link left and are not found yet.
     # Their last name is not selected or is excluded, which an earlier path need not have been.
     moved_fids = omitted_fids.copy()
@@ -263,7 +355,10 @@ def _list_epoch_deletions(
             rows = rows.filter(PathRules.from_view(tree.view, patterns).match_entries(rows))
         last_paths = {key[2]: path for key, (_, path) in unavailable.items()}
         later_fids = last_paths.keys() | excluded.keys()
-        unavailable_keys = set(_list_keys(rows.filter(_IS_UNAVAILABLE)))
+        included_rows = rows.remove(IS_EXCLUDED)
+        conflicts, conflict_keys = conflict_finder.find_conflicts(tree.view, paths, included_rows)
+        yield conflicts
+        unavailable_keys = set(_list_keys(rows.filter(_IS_UNAVAILABLE))) - conflict_keys
         for key in unavailable_keys:
             unavailable.setdefault(key, (point.point_id, paths[key]))
         excluded_paths = defaultdict(list)
@@ -272,15 +367,17 @@ def _list_epoch_deletions(
         excluded = dict(excluded_paths) | excluded
         rows = rows.remove(_IS_UNAVAILABLE | IS_EXCLUDED)
         # A file stays unavailable if another file has the path that it had with its data.
-        found = {key: paths[key] for key in _list_keys(rows)}
+        found = {key: paths[key] for key in _list_keys(rows) if key not in conflict_keys}
         old_paths = [path for key, path in found.items() if last_paths.get(key[2], path) != path]
         taken_paths = set(old_paths) - (set(_select_absent(last_view, old_paths)) - restored_paths)
         found = {key: path for key, path in found.items() if path not in taken_paths}
-        found_fids = BitMap64(key[2] for key in found) & deleted_fids
+        conflict_finder.add_deletions(tree.view, keys, found)
+        found_keys = found.keys() | conflict_keys
+        found_fids = BitMap64(key[2] for key in found_keys) & deleted_fids
         unavailable = {
             key: value
             for key, value in unavailable.items()
-            if key in unavailable_keys or (key not in found and key[2] not in found_fids)
+            if key in unavailable_keys or (key not in found_keys and key[2] not in found_fids)
         }
         deleted_fids -= found_fids
         searched_fids = BitMap64(key[2] for key in unavailable) & deleted_fids
@@ -366,28 +463,31 @@ def _find_removals(restore: Restore, view: View, points: list[Point]) -> _Remova
     def get_previous_id(point_id: int) -> int:
         return point_ids[max(point_ids.rank(point_id - 1) - 1, 0)]
 
-    rows = [
-        ((parent_fid, name, fid), get_previous_id(end_id), is_deleted, is_directory, is_free)
+    rows: list[tuple[Any, ...]] = [
+        ((parent_fid, name, fid), get_previous_id(end_id), *flags)
         for page in _scan_removals(view, points, paths)
-        for parent_fid, name, fid, end_id, is_deleted, is_directory, is_free in page.iter_rows()
+        for parent_fid, name, fid, end_id, *flags in page.iter_rows()
     ]
     deleted_fids = BitMap64(key[2] for key, _, is_deleted, *_ in rows if is_deleted)
     last_ids = {fid: get_previous_id(id_) for fid, id_ in _scan_tombstones(view, deleted_fids)}
     parent_fids, unlinked_fids = BitMap64(row[0][0] for row in rows), BitMap64()
-    removals = _Removals(defaultdict(set), deleted_fids, BitMap64())
-    for (*_, fid), point_id, is_deleted, is_live_directory, is_name_free in rows:
+    removals = _Removals(defaultdict(set), deleted_fids, BitMap64(), set())
+    for key, point_id, is_deleted, is_live_directory, is_name_free, is_replaced in rows:
+        fid = key[2]
         is_last_name = is_deleted and last_ids.get(fid, point_id) == point_id
         if is_live_directory or (fid in parent_fids and not is_last_name):
             removals.move_point_ids.add(point_id)
         if is_last_name and is_name_free:
             unlinked_fids.add(fid)
+        if is_replaced and is_name_free and (is_last_name or not is_deleted):
+            removals.replaced_keys.add(key)
     fids_by_point: dict[int, BitMap64] = defaultdict(BitMap64)
     for fid in BitMap64(last_ids) - unlinked_fids:
         fids_by_point[last_ids[fid]].add(fid)
     for point_id, fids in fids_by_point.items():
         old_view = restore.repository.open_view(restore.manifest, point_id)
         deleted_fids -= _select_replaced(old_view, view, fids)
-    for key, point_id, _, is_live_directory, is_name_free in rows:
+    for key, point_id, _, is_live_directory, is_name_free, _ in rows:
         if key[2] in deleted_fids or (is_name_free and not is_live_directory):
             removals.keys_by_point[point_id].add(key)
     for path in paths:  # A rename of an ancestor removes no entry at or below `path`.
@@ -449,7 +549,9 @@ def _scan_removals(
 
     def select_removals(versions: pl.DataFrame) -> tuple[pl.DataFrame, BitMap64]:
         """Also return the FIDs that may be directories."""
+        next_fid = pl.when(~pl.col("deleted")).then("fid").shift(-1).over(ENTRIES.key_columns)
         entries = versions.with_columns(
+            is_replaced=(next_fid != pl.col("fid")).fill_null(False),
             end_point_id=pl.col("point_id").shift(-1).over(ENTRIES.key_columns),
             is_name_free=pl.col("deleted").last().over(ENTRIES.key_columns),
         ).filter(~pl.col("deleted"))
@@ -459,7 +561,7 @@ def _scan_removals(
         is_deleted = is_in_bitmap(deleted_fids).alias("is_deleted")
         is_live_directory = is_in_bitmap(live_fids).alias("is_live_directory")
         columns = *ENTRY_SCHEMA, "end_point_id", is_deleted, is_live_directory, "is_name_free"
-        return removals.select(columns), deleted_fids | live_fids
+        return removals.select(*columns, "is_replaced"), deleted_fids | live_fids
 
     for parent_path, name in (posixpath.split(path) for path in paths if path != b"/"):
         for parent_fid in _find_directories(view, parent_path, points):
