@@ -80,6 +80,15 @@ class Tree:
         )
         self._unread_fids.add(file.fid)
 
+    def defer_growth(self, file):
+        """The source reports the whole of a small file, for an append as for an overwrite."""
+        self.defer_overwrite(dataclasses.replace(file, data=file.data + bytes(100)))
+
+    def resolve_pending(self, file):
+        key = (file.fid, 0, 1)
+        self._window.add_row(PENDING, key, length=0, deleted=True, resets_file=False)
+        self._unread_fids.remove(file.fid)
+
     def mark_unread(self, file):
         self._window.add_row(PENDING, (file.fid, 0, 0), length=0, deleted=False, resets_file=False)
         self._unread_fids.add(file.fid)
@@ -96,6 +105,21 @@ class Tree:
 
     def exclude_file(self, file):
         self._write_inode(file, OLD_NS, has_data=False)
+
+    def move_directory(self, path, new_path):
+        fid = self.unlink_directory(path)
+        self.link_inode(new_path, fid)
+        self._directory_fids[new_path] = fid
+
+    def unlink_directory(self, path):
+        self.link_inode(path, fid := self._directory_fids.pop(path), is_deleted=True)
+        return fid
+
+    def link_inode(self, path, fid, is_deleted=False):
+        parent, _, name = path.rpartition(b"/")
+        parent_fid = self._ensure_directory(parent)
+        self._window.add_row(ENTRIES, (parent_fid, name), fid=fid, deleted=is_deleted)
+        self._window.add_row(PARENTS, (fid, parent_fid, name), deleted=is_deleted)
 
     def replace_with_suffix(self, file):
         self.delete_file(file)
