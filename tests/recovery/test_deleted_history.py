@@ -1,9 +1,15 @@
 """`--deleted-since` restores or names each deleted file, whatever preceded its deletion."""
 
+import errno
 import json
+import os
+import socket
 
 import pytest
 
+from fidsync.recovery import restore
+from fidsync.recovery.destination.staging import is_staged_path
+from tests.recovery.model import create_failure
 from tests.recovery.test_change_queries import remove_subtree
 from tests.recovery.test_selection import SINCE_START, output, read_files  # noqa: F401
 
@@ -23,7 +29,8 @@ def run_restore(run_command, output):  # noqa: F811
             for name, items in report.items()
             if name.endswith("_files") and items
         }
-        return read_files(output), named_paths
+        files = read_files(output)  # An abandoned merge leaves its staging directory.
+        return {p: files[p] for p in files if not is_staged_path(os.fsencode(p))}, named_paths
 
     return run_restore
 
@@ -187,3 +194,53 @@ def test_file_that_a_renamed_one_had_replaced_is_only_named(
         assert run_restore(SINCE_START) == ({"draft": "version 2"}, {})
     else:
         assert run_restore(SINCE_START, expected_exit_code=3) == ({}, {"lost_files": ["draft"]})
+
+
+@pytest.fixture
+def interrupt_merge(run_restore, monkeypatch):
+    def interrupt_merge(*options):
+        with monkeypatch.context() as patch, pytest.raises(OSError):
+            patch.setattr(restore, "merge_directory", create_failure(errno.EIO))
+            run_restore(*options)
+
+    return interrupt_merge
+
+
+@pytest.mark.parametrize("is_other_command", [False, True])
+def test_another_host_releases_the_hold(
+    model, run_restore, interrupt_merge, monkeypatch, is_other_command
+):
+    model.add_file("file", b"data")
+    model.publish()
+    model.unlink("file")
+    model.publish()
+    interrupt_merge("--skip-existing" if is_other_command else SINCE_START)
+    assert model.repository.read_manifest().holds
+    monkeypatch.setattr(socket, "gethostname", lambda: "other-host")
+    assert run_restore(SINCE_START) == ({"file": "data"}, {})
+    assert model.repository.read_manifest().holds == {}
+
+
+def test_repeated_command_keeps_its_staged_files(model, run_restore, interrupt_merge, output):  # noqa: F811
+    model.add_file("file", b"data")
+    model.publish()
+    model.unlink("file")
+    model.publish()
+    interrupt_merge(SINCE_START)
+    [staged_path] = output.glob(".*/tree/file")
+    with staged_path.open() as staged_file:  # Its inode number is not reused while it is open.
+        assert run_restore(SINCE_START) == ({"file": "data"}, {})
+        assert os.path.samestat(os.fstat(staged_file.fileno()), (output / "file").stat())
+
+
+def test_recursive_restore_of_the_same_paths_is_not_resumed(model, run_restore, interrupt_merge):
+    for name in ("first", "second"):
+        model.add_directory(name)
+    model.add_file("first/file", b"data")
+    point_id = model.publish()
+    model.rename("first/file", "moved")
+    for name in ("first", "second"):
+        model.unlink(name)
+    model.publish()
+    interrupt_merge("--skip-existing", f"--point={point_id}", "--path=/first", "--path=/second")
+    assert run_restore(SINCE_START) == ({}, {})

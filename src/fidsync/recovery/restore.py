@@ -6,7 +6,7 @@ import posixpath
 import re
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing, contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -174,7 +174,7 @@ class Restore:
                 )
             with open_root(staging_path / "tree") as destination:
                 if self.discards_other_restore:
-                    _discard_state(destination)
+                    self._discard_other_restore(destination)
                 has_index = (destination.staging_path / _INDEX_NAME).exists()
                 written = self._merge_tree(destination, tree, existing)
                 report = written.report
@@ -189,6 +189,18 @@ class Restore:
                 _discard_state(destination)
             destination.path.rmdir()
         return report
+
+    def _discard_other_restore(self, destination: Destination) -> None:
+        """Only the state has the label of its hold, which another host can have added."""
+        state = None
+        with suppress(DestinationError):  # The index is unusable, or has another selection.
+            state = read_saved_state(destination.staging_path / _INDEX_NAME)
+            if state and self.point_range:
+                self._check_resumption(state, "")
+                return
+        if state and state.hold_label:
+            release_point(self.repository, state.hold_label, self.warn)
+        _discard_state(destination)
 
     def _merge_tree(
         self,
@@ -449,10 +461,11 @@ class Restore:
         return report
 
     def _digest_selection(self) -> str:
-        _, paths, patterns, _ = self.selection
+        _, paths, patterns, is_recursive = self.selection
         # MessagePack has no string that is not UTF-8.
         values = [os.fsencode(p) if re.search(r"[\udc80-\udcff]", p) else p for p in patterns]
-        return compute_checksum(encode_msgpack([sorted(paths), values])) if paths or values else ""
+        fields = [sorted(paths), values] if is_recursive else [sorted(paths), values, is_recursive]
+        return compute_checksum(encode_msgpack(fields)) if paths or values else ""
 
     def _check_resumption(self, state: DestinationState, remedy: str) -> int:
         """Return the point of the interrupted restore, if this command selects the same tree."""
