@@ -134,9 +134,15 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
 - [`--deleted-since` silently omitted the files of a renamed directory](deleted-beside-a-rename.md)
 - [`--deleted-since` restored the temporary files of atomic saves](deleted-since-atomic-saves.md)
+- [`--deleted-since` omitted a file that was deleted during a full comparison](deleted-since-below-pending-directory.md)
+- [`--deleted-since` used no data from before its time](deleted-since-data-before-the-time.md)
 - [`--deleted-since` restored an empty file although a point had its data](deleted-since-excluded-data.md)
+- [A `--deleted-since` that another host finished left its hold](deleted-since-leaked-hold.md)
 - [`--deleted-since` restored a version from before an exclusion without saying so](deleted-since-outdated-files.md)
 - [`--deleted-since` refused its own directory](deleted-since-own-directory.md)
+- [`--deleted-since` did not name the version before a pending atomic save](deleted-since-pending-atomic-save.md)
+- [`--deleted-since` restored the old name of a renamed file](deleted-since-renamed-after-atomic-save.md)
+- [`--deleted-since` mixed the files of rotated directories](deleted-since-rotated-directory.md)
 - [`--deleted-since` restored its own staging files](deleted-since-staging-files.md)
 - [`restore` exited with 0 after its staging directory was deleted](deleted-staging-directory.md)
 - [`deregister` silently left the snapshots of a stopped server](deregister-beside-a-stopped-server.md)
@@ -299,6 +305,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
 - [`restore` of the newest point continued a cancelled restore of an older one](restore-resumed-a-selected-point.md)
 - [One host without its repository made a restore omit intact files](restore-with-unmounted-repository.md)
+- [A resumed `--deleted-since` writes its staged files again](resumed-deleted-since-repeats-work.md)
 - [A resumed `--deleted-since` restored nothing](resumed-deleted-since.md)
 - [A resumed merge silently omitted deleted directories](resumed-merge-deleted-entries.md)
 - [A resumed `--skip-existing` mixed two points](resumed-merge-point.md)

@@ -9,6 +9,6 @@
 **Fix.** The first run saves its first and last point ID in the staging directory, under the digest of the
 command. If either is pruned meanwhile, the range grows to the next retained point.
 
-**Limit.** A resumed run still writes the staged files of its unfinished point again.
+**Limit.** A resumed run can [write the staged files of its unfinished point again](resumed-deleted-since-repeats-work.md).
 
 **Test.** `test_deleted_since_keeps_its_time` in `tests/recovery/test_resumption.py`.
