@@ -125,6 +125,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`copy` deleted the last intact copy of a held point](copy-deleted-a-lost-held-point.md)
 - [An intact copy inherited the record of a lost pack](copy-inherits-damage-record.md)
 - [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
+- [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
@@ -156,14 +157,17 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
+- [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [`restore` called an intact symlink empty](excluded-symlink.md)
 - [A path that left `paths.exclude` during initial sync](exclusion-removed-during-walk.md)
 - [An added shard ended a recent exclusion](exclusions-and-added-shards.md)
 - [A failback advised removing the last intact copy of a file](failback-advised-removing-an-intact-file.md)
+- [A failback without a list of the source's changes reverted them unlisted](failback-after-an-unfinished-walk.md)
 - [A failback deleted files that a partial point could not restore](failback-below-a-pending-directory.md)
 - [A failback reverted changes between its passes without listing them](failback-changes-between-passes.md)
 - [The failback checker misjudged a directory with two links](failback-checker-directory-links.md)
+- [The failback checker looked for a renamed directory too late](failback-checker-renamed-directory.md)
 - [A deep tree crashed a failback](failback-deep-trees.md)
 - [A time after 2262 crashed a failback](failback-distant-times.md)
 - [A failback to the primary of a later epoch was refused](failback-during-the-first-sync.md)
@@ -185,6 +189,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
+- [A failback reverted the changes after a mirror's pruned point without listing them](failback-reverted-changes-after-a-pruned-point.md)
 - [A failback brought back names that a lost run had removed](failback-revived-old-names.md)
 - [Failback reverted the attributes of the root without listing them](failback-root-attributes.md)
 - [The runbook's rsync kept files with lost stripes](failback-rsync-checksums.md)
@@ -256,6 +261,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
 - [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
@@ -272,7 +278,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
-- [Pending appends raise `mass_deletion`](pending-append-counts-as-overwrite.md)
+- [Pending appends raised `mass_deletion`](pending-append-counts-as-overwrite.md)
 - [`restore --skip-existing` did not name a pending directory that the destination had](pending-directory-in-merge.md)
 - [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
@@ -290,6 +296,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A reduce task's memory grew with the backlog](reduce-task-memory.md)
+- [A released automatic hold returned](released-hold-returned.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
@@ -346,6 +353,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A static SQLite left the index of a restore unprotected](static-sqlite.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
+- [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
