@@ -262,6 +262,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
 - [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
+- [An outage outlasted the point before a mass overwrite](outage-outlasted-base-of-a-counter.md)
 - [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
@@ -323,6 +324,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
+- [Retention pruned the only copy of a file on a failed server](retention-pruned-version-of-unread-file.md)
 - [Retiring a rolled-back server resumed publication](retirement-after-rollback.md)
 - [A mirror took a reused point ID for its own point](reused-point-ids-in-mirrors.md)
 - [`deregister` hid a rollback of the repository](rollback-after-deregistration.md)

@@ -632,3 +632,18 @@ def test_second_change_is_held_after_the_point_of_the_first_was_pruned(repositor
         tree.publish(Tree.overwrite_file, files)
         tree.apply_retention()
     assert list(repository.read_manifest().holds.values()) == clean_ids
+
+
+def test_retention_keeps_the_clean_point_during_an_outage_that_splits_an_overwrite(repository):
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/project", 500, NOW_NS)
+    clean_id = tree.publish()
+    tree.publish(Tree.overwrite_file, files[:160])
+    tree.apply_retention()
+    for unread_files in (files[160:360], []):
+        tree.advance_clock(1300)
+        tree.set_unavailable_servers(["oss1"])
+        tree.publish(Tree.mark_unread, unread_files)
+        tree.apply_retention()
+    tree.publish(Tree.overwrite_unread_file, files[160:360])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]

@@ -4,9 +4,11 @@ A point's age is its distance from the last point on the repository clock, less 
 publication. So no wall clock can expire history, and neither can an outage.
 """
 
+import bisect
 import functools
 import itertools
 import math
+import stat
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 import polars as pl
@@ -14,7 +16,7 @@ from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
-from fidsync.changelog.columns import to_bitmap, to_series
+from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import RetentionConfig
 from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
@@ -30,6 +32,7 @@ DAY_NS = 24 * HOUR_NS
 
 # Expired partial points wait for this many others, because pruning them scans `pending`.
 _MIN_PARTIAL_POINT_COUNT = 32
+_START_ID = pl.min_horizontal("changed_point_id", "point_id")  # Of a row of `pending`.
 
 
 def select_expired_points(
@@ -149,9 +152,10 @@ def _list_expired(
 def _list_prunable_ids(
     repository: Repository, manifest: Manifest, retention: RetentionConfig
 ) -> set[int]:
-    """Omit each point that precedes a change which is still pending, at most one per hour.
+    """Omit each point that precedes a change which is still pending, usually one per hour.
 
-    It is the newest point in which the subtree of that file is exact.
+    It is the newest point in which the subtree of that file is exact. A file that the source
+    cannot read keeps another point of that hour if the first lacks its last version.
     """
     points = repository.catalog.list_points(manifest)
     expired_ids = {point.point_id for point in _list_expired(manifest, points, retention)}
@@ -163,7 +167,10 @@ def _list_prunable_ids(
         return expired_ids - partial_ids
     view = repository.open_view(manifest, points[-1].point_id)
     start_ids, pending_fids = BitMap64(), BitMap64()
+    version_ids: dict[int, int] = {}
     for rows in view.scan_table(PENDING):
+        for start_id, version_id in _list_unread_versions(view, rows):
+            version_ids[start_id] = max(version_id, version_ids.get(start_id, 0))
         start_ids |= _list_start_ids(rows)
         pending_fids |= to_bitmap(rows["fid"])
     links, checked_ids = None, set[int]()
@@ -176,7 +183,7 @@ def _list_prunable_ids(
         # Of one hour, the first is exact for all these subtrees.
         kept_ids = {point.point_id for point in _select_last_points(reversed(preceding), HOUR_NS)}
         if (point_id := max(kept_ids - checked_ids, default=0)) <= complete_id:
-            return expired_ids - kept_ids
+            return expired_ids - _add_version_points(points, kept_ids, version_ids, complete_id)
         # The same path can already be pending there, as a file that was replaced since.
         if links is None:
             links = read_ancestor_links(functools.partial(read_links, view), pending_fids)
@@ -186,8 +193,29 @@ def _list_prunable_ids(
 
 
 def _list_start_ids(pending: pl.DataFrame) -> BitMap64:
-    start_id = pl.min_horizontal("changed_point_id", "point_id").min()
-    return BitMap64(pending.group_by("fid").agg(id=start_id)["id"].unique())
+    return BitMap64(pending.group_by("fid").agg(id=_START_ID.min())["id"].unique())
+
+
+def _list_unread_versions(view: View, pending: pl.DataFrame) -> list[tuple[int, ...]]:
+    """Pair each point at which unread files became pending with the last that had written one."""
+    unread = pending.filter(length=0).select("fid", start_id=_START_ID)
+    files = view.read_inodes(to_bitmap(unread["fid"])).filter(has_file_type(stat.S_IFREG))
+    files = files.join(unread, on="fid").filter(pl.col("point_id") < pl.col("start_id"))
+    return files.group_by("start_id").agg(pl.max("point_id")).rows()
+
+
+def _add_version_points(
+    points: list[Point], kept_ids: set[int], version_ids: dict[int, int], complete_id: int
+) -> set[int]:
+    """Extend `kept_ids` by a point from each value of `version_ids` to before its key.
+
+    The files of a failed server were all written before its failure, so they share one point.
+    """
+    point_ids, result = [point.point_id for point in points], BitMap64(kept_ids)
+    for start_id, version_id in sorted(version_ids.items()):
+        if version_id > complete_id and not result.range_cardinality(version_id, start_id):
+            result.update(point_ids[: bisect.bisect_left(point_ids, start_id)][-1:])
+    return set(result)
 
 
 def _resolve_links(view: View, links: pl.DataFrame) -> BitMap64:

@@ -123,9 +123,11 @@ class ChangeCounters:
     def replace_counters(self, counters: list[ChangeCounter]) -> None:
         self._replace_rows(pl.DataFrame(list(map(tuple, counters)), _SCHEMA, orient="row"))
 
-    def list_protected_ids(self, clock_ns: int) -> set[int]:
+    def list_protected_ids(self, point: Point) -> set[int]:
         """Return the points that may precede a mass change that is still below its threshold."""
-        is_active = (pl.col("change_clock_ns") > clock_ns - _MAX_PROTECTED_IDLE_NS) & (
+        is_recent = pl.col("change_clock_ns") > point.clock_ns - _MAX_PROTECTED_IDLE_NS
+        # The rest of a change appears only when the unavailable servers return.
+        is_active = (is_recent | bool(point.unavailable_servers)) & (
             (pl.col("change_count") >= _MIN_PROTECTED_CHANGE_COUNT) | (pl.col("loss_point_id") > 0)
         )
         return {

@@ -95,7 +95,7 @@ def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
     points = [point for point in points if point.epoch == points[-1].epoch]
     cursor = _find_retained_point(points, counters.point_id)
     complete_points = [point for point in points if point.is_complete] or points
-    protected_ids = counters.list_protected_ids(cursor.clock_ns) | {
+    protected_ids = counters.list_protected_ids(cursor) | {
         *undecided_ids,
         cursor.point_id,
         _find_retained_point(complete_points, cursor.point_id).point_id,
@@ -130,7 +130,7 @@ def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
     ]
     if counters.undecided_changes != changes:
         write_counters(repository.store, counters)
-    protected_ids = counters.list_protected_ids(last_point.clock_ns)
+    protected_ids = counters.list_protected_ids(last_point)
     protected_ids |= _list_undecided_ids(counters, all_points)
     return lambda point_id: point_id < last_point.point_id and point_id not in protected_ids
 
