@@ -177,6 +177,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [After a pre-copy, a failback still deleted a file that the backup had lost](failback-lost-file-after-a-pre-copy.md)
 - [Failback missed writes through a mapping](failback-mapped-writes.md)
 - [An excluded directory followed a job's rename](failback-merged-directories.md)
+- [A failback called a consistent source inconsistent after a partial promotion](failback-miscounted-links-of-a-pending-file.md)
 - [A failback listed a modified file as `damaged`](failback-modified-and-damaged.md)
 - [A failback accepted an outdated mirror or an emptied writable mount](failback-of-a-smaller-tree.md)
 - [A failback deleted the only intact copy of a file that the backup had lost](failback-of-damaged-files.md)
@@ -264,6 +265,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The parent index lacked a name after the loss of an `entries` run](parent-index-after-a-lost-removal.md)
 - [A partial promotion was refused after a failback to an idle source](partial-promotion-after-an-idle-failback.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
+- [A partial promotion said that a replicated file was not in the backup](partial-promotion-called-a-pending-file-foreign.md)
 - [A partial promotion could add no version to an immutable directory](partial-promotion-into-immutable-directories.md)
 - [A partial promotion omitted a confirmed subdirectory](partial-promotion-of-pending-directories.md)
 - [A partial promotion removed unchanged files of a renamed directory](partial-promotion-of-renamed-files.md)
@@ -290,6 +292,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [File times decided which files of a stopped server were recent](recent-files-by-wall-clock.md)
 - [Records were cleared while the data of a returned server was pending](records-of-a-returned-server.md)
 - [A reduce task's memory grew with the backlog](reduce-task-memory.md)
+- [A failback that was refused for its locked index ended the running pass](refused-failback-ended-a-pass.md)
 - [A released automatic hold returned](released-hold-returned.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
@@ -322,6 +325,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
+- [The runbook's rsync left out a file whose name an excluded directory had](rsync-failback-onto-an-excluded-directory.md)
 - [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
 - [`prune --save-retention` removed points without a question](save-retention-did-not-ask.md)
@@ -344,6 +348,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A tail hash that outlived its data](stale-tail-hash.md)
 - [A paused restore lost its path list](standard-input-after-restart.md)
 - [A static SQLite left the index of a restore unprotected](static-sqlite.md)
+- [A second promotion let a mirror with the output of jobs equal its old point again](status-after-a-second-promotion.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
 - [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)

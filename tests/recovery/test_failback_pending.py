@@ -62,3 +62,26 @@ def test_files_that_only_the_last_point_excludes_are_not_deleted(create_cluster,
         cluster.run("failback", "--from", live, "--allow-smaller")
         for name in names:
             assert client.read_file(f"{MOVED_PREFIX}/{name}") == name.encode()
+
+
+def test_pending_file_is_reported_neither_as_foreign_nor_as_inconsistent(create_cluster, tmp_path):
+    settings = {"replication": MANUAL_CUTS, "paths": {"exclude": ["*.tmp"]}}
+    cluster, live = create_cluster(settings, shards=1, storage_nodes=2), tmp_path / "live"
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/idle", "/run", "/links"):
+            client.mkdir(path)
+        for path in ("/run/input", "/linked"):
+            client.write_file(path, b"x" * (3 << 20))  # It has stripes on both storage servers.
+        request_sync(cluster.config, 120)
+        cluster.run("mirror", "--once", "--workers=1", live)
+        cluster.kill_node("oss1")
+        client.chmod("/run/input", 0o600)
+        client.rename("/run", "/done")
+        client.link("/linked", "/links/linked.tmp")
+    cluster.run("sync", "--path", "/idle")
+    result = cluster.run("promote", "--yes", "--partial", "--mirror", live, expected_exit_code=3)
+    assert (live / "done/input").exists()
+    (live / "links").rmdir()
+    cluster.start_nodes()
+    assert not cluster.run_json("failback", "--from", live)["inconsistent_paths"]
+    assert "not in the backup" not in result.stderr

@@ -67,6 +67,10 @@ def test_runbook_replaces_lost_stripes_and_keeps_excluded_data(empty_cluster, tm
     os.link(mount / "run/separated", mount / "#separated link\n")
     for path in (live / "run/separated", live / "#separated link\n", mount / "run/separated"):
         os.utime(path, (1, 1))
+    (mount / "run/scratch.tmp").mkdir()
+    (mount / "run/scratch.tmp/part").write_bytes(b"only copy")
+    (live / "run/scratch.tmp").write_bytes(b"output")
+    empty_cluster.update_settings({"paths": {"exclude": ["*.tmp"]}})
     with Runbook(tmp_path) as runbook:
         runbook.select_cluster(empty_cluster)
         runbook.run_next_block("A source filled by other means", LIVE=live, MOUNT=mount)
@@ -74,3 +78,6 @@ def test_runbook_replaces_lost_stripes_and_keeps_excluded_data(empty_cluster, tm
     assert (mount / "run/ excluded\n*").read_bytes() == b"only copy"
     assert not (mount / "run/separated").samefile(mount / "#separated link\n")
     assert (mount / "run/joined").samefile(mount / "joined-link")
+    assert (mount / "run/scratch.tmp").read_bytes() == b"output"
+    [moved_path] = mount.glob("fidsync-unreplicated-*/run/scratch.tmp/part")
+    assert moved_path.read_bytes() == b"only copy"

@@ -14,6 +14,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.cli.source_access import open_source_state
 from fidsync.errors import FidsyncError
 from fidsync.recovery.failback import batch_markers, procedure
+from fidsync.recovery.failback.namespace import NamespacePass
 from fidsync.recovery.failback.writer import WriterClient
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import SetAttributes
@@ -124,3 +125,16 @@ def test_writer_keeps_the_marker_of_a_running_batch_on_its_host(cluster):
         with pytest.raises(FidsyncError, match="--stopped-writer is refused"):
             run_failback(cluster, "--writer", address, "--stopped-writer", socket.gethostname())
         assert batch_markers.list_host_markers(store, socket.gethostname())
+
+
+def test_command_that_cannot_lock_the_index_does_not_end_a_pass(cluster):
+    def copy_tree(namespace, report_progress, original=NamespacePass.copy_tree):
+        result = cluster.run("failback", "--writer", address, expected_exit_code=1)
+        assert "database is locked" in result.stderr
+        original(namespace, report_progress)
+
+    with (
+        start_writer(cluster) as (address, _),
+        mock.patch.object(NamespacePass, "copy_tree", copy_tree),
+    ):
+        assert run_failback(cluster, "--writer", address)["is_complete"]

@@ -92,6 +92,9 @@ def test_released_mirror_is_finished_and_then_refuses_updates(model, run_command
     resume_mirror(index_path, model.repository.read_manifest())
     assert "is between" in run_command("mirror", "--once", mirror, expected_exit_code=3).stdout
     assert_trees_equal(mirror, expected)  # That point precedes the failback.
+    release_mirror(model.repository, mirror, index_path, 1)
+    run_command("mirror", "--status", mirror, expected_exit_code=3)
+    resume_mirror(index_path, model.repository.read_manifest())
     model.add_file("later")
     model.publish()
     run_command("mirror", "--once", mirror)

@@ -192,9 +192,8 @@ def run_command(
                 tree = open_point_tree(repository, manifest, point_id)
             if identity != manifest.source_identity and (fids := tree.base.point.excluded_fids):
                 print_warning(f"excluded files are empty and have mode 000 (count: {len(fids):,})")
-            writer = WriterClient(connection, print_warning)
             report = _run_pass(
-                repository, failback, tree, writer, index_path, is_pre_copy, allow_smaller
+                repository, failback, tree, connection, index_path, is_pre_copy, allow_smaller
             )
             point_id = tree.base.point.point_id
         if not is_pre_copy:
@@ -223,7 +222,7 @@ def _run_pass(
     repository: Repository,
     failback: Failback,
     tree: BackupTree,
-    writer: WriterClient,
+    connection: WriterConnection,
     index_path: Path,
     is_pre_copy: bool,
     allow_smaller: bool,
@@ -231,6 +230,7 @@ def _run_pass(
     reduce_garbage_collection()
     reduce_thread_switch_interval()
     with open_copy_index(index_path) as index, show_progress() as report_progress:
+        writer = WriterClient(connection, print_warning)  # It ends the pass of another command.
         report_progress("Listing the changes of the tree", 0, None)
         scan = tree.changes.find_changes() if tree.changes else None
         if scan and not allow_smaller:

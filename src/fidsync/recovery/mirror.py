@@ -338,6 +338,10 @@ class Mirror:
         kept_links = set(filter(pending_links.get, pending_links))
         index.connection.executemany(_DELETE_SUBTREE_SIGNATURES, kept_links)
         problems = index.list_problems(ProblemKind.LOST) + index.list_problems(ProblemKind.PENDING)
+        query = "SELECT 1 FROM unchanged WHERE parent_fid = ? AND name = ?"
+        drift.pending_links = {
+            link for link in pending_links if index.connection.execute(query, link).fetchall()
+        }
         for link in dict(problems).keys() | pending_links.keys():
             drift.add_missing_link(index, link)
         drift.second_links += [link for link, reason in problems if reason == Omission.SECOND_LINK]
@@ -539,6 +543,8 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
     counts = state.omitted_count, state.rejected_count
-    awaits_output = state.was_released and not state.is_released  # It can have that of jobs.
+    # It can have that of jobs, also if a second promotion has released it again.
+    is_copied = not state.is_released or state.copied_failback_count is not None
+    awaits_output = state.was_released and is_copied
     is_equal = not (state.target or state.is_base_incomplete or awaits_output or any(counts))
     return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts)

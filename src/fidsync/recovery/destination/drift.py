@@ -39,6 +39,7 @@ class Drift:
 
     missing_links: list[Link] = dataclasses.field(default_factory=list)
     second_links: list[Link] = dataclasses.field(default_factory=list)  # Among `missing_links`.
+    pending_links: set[Link] = dataclasses.field(default_factory=set)  # Those that the index had.
     # Directories whose entries the index lacks, and those in which other path rules applied.
     unlisted_fids: BitMap64 = dataclasses.field(default_factory=BitMap64)
     compared_subtree_fids: BitMap64 = dataclasses.field(default_factory=BitMap64)
@@ -179,7 +180,8 @@ def compare_directories(
         drift.add_missing_link(index, link)
     for link in set(unexpected_links) - ignored_links:
         statement = "INSERT OR IGNORE INTO removed VALUES (?, ?, ?, FALSE, ?)"
-        if index.connection.execute(statement, [UNKNOWN_FID, *link, Disposal.DELETE]).rowcount:
+        cursor = index.connection.execute(statement, [UNKNOWN_FID, *link, Disposal.DELETE])
+        if cursor.rowcount and link not in drift.pending_links:
             # Its path in the base, because the target may lack its directory.
             index.add_problems(
                 [Problem(ProblemKind.UNEXPECTED, UNKNOWN_FID, index.get_path(link), "")]

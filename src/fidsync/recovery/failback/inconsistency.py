@@ -74,10 +74,12 @@ class Inconsistencies:
         counts = Counter(fid for _, _, fid in links)
         base_counts = Counter(read_links(base.view, fids)["fid"])
         base_inodes = base.view.read_inodes(BitMap64(f for f, n in base_counts.items() if n > 1))
+        # The row of an unread file can precede some of its links.
+        unread_counts = {fid: inodes[fid].link_count for fid in fids & self._state.unread_fids}
         shared_fids = {
             fid
             for fid, mode, link_count in base_inodes["fid", "mode", "link_count"].rows()
-            if stat.S_ISDIR(mode) or base_counts[fid] > link_count
+            if stat.S_ISDIR(mode) or base_counts[fid] > max(link_count, unread_counts.get(fid, 0))
         }
 
         def is_unknown_link(entry: Entry) -> bool:

@@ -87,7 +87,7 @@ class SourceState:
         return self.is_former_primary and (self.has_other_base or not self.base)
 
     @functools.cached_property
-    def _unread_fids(self) -> BitMap64:
+    def unread_fids(self) -> BitMap64:
         """The base has the name of such a file, but not its inode if it is new."""
         return PendingTree(self.base.view).unread_fids if self.base else BitMap64()
 
@@ -124,7 +124,7 @@ class SourceState:
             rows = rows.remove(is_excluded & ~has_file_type(stat.S_IFDIR))
             stored_fids = to_bitmap(rows["fid"])
         inodes = _index_inodes(rows.filter(IS_AVAILABLE, pl.col("data_version").is_not_null()))
-        return inodes, (stored_fids | (fids & self._unread_fids)) - BitMap64(inodes)
+        return inodes, (stored_fids | (fids & self.unread_fids)) - BitMap64(inodes)
 
     def list_directories(self, fids: BitMap64) -> Listings:
         listings = group_entries(self.snapshot.list_directories(fids) if fids else [])
