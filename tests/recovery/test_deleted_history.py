@@ -8,7 +8,6 @@ import socket
 import pytest
 
 from fidsync.recovery import restore
-from fidsync.recovery.destination.staging import is_staged_path
 from tests.recovery.model import create_failure
 from tests.recovery.test_change_queries import remove_subtree
 from tests.recovery.test_selection import SINCE_START, output, read_files  # noqa: F401
@@ -30,7 +29,7 @@ def run_restore(run_command, output):  # noqa: F811
             if name.endswith("_files") and items
         }
         files = read_files(output)  # An abandoned merge leaves its staging directory.
-        return {p: files[p] for p in files if not is_staged_path(os.fsencode(p))}, named_paths
+        return {path: files[path] for path in files if not path.startswith(".fidsync")}, named_paths
 
     return run_restore
 
