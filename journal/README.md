@@ -302,8 +302,10 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A released automatic hold returned](released-hold-returned.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
+- [A subtree that left an unreadable directory was empty in complete points](rename-out-of-an-unreadable-directory.md)
 - [A rename out of an excluded path, while the base's entries were outdated](rename-with-outdated-entries.md)
 - [A complete point kept a renamed name whose inode a shard had lost](renamed-name-of-a-lost-inode.md)
+- [A renamed name stayed in points after its reused inode was deleted](renamed-name-of-a-reused-inode.md)
 - [No command repaired wrong data with a right version](repair-of-wrong-data.md)
 - [A repeated mass change lost the hold that the release gave it](repeated-change-lost-its-hold.md)
 - [A repeated last pass took an unchanged writable mount for changed](repeated-failback-from-a-mount.md)

@@ -202,3 +202,39 @@ def test_flagged_directory_that_leaves_an_excluded_path_is_copied_at_once():
         simulation.enforce_cap()
         assert simulation.run_cycle().last_point.is_complete
         assert_replicated(simulation)
+
+
+@pytest.mark.parametrize("loses_records", [False, True])
+def test_subtree_that_leaves_an_unreadable_directory_is_copied(loses_records):
+    with create_simulation(1, **OPTIONS) as simulation:
+        simulation.change_path_rules({"exclude": ["*.tmp"]})
+        create_directories(simulation, "job.tmp/project/run/day")
+        write_blocks(simulation, "job.tmp/project/run/day/file", data_seed=1, block_count=1)
+        for _ in range(3):  # The first windows recheck the file.
+            simulation.finish_replication()
+        make_unreadable(simulation, "job.tmp/project")
+        rename_path(simulation, "job.tmp", "job")
+        for _ in range(3):
+            position = simulation.run_cycle().position
+        assert position.unwalked_fids and not position.walk
+        rename_path(simulation, "job/project/run", "run")
+        if loses_records:
+            simulation.lose_records()
+        simulation.run_cycle()
+        assert_replicated(simulation)
+
+
+@pytest.mark.parametrize("loses_records", [False, True])
+def test_subtree_that_the_initial_sync_could_not_reach_is_copied_after_a_rename(loses_records):
+    with create_simulation(1, **OPTIONS) as simulation:
+        create_directories(simulation, "project/run/day")
+        write_blocks(simulation, "project/run/day/file", data_seed=1, block_count=1)
+        make_unreadable(simulation, "project")
+        for _ in range(3):
+            position = simulation.run_cycle().position
+        assert position.unwalked_fids and not position.walk
+        rename_path(simulation, "project/run", "run")
+        if loses_records:
+            simulation.lose_records()
+        simulation.run_cycle()
+        assert_replicated(simulation)

@@ -34,3 +34,28 @@ def test_name_that_is_renamed_during_the_comparison_is_omitted(create_cluster):
     with Repository.open(cluster.config.repository).open_point(sync_cluster(cluster)) as view:
         assert not any(map(len, view.list_entries(BitMap64(parent_fids))))
         assert [entry[1] for entry in view.manifest.position.dangling_entries] == [b"renamed"]
+
+
+def test_name_that_is_renamed_in_the_window_that_deletes_its_reused_inode(create_cluster):
+    cluster = create_cluster({"replication": MANUAL_CUTS}, shards=2, storage_nodes=1)
+    with SimulatorClient(cluster.config) as client:
+        parent_fids = [client.mkdir(path, shard_index=1) for path in ("/parent", "/other")]
+    sync_cluster(cluster)
+    with lose_changes(cluster, ["mds0"]):
+        with SimulatorClient(cluster.config) as client:
+            lost_fid = client.write_file("/lost", b"data")
+            client.rename("/lost", "/parent/lost")
+        cluster.start_nodes()
+        sync_cluster(cluster)
+    cluster.run("promote", "--yes")
+    cluster.run("failback", "--no-copy")
+    cluster.start_nodes()
+    sync_cluster(cluster)
+
+    with SimulatorClient(cluster.config) as client:
+        assert client.write_file("/new", b"new") == lost_fid
+        sync_cluster(cluster)
+        client.rename("/parent/lost", "/other/renamed")
+        client.unlink("/new")
+    with Repository.open(cluster.config.repository).open_point(sync_cluster(cluster)) as view:
+        assert not any(map(len, view.list_entries(BitMap64(parent_fids))))

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 import random
+import stat
 import sys
 import threading
 import time
@@ -63,7 +64,11 @@ DIRECTED_FAULTS = {
     "repeat_log_writes": 5,
 }
 # These do not change the directed runs either.
-ADDED_FAULTS = {"toggle_unlistable_directories": 2, "resync_deep_directory": 1}
+ADDED_FAULTS = {
+    "toggle_unlistable_directories": 2,
+    "resync_deep_directory": 1,
+    "toggle_unreadable_directories": 2,
+}
 
 
 class Simulation:
@@ -280,6 +285,13 @@ class Simulation:
         fids = [inode.fid for inode in self.client.model.inodes.values()]
         count = 0 if self.source.unlistable_fids else len(fids) // self._random.choice([1, 2, 4])
         self.source.unlistable_fids = set(self._random.sample(fids, count))
+
+    def toggle_unreadable_directories(self):
+        inodes = self.client.model.inodes.values()
+        fids = [inode.fid for inode in inodes if stat.S_ISDIR(inode.mode)]
+        count = 0 if self.source.unreadable_fids else len(fids) // self._random.choice([2, 4])
+        self.source.failing_method = "read_inodes"
+        self.source.unreadable_fids = set(self._random.sample(fids, count))
 
     def toggle_storage_server(self):
         source = self.source

@@ -16,15 +16,16 @@ def find_moved_subtrees(
     read_links: LinkReader,
     directories: BitMap64,
     walk: Walk,
+    unwalked_fids: BitMap64,
     old_patterns: list[str],
     new_patterns: list[str],
 ) -> tuple[BitMap64, BitMap64]:
     """Return those of the renamed `directories` to compare, and those that lack data.
 
-    They have left a subtree that `walk` has not reached, or a path that excluded some of their
-    files. The patterns are those of the base and of the new point.
+    They have left a subtree that `walk` has not reached, one of `unwalked_fids`, or a path that
+    excluded some of their files. The patterns are those of the base and of the new point.
     """
-    if not directories or not (old_patterns or walk.subtree_fids):
+    if not directories or not (old_patterns or walk.subtree_fids or unwalked_fids):
         return BitMap64(), BitMap64()
     old_links = steps.lookup_ancestors(directories)
     # The entries of a directory that a walk will list are outdated, so a directory can have no
@@ -37,7 +38,7 @@ def find_moved_subtrees(
         )
         return BitMap64(fid for fid in directories if is_below.get(fid, True))
 
-    missing_fids = select_descendants(walk.subtree_fids & walk.missing_fids)
+    missing_fids = select_descendants((walk.subtree_fids & walk.missing_fids) | unwalked_fids)
     if old_patterns:
         missing_fids |= select_descendants(walk.missing_fids)
         new_links = read_ancestor_links(read_links, directories)

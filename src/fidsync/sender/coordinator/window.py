@@ -224,9 +224,11 @@ def _follow_moved_directories(
     directories = metadata.inodes.directories - metadata.inodes.absent_fids
     renamed_fids = dirty.renamed
     old_patterns = state.position.exclude_patterns if state.position else []
+    # No walk has descended into a directory whose inode it could not read.
+    unwalked_fids = state.position.unwalked_fids if state.position else BitMap64()
     if steps.plan.lists_changed_inodes:
         renamed_fids = metadata.entries.unlinked_fids
-        if is_active(walk) or state.damage:  # The base can lack the entry that was removed.
+        if is_active(walk) or state.damage or unwalked_fids:  # The base can lack the old entry.
             renamed_fids = renamed_fids | metadata.entries.linked_fids
         if walk.start_point_id:  # Both parents can be unlisted.
             renamed_fids = directories - metadata.inodes.found_directories
@@ -235,7 +237,8 @@ def _follow_moved_directories(
     moved_fids = (directories & renamed_fids) - dirty.created - BitMap64([ROOT_FID])
     patterns = old_patterns, changes.included.point_patterns
     read_links = functools.partial(read_trusted_links, snapshot, hints.template.mislinked_fids)
-    walk = add_subtrees(walk, *find_moved_subtrees(steps, read_links, moved_fids, walk, *patterns))
+    subtrees = find_moved_subtrees(steps, read_links, moved_fids, walk, unwalked_fids, *patterns)
+    walk = add_subtrees(walk, *subtrees)
     if state.pending_file_count:
         excluded_fids = find_excluded_pending(steps, read_links, moved_fids)
         metadata = steps.compare_inodes(hints, metadata, excluded_fids)
@@ -244,8 +247,6 @@ def _follow_moved_directories(
         linked_fids = directories & (metadata.entries.linked_fids | dirty.renamed)
         unlisted_fids = linked_fids - dirty.created - metadata.listed_directories
         walk = add_subtrees(walk, BitMap64(), unlisted_fids)
-    # No walk has descended into a directory whose inode it could not read.
-    unwalked_fids = state.position.unwalked_fids if state.position else BitMap64()
     walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & unwalked_fids), metadata)
     return walk, metadata
 
@@ -268,6 +269,9 @@ def _compare_changed_directories(
     # A client can rename the name of a lost inode before the comparison has omitted that name.
     moved_fids = changes.dirty.renamed - changes.dirty.removed
     if is_comparing_shard(changes) and moved_fids.intersect(inodes.absent_fids):
+        directories |= changes.dirty.directories
+    # Such a name can also be renamed in the window that removes the last counted one.
+    if changes.dirty.renamed.intersect(deleted_fids & changes.miscounted_fids):
         directories |= changes.dirty.directories
     # A rolled-back shard allocates its FIDs again, which gives an omitted name an inode.
     if base and (
