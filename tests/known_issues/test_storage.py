@@ -7,16 +7,14 @@ from msgspec.structs import replace
 
 from fidsync.receiver.node import Receiver
 from fidsync.repository import automatic_holds
-from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import open_backend
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.keyring import Keyring, create_key_file
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
-from tests.repository.model import Window, list_runs
+from tests.repository.model import Window
 from tests.repository.test_commit_requests import confirm_window
-from tests.repository.test_lost_metadata import check_recovery
 from tests.repository.test_mass_changes import (
     Tree,
     create_project,
@@ -123,17 +121,3 @@ def test_pending_short_updates_raise_no_alert(repository, is_pending):
     changes = tree.apply_retention()
     with check_promise():
         assert not changes
-
-
-@parametrize_trigger("is_lost", "the rebuild of a lost `entries` run counts its entries again")
-def test_entry_count_is_exact_after_a_lost_run(simulation, is_lost):
-    simulation.finish_replication()
-    repository = simulation.open_repository()
-    if is_lost:
-        runs = (run for run in list_runs(repository) if run.table == ENTRIES.name)
-        check_recovery(simulation, max(runs, key=lambda run: run.row_count).object_key)
-    manifest = repository.read_manifest()
-    view = repository.open_view(manifest, manifest.last_point_id)
-    entry_count = sum(map(len, view.scan_table(ENTRIES)))
-    with check_promise():
-        assert manifest.last_point.entry_count == entry_count

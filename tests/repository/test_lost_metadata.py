@@ -1,8 +1,12 @@
 """After both copies of a metadata object are lost, replication reaches a correct complete point."""
 
+import threading
+
 import pytest
 
 from fidsync.repository.format import catalog, fid_sets, runs
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.maintenance.entry_count import correct_entry_count
 from fidsync.repository.store.base import compute_checksum
 from tests.faults.history import ObjectDamaged
 from tests.faults.simulation.run import create_simulation
@@ -74,3 +78,16 @@ def test_lost_fid_set_of_a_walk(monkeypatch, select_fids):
         while len((manifest := simulation.run_cycle()).position.walk.directory_stack) < 2:
             pass
         check_recovery(simulation, find_fid_set_key(manifest, select_fids(manifest.position.walk)))
+
+
+def test_entry_count_is_corrected_after_a_lost_run():
+    with create_simulation(1, **OPTIONS) as simulation:
+        simulation.finish_replication()
+        repository = simulation.open_repository()
+        expected_count = repository.read_manifest().entry_count
+        entry_runs = (run for run in list_runs(repository) if run.table == ENTRIES.name)
+        check_recovery(simulation, max(entry_runs, key=lambda run: run.row_count).object_key)
+        assert repository.read_manifest().entry_count > expected_count
+        for _ in range(2):
+            correct_entry_count(repository, threading.Event())
+        assert simulation.run_cycle().last_point.entry_count == expected_count

@@ -47,6 +47,7 @@ def accept_source(
         promotion_id=UNSET,
         position=None,
         entry_count=0,
+        miscounted_point_id=UNSET,
         pending=PendingState(),
         origin_point_id=point.point_id if point else None,
     )

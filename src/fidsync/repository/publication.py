@@ -15,6 +15,7 @@ from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.holds import hold_before_mass_deletion
 
 _MIN_CLOCK_STEP_NS = 2 * 10**9
@@ -119,6 +120,11 @@ def publish_window(
         start_indexes = base.unread_start_indexes or start_indexes  # Their records are older.
     if plan.rollback:
         manifest = _record_rollback(manifest, plan.rollback)
+    if any(
+        damage.table == ENTRIES.name and damage.affects_point(manifest.epoch, position.point_id)
+        for damage in manifest.damage
+    ):
+        manifest = replace(manifest, miscounted_point_id=position.point_id)
     manifest = replace(
         manifest,
         position=position,
@@ -241,8 +247,8 @@ def _add_point(
         unread_file_count=len(unread_fids) + damage_count,
     )
     if previous and previous.point_id == point.point_id:
-        times = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns")
-        refreshed = replace(previous, **{name: getattr(point, name) for name in times})
+        names = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns", "entry_count")
+        refreshed = replace(previous, **{name: getattr(point, name) for name in names})
         return set_last_point(manifest, refreshed)
     manifest = catalog.add_point(manifest, point, plan_id)
     return hold_before_mass_deletion(manifest, catalog.scan_points(manifest))

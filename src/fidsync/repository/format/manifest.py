@@ -139,6 +139,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     rollbacks: list[Rollback] = []
     position: ResumePosition | None = None
     entry_count: int = 0  # At `position`.
+    # The last point that was published without a run of `entries`, until those are counted again.
+    miscounted_point_id: int | msgspec.UnsetType = msgspec.UNSET
     plan: Plan | None = None
     plan_id: int | None = None  # The sequence number of the manifest that opened `plan`.
 

@@ -30,6 +30,7 @@ from fidsync.repository.maintenance.compaction import (
     read_heartbeat,
 )
 from fidsync.repository.maintenance.deletions import DeletedFiles
+from fidsync.repository.maintenance.entry_count import correct_entry_count
 from fidsync.repository.maintenance.ledger import LedgerInvalidError
 from fidsync.repository.maintenance.levels import (
     FIRST_SORTED_LEVEL,
@@ -355,6 +356,7 @@ def run_maintenance(
         ("manifest cleanup", maintenance.clean_chain, True, True),
         ("retention", lambda: maintenance.apply_retention(retention), True, True),
         ("parent index", steps["parent index"], True, True),
+        ("entry count", lambda: correct_entry_count(repository, stop), True, True),
         ("integrity check", lambda: maintenance.check_integrity(is_leader), False, True),
     ]
     # Every task is safe to abandon at any time.
