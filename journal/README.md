@@ -155,7 +155,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
-- [The entry count stays wrong after a lost run](entry-count-after-a-lost-run.md)
+- [The entry count stayed wrong after a lost run](entry-count-after-a-lost-run.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)

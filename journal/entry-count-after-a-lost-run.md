@@ -1,6 +1,6 @@
-# The entry count stays wrong after a lost run
+# The entry count stayed wrong after a lost run
 
-Found by a model tester of request histories. Open, and no fix was attempted, for lack of time.
+Found by a model tester of request histories.
 
 ## Symptom
 
@@ -9,13 +9,20 @@ After both copies of an `entries` run were lost and the tree was rebuilt, points
 
 ## Cause
 
-Each publication adds its insertions and deletions to the count. Those of a rebuild repeat the lost run's, which the count already has. Nothing counts again.
+Each publication adds its insertions and deletions to the count. Those of a rebuild repeat the lost run's, which the count already has. Nothing counted again.
 
-## What a fix needs
+## Fix
 
-The lost run's net number of entries is unknown, so the table must be counted again after the repair. That scan is too long for a commit. It needs a maintenance
-step with a stored flag, and the rule for the whole tree must ignore the points until the correction.
+The lost run's net number of entries is unknown, and a scan of the table is too long for a commit. A publication that the damage affects
+therefore sets `miscounted_point_id`. Once the last point is intact, the leader counts its entries and commits the difference. The next publication has the
+right count, also if it only refreshes the point.
 
-## Test
+## Cost and limit
 
-The expected failure `test_entry_count_is_exact_after_a_lost_run` in `tests/known_issues/test_storage.py`
+One scan of `entries` per repair, which delays garbage collection. The points until then keep their wrong count, and its changes can raise
+`mass_deletion`. Making that rule ignore those points would hide a real deletion, so it does not. A count that an earlier release
+had already left wrong is not corrected.
+
+## Tests
+
+`test_entry_count_is_corrected_after_a_lost_run` in `tests/repository/test_lost_metadata.py`
