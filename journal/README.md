@@ -139,9 +139,11 @@ those of the time; [`docs/`](../docs) describes the present.
 - [`--deleted-since` used no data from before its time](deleted-since-data-before-the-time.md)
 - [`--deleted-since` restored an empty file although a point had its data](deleted-since-excluded-data.md)
 - [A `--deleted-since` that another host finished left its hold](deleted-since-leaked-hold.md)
+- [`--deleted-since` named a point that never had the file](deleted-since-named-pruned-file.md)
 - [`--deleted-since` restored a version from before an exclusion without saying so](deleted-since-outdated-files.md)
 - [`--deleted-since` refused its own directory](deleted-since-own-directory.md)
 - [`--deleted-since` did not name the version before a pending atomic save](deleted-since-pending-atomic-save.md)
+- [A resumed `--deleted-since` silently restored older versions](deleted-since-pruned-during-interruption.md)
 - [`--deleted-since` restored the old name of a renamed file](deleted-since-renamed-after-atomic-save.md)
 - [`--deleted-since` mixed the files of rotated directories](deleted-since-rotated-directory.md)
 - [`--deleted-since` restored its own staging files](deleted-since-staging-files.md)

@@ -243,3 +243,33 @@ def test_recursive_restore_of_the_same_paths_is_not_resumed(model, run_restore, 
     model.publish()
     interrupt_merge("--skip-existing", f"--point={point_id}", "--path=/first", "--path=/second")
     assert run_restore(SINCE_START) == ({}, {})
+
+
+def interrupt_before_second_version(model, interrupt_merge):
+    """Return the only point with version 2 of `result`, which the command has not reached."""
+    model.add_file("result", b"version 1")
+    model.add_file("later", b"data")
+    model.publish()
+    model["result"].write_chunk(0, b"version 2")
+    point_id = model.publish()
+    for name in ("result", "later"):
+        model.unlink(name)
+        model.publish()
+    interrupt_merge(SINCE_START)
+    return point_id
+
+
+def test_pruning_during_an_interruption_is_reported(model, run_restore, interrupt_merge):
+    model.prune_points(interrupt_before_second_version(model, interrupt_merge))
+    files, named_paths = run_restore(SINCE_START, expected_exit_code=3)
+    assert (sorted(files), named_paths) == (["later", "result"], {"lost_files": ["."]})
+
+
+def test_file_that_only_pruned_points_had_is_ignored(model, run_restore):
+    model.publish()
+    model.add_file("lock", b"data")
+    point_id = model.publish()
+    model.unlink("lock")
+    model.publish()
+    model.prune_points(point_id)
+    assert run_restore(SINCE_START) == ({}, {})

@@ -27,7 +27,7 @@ from fidsync.recovery.rules import PathRules
 from fidsync.recovery.selector import PointSelector, parse_command_time
 from fidsync.recovery.times import format_time, to_datetime
 from fidsync.recovery.tree import Inode, PathNotFoundError, get_directory_fids
-from fidsync.repository.format.catalog import PointMissingError
+from fidsync.repository.format.catalog import PointMissingError, get_point_ids
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES, Table
 from fidsync.repository.query.links import read_links
@@ -76,6 +76,12 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
     read_last_root(restore, time_text)
     patterns = restore.selection.list_required_patterns()
     total = Report(point_id=points[-1].point_id, unmatched_patterns=patterns)
+    if pruned_count := _count_pruned_points(restore):
+        reason = (
+            f"points were pruned while this restore was interrupted (count: {pruned_count:,}), "
+            "so any deleted file can be missing or in an older version"
+        )
+        total.lost_files.append(PathProblem(b".", reason))
     creating_point_ids: dict[bytes, list[int]] = {}
     for deletions in _list_deletions(restore, points):
         point_id, paths, excluded_paths, outdated_paths, *_ = deletions
@@ -155,19 +161,32 @@ def read_last_root(restore: Restore, time_text: str) -> Inode | None:
     return inodes.get(root := restore.selection.root) or read_last_inode(root)
 
 
-def find_point_range(restore: Restore, time_text: str) -> tuple[int, int]:
+def find_point_range(restore: Restore, time_text: str) -> tuple[int, ...]:
+    """Return the first and the last point ID, and the number of retained points in that range."""
     repository, manifest = restore.repository, restore.manifest
     last_point_id = restore.selector.find_candidate(repository, manifest).point_id
     first_point_id = 0
     with suppress(PointMissingError):  # `time_text` precedes all points.
         start = PointSelector(time_text=time_text)
         first_point_id = start.find_candidate(repository, manifest).point_id
-    return min(first_point_id, last_point_id), last_point_id
+    first_point_id = min(first_point_id, last_point_id)
+    return first_point_id, last_point_id, _count_points(restore, first_point_id, last_point_id)
+
+
+def _count_points(restore: Restore, first_id: int, last_id: int) -> int:
+    return get_point_ids(restore.manifest).range_cardinality(first_id, last_id + 1)
+
+
+def _count_pruned_points(restore: Restore) -> int:
+    match restore.point_range:
+        case (first_id, last_id, point_count):  # Older releases saved no count.
+            return max(point_count - _count_points(restore, first_id, last_id), 0)
+    return 0
 
 
 def _list_points(restore: Restore, time_text: str) -> list[Point]:
     """A bound that was pruned during an interruption moves outward to the next point."""
-    first_id, last_id = restore.point_range or find_point_range(restore, time_text)
+    first_id, last_id, *_ = restore.point_range or find_point_range(restore, time_text)
     points = restore.repository.catalog.list_points(restore.manifest)
     point_ids = [point.point_id for point in points]
     return points[
@@ -443,6 +462,8 @@ def _find_moved_paths(
 
     No point shows whether the deletion or the rename came first.
     """
+    entries = tree.view.lookup_entries(_create_entry_frame(keys))
+    keys = keys & set(_list_keys(entries))  # Only pruned points had the others.
     rows = tree.read_entries(_create_entry_frame(keys))
     view, directories = _open_view(restore, successor), dict[int, bytes]()
     rows = rows.join(view.read_inodes(to_bitmap(rows["fid"])), on="fid", how="anti")

@@ -115,7 +115,7 @@ class Restore:
     warn: ReportWarning = ignore_warning
     required_paths: tuple[bytes, ...] = ()  # Other absent paths of `selection` are only reported.
     discards_other_restore: bool = False  # Instead of resuming it, in `add_missing_entries`.
-    point_range: tuple[int, int] | None = None  # The first and last ID of --deleted-since.
+    point_range: tuple[int, ...] | None = None  # Of --deleted-since; see `find_point_range`.
     staging_name: str = ""  # Replaces the default in `add_missing_entries`.
     compares_access: bool = True  # False if the existing directories are a mirror's.
     # By source path, the points from which earlier parts of the command can have created it.

@@ -99,7 +99,7 @@ class SharedRestore:
         description: str,
         run: Callable[[Restore], Report],
         read_root: Callable[[Restore], Inode | None] = Restore.read_root,
-        find_point_range: Callable[[Restore], tuple[int, int]] | None = None,
+        find_point_range: Callable[[Restore], tuple[int, ...]] | None = None,
     ) -> Report | None:
         """Share `run`, which calls `add_missing_entries`, among hosts with this `description`.
 
@@ -119,7 +119,7 @@ class SharedRestore:
         description: str,
         run: Callable[[Restore], Report],
         read_root: Callable[[Restore], Inode | None],
-        find_point_range: Callable[[Restore], tuple[int, int]] | None,
+        find_point_range: Callable[[Restore], tuple[int, ...]] | None,
     ) -> Report:
         state_name = _STATE_PREFIX + self._digest_command(description)
         running_name, watchdog = f"{state_name}-running", get_watchdog()
@@ -151,7 +151,7 @@ class SharedRestore:
                 if not path.exists():
                     read_root(restore)  # A wrong selection must leave no state.
                     write_file_atomically(path, encode_msgpack(find_point_range(restore)))
-                point_range = decode_msgpack(path.read_bytes(), tuple[int, int], path.name)
+                point_range = decode_msgpack(path.read_bytes(), tuple[int, ...], path.name)
                 restore = dataclasses.replace(restore, point_range=point_range)
             report = run(restore)
             if not (staging_path / _NEW_ROOT_NAME).exists():
