@@ -187,6 +187,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A failback listed a modified file as `damaged`](failback-modified-and-damaged.md)
 - [A failback accepted an outdated mirror or an emptied writable mount](failback-of-a-smaller-tree.md)
 - [A failback deleted the only intact copy of a file that the backup had lost](failback-of-damaged-files.md)
+- [A pre-copy of an older point, and a last pass of the newest, delete an excluded file](failback-of-two-points-loses-an-excluded-file.md)
 - [A failback moved aside a new pending file, and linked it back](failback-pending-file-without-inode.md)
 - [A failback gave the primary's directories placeholder attributes](failback-placeholder-directories.md)
 - [Failback took a new directory for a renamed one](failback-reused-inode-numbers.md)
