@@ -14,6 +14,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.source.interface import SkipReason
 from fidsync.source.simulator.snapshot import SimulatorSnapshot
 from tests.recovery.test_failback import run_failback
+from tests.support.backup import sync_cluster
 from tests.support.trees import assert_trees_equal, read_source_tree
 
 PATHS = [b"scratch/run/old", b"linked", b"skipped", b"released", b"released-rewritten"]
@@ -175,3 +176,23 @@ def test_unreplicated_directory_is_removed_from_one_that_a_job_has_excluded(
         (live / "run").rename(live / "run.tmp")
         run_failback(cluster, "--from", live)
         assert list(client.listdir("/run.tmp")) == [b"file"]
+
+
+@pytest.mark.parametrize("has_pre_copy", [False, True])
+def test_excluded_file_survives_a_change_of_the_point(create_cluster, has_pre_copy):
+    cluster = create_cluster({"paths": {"exclude": ["*.tmp"]}}, shards=1, storage_nodes=1)
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/input", b"input")
+        client.mkdir("/run")
+        client.write_file("/run/state", b"state")
+        older_point_id = sync_cluster(cluster)
+        client.mkdir("/new")
+        client.rename("/run/state", "/new/state.tmp")
+    sync_cluster(cluster)
+    content = read_source_tree(cluster.config)[b"new/state.tmp"]["content"]
+    cluster.run("promote", "--yes")
+    if has_pre_copy:
+        run_failback(cluster, "--point", older_point_id, "--pre-copy")
+    run_failback(cluster)
+    tree = read_source_tree(cluster.config)
+    assert content in [fields["content"] for fields in tree.values()]

@@ -145,11 +145,19 @@ class SourceState:
         Only these may be overwritten or deleted.
         """
         base_inodes, _ = self.read_base_inodes(BitMap64(inodes))
-        return BitMap64(
+        fids = BitMap64(
             fid
             for fid, inode in inodes.items()
             if fid not in self.damaged_fids and self._is_unmodified(inode, base_inodes.get(fid))
         )
+        # A pass of an older point can have claimed a file that the base excludes.
+        copied_fids = BitMap64(
+            fid for fid in fids if fid not in base_inodes and not stat.S_ISDIR(inodes[fid].mode)
+        )
+        if self.base and copied_fids:
+            view = self.base.view
+            fids -= _select_excluded(view, to_bitmap(view.read_inodes(copied_fids)["fid"]))
+        return fids
 
     def check_base_data(self, store: Store, inodes: Iterable[Inode]) -> None:
         """Read the backup's copy of files that the pass is about to overwrite or delete.
