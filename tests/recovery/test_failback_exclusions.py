@@ -179,7 +179,10 @@ def test_unreplicated_directory_is_removed_from_one_that_a_job_has_excluded(
 
 
 @pytest.mark.parametrize("has_pre_copy", [False, True])
-def test_excluded_file_survives_a_change_of_the_point(create_cluster, has_pre_copy):
+def test_excluded_file_survives_a_change_of_the_point(
+    create_cluster, tmp_path, monkeypatch, has_pre_copy
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     cluster = create_cluster({"paths": {"exclude": ["*.tmp"]}}, shards=1, storage_nodes=1)
     with SimulatorClient(cluster.config) as client:
         client.write_file("/input", b"input")
