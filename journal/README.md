@@ -285,7 +285,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [A paused merge took the end of another restore for its own](paused-merge-and-another-restore.md)
 - [A paused failback could modify a source in use](paused-second-failback.md)
 - [A job with pauses took all automatic holds](pausing-job-exhausted-automatic-holds.md)
-- [Pending appends raised `mass_deletion`](pending-append-counts-as-overwrite.md)
+- [Pending appends raise `mass_deletion`](pending-append-counts-as-overwrite.md)
 - [`restore --skip-existing` did not name a pending directory that the destination had](pending-directory-in-merge.md)
 - [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)

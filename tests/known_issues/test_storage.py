@@ -112,12 +112,13 @@ def test_lone_receiver_creates_no_second_repository(create_cluster, tmp_path, is
         assert not is_serving or receiver.repository.read_manifest().repository_id == expected_id
 
 
-@parametrize_trigger("is_pending", "a pending range of a file that has not grown is an overwrite")
-def test_pending_short_updates_raise_no_alert(repository, is_pending):
+@parametrize_trigger("is_pending", "a reported range that is pending counts as overwritten")
+def test_appends_raise_no_alert(repository, is_pending):
     tree = Tree(repository)
     files = create_project(tree)
-    # The source reports the whole of a small file for a short update.
-    tree.publish(Tree.defer_overwrite if is_pending else Tree.patch_file, files)
+    tree.publish()
+    # The source can report the whole of a small file for an append.
+    tree.publish(Tree.defer_overwrite if is_pending else Tree.append_to_file, files)
     changes = tree.apply_retention()
     with check_promise():
         assert not changes

@@ -80,15 +80,6 @@ class Tree:
         )
         self._unread_fids.add(file.fid)
 
-    def defer_growth(self, file):
-        """The source reports the whole of a small file, for an append as for an overwrite."""
-        self.defer_overwrite(dataclasses.replace(file, data=file.data + bytes(100)))
-
-    def resolve_pending(self, file):
-        key = (file.fid, 0, 1)
-        self._window.add_row(PENDING, key, length=0, deleted=True, resets_file=False)
-        self._unread_fids.remove(file.fid)
-
     def mark_unread(self, file):
         self._window.add_row(PENDING, (file.fid, 0, 0), length=0, deleted=False, resets_file=False)
         self._unread_fids.add(file.fid)

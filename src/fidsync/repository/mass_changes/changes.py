@@ -10,15 +10,8 @@ import polars as pl
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import (
-    RANGE_SCHEMA,
-    has_file_type,
-    is_in_bitmap,
-    select_fids,
-    to_bitmap,
-)
+from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.ranges import clip_ranges, merge_ranges
-from fidsync.changelog.tails import RECORD_BYTES
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.runs import Bounds
@@ -96,7 +89,7 @@ def compare_files(files: pl.DataFrame, view: View) -> pl.DataFrame:
     inodes = view.read_inodes(to_bitmap(files["fid"]))
     is_excluded = is_in_bitmap(select_excluded_fids(view, to_bitmap(inodes["fid"])))
     new_version = pl.when(~is_excluded).then("data_version")
-    inodes = inodes.select("fid", new_size="size", new_mtime_ns="mtime_ns", new_version=new_version)
+    inodes = inodes.select("fid", new_mtime_ns="mtime_ns", new_version=new_version)
     is_written = (pl.col("data_version") != pl.col("new_version")) & (pl.col("size") > 0)
     is_deleted = pl.col("new_version").is_null()
     return files.join(inodes, on="fid", how="left").with_columns(
@@ -116,47 +109,26 @@ def add_name_stems(entries: pl.DataFrame) -> pl.DataFrame:
     return pl.concat([entries, entries.with_columns(name=stems)])
 
 
-def estimate_overwritten_fractions(
+def estimate_overwritten_fraction(
     store: Store, base: View, view: View, files: pl.DataFrame
-) -> tuple[float, float]:
+) -> float:
     """Return the fraction of the written `files` whose start or most of whose interior differs.
 
-    That separates encryption and truncation from appends and short updates. The second fraction
-    also includes the files for which only their pending data can tell.
+    That separates encryption and truncation from appends and short updates.
     """
     files = files.filter("is_written")
     # A file of which only the inode is pending still has the data of its last exact version.
     base_pending = base.read_rows(PENDING, to_bitmap(files["fid"])).filter(pl.col("length") > 0)
     files = files.join(base_pending, on="fid", how="anti")
+    files = files.bottom_k(COMPARED_FILE_COUNT, by=FID_HASH).sort("fid")
     if files.is_empty():
-        return 0.0, 0.0
-    known = files.remove(is_in_bitmap(_select_possible_appends(view, files)))
-    sample = known.bottom_k(COMPARED_FILE_COUNT, by=FID_HASH).sort("fid")
-    count = _count_overwritten(store, base, view, sample) if len(sample) else 0
-    fraction = count / min(len(files), COMPARED_FILE_COUNT)
-    if len(known) == len(files):
-        return fraction, fraction
-    max_count = count / max(len(sample), 1) * len(known) + len(files) - len(known)
-    return fraction, max_count / len(files)
-
-
-def _select_possible_appends(view: View, files: pl.DataFrame) -> BitMap64:
-    """Return the files of one record that have grown and whose former range is pending.
-
-    A source reports an append from the start of the last record, and so like an overwrite.
-    """
-    files = files.filter(pl.col("size") < RECORD_BYTES, pl.col("new_size") > pl.col("size"))
-    pending = view.read_rows(PENDING, to_bitmap(files["fid"])).join(files["fid", "size"], on="fid")
-    return select_fids(pending, (pl.col("length") > 0) & (pl.col("offset") < pl.col("size")))
-
-
-def _count_overwritten(store: Store, base: View, view: View, files: pl.DataFrame) -> int:
+        return 0.0
     is_overwritten = _compare_blocks(store, base, view, files, pl.lit(0))
     if (others := files.filter(~is_overwritten)).height:  # Encryption can spare a header.
         offsets = (pl.col("size") // 4 * quarter for quarter in (1, 2, 3))
         results = [_compare_blocks(store, base, view, others, offset) for offset in offsets]
         is_overwritten[~is_overwritten] = np.sum(results, axis=0) >= 2
-    return int(np.sum(is_overwritten))
+    return float(np.mean(is_overwritten))
 
 
 def _compare_blocks(

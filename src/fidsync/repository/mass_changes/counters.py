@@ -5,16 +5,13 @@ They are one object that any process can replace, because each version is consis
 
 import contextlib
 import dataclasses
-from collections.abc import Sequence
 from typing import NamedTuple
 
-import msgspec
 import polars as pl
 
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import Point
-from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.mass_changes.subtree import MAX_PAUSE_NS, Scope
 from fidsync.repository.store.base import (
     ObjectMissingError,
@@ -62,29 +59,10 @@ class ChangeCounter(NamedTuple):
 _SCHEMA = pl.Schema({name: COUNT_SCHEMA.get(name, pl.Int64()) for name in ChangeCounter._fields})
 
 
-class UndecidedChange(msgspec.Struct, frozen=True):
-    """A mass change, unless its pending data shows appends. Retention keeps its points."""
-
-    scope: Scope
-    base_point_id: int
-    change: MassChange  # As if all that data were overwrites.
-    other_point_ids: list[int]
-
-    def list_point_ids(self) -> list[int]:
-        return [self.base_point_id, self.change.clean_point_id, *self.other_point_ids]
-
-
-class _State(msgspec.Struct, array_like=True):
-    point_id: int = 0
-    rows: bytes = b""  # An Arrow stream.
-    undecided_changes: list[UndecidedChange] = []
-
-
 @dataclasses.dataclass
 class ChangeCounters:
     point_id: int = 0  # The cursor: the changes up to this point are counted.
     rows: pl.DataFrame = dataclasses.field(default_factory=_SCHEMA.to_frame)
-    undecided_changes: list[UndecidedChange] = dataclasses.field(default_factory=list)
 
     def add_window(self, base: Point, point: Point, counts: pl.DataFrame) -> None:
         """Add the `COUNT_SCHEMA` rows of the changes between two points."""
@@ -152,43 +130,29 @@ def is_loss_in_progress(loss_count: int, elapsed_ns: int) -> bool:
 
 def read_counters(store: Store) -> ChangeCounters:
     """Return empty counters if the object is lost. The caller then counts recent windows again."""
-    state, rows = _read_state(store, COUNTERS_KEY, _SCHEMA)
+    point_id, rows = read_state_object(store, COUNTERS_KEY, _SCHEMA)
     if "loss_point_id" not in rows.columns:  # Earlier releases do not store it.
         rows = rows.with_columns(loss_point_id=pl.lit(0, pl.Int64))
-    return ChangeCounters(state.point_id, rows, state.undecided_changes)
+    return ChangeCounters(point_id, rows)
 
 
 def write_counters(store: Store, counters: ChangeCounters) -> None:
-    write_state_object(
-        store, COUNTERS_KEY, counters.point_id, counters.rows, counters.undecided_changes
-    )
+    write_state_object(store, COUNTERS_KEY, counters.point_id, counters.rows)
 
 
 def read_state_object(store: Store, key: str, schema: pl.Schema) -> tuple[int, pl.DataFrame]:
     """Return a point ID and rows. They are 0 and empty if the object is lost."""
-    state, rows = _read_state(store, key, schema)
-    return state.point_id, rows
-
-
-def _read_state(store: Store, key: str, schema: pl.Schema) -> tuple[_State, pl.DataFrame]:
     try:
         checksum, data = decode_msgpack(store.get(key), tuple[str, bytes], key)
         verify_checksum(key, data, checksum)
-        state = decode_msgpack(data, _State, key)
+        point_id, rows = decode_msgpack(data, tuple[int, bytes], key)
     except (ObjectMissingError, CorruptDataError):
-        return _State(), schema.to_frame()
-    return state, pl.read_ipc_stream(state.rows)
+        return 0, schema.to_frame()
+    return point_id, pl.read_ipc_stream(rows)
 
 
-def write_state_object(
-    store: Store,
-    key: str,
-    point_id: int,
-    rows: pl.DataFrame,
-    changes: Sequence[UndecidedChange] = (),
-) -> None:
+def write_state_object(store: Store, key: str, point_id: int, rows: pl.DataFrame) -> None:
     stream = rows.rechunk().write_ipc_stream(None, compression="zstd")
-    # Earlier releases take an object with a third field for lost, and count again.
-    data = encode_msgpack((point_id, stream.getvalue(), *([changes] if changes else [])))
+    data = encode_msgpack((point_id, stream.getvalue()))
     with contextlib.suppress(StoreError):  # Retention must continue on a full disk.
         store.put(key, encode_msgpack((compute_checksum(data), data)))

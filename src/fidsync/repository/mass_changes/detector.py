@@ -14,7 +14,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 import polars as pl
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
@@ -39,7 +39,6 @@ from fidsync.repository.mass_changes.counters import (
     COUNT_SCHEMA,
     ChangeCounter,
     ChangeCounters,
-    UndecidedChange,
     is_loss_in_progress,
     read_counters,
     write_counters,
@@ -71,7 +70,6 @@ _MAX_OLD_SAMPLING_INTERVAL = 16
 _WINDOWS_PER_STEP = 64
 _WINDOWS_PER_COMPARISON = 16
 _RECOUNT_INTERVAL_NS = 3600 * 10**9  # Without a cursor.
-_MAX_UNDECIDED_CHANGE_COUNT = 64  # A further one counts as a mass change.
 
 
 def detect_mass_changes(repository: Repository) -> Callable[[int], bool]:
@@ -91,12 +89,10 @@ def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
     _, points = repository.chain.apply_to_newest(repository.catalog.list_points)
     if not points:
         return lambda _: False
-    undecided_ids = _list_undecided_ids(counters, points)
     points = [point for point in points if point.epoch == points[-1].epoch]
     cursor = _find_retained_point(points, counters.point_id)
     complete_points = [point for point in points if point.is_complete] or points
     protected_ids = counters.list_protected_ids(cursor) | {
-        *undecided_ids,
         cursor.point_id,
         _find_retained_point(complete_points, cursor.point_id).point_id,
     }
@@ -105,17 +101,15 @@ def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
 
 def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
     counters = read_counters(repository.store)
-    manifest, all_points = repository.chain.apply_to_newest(repository.catalog.list_points)
-    if not all_points or not manifest.has_parent_index:  # Each window would scan all entries.
-        undecided_ids = _list_undecided_ids(counters, all_points)
-        return lambda point_id: point_id < manifest.last_point_id and point_id not in undecided_ids
-    last_point = all_points[-1]
-    points = [point for point in all_points if point.epoch == last_point.epoch]
+    manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    if not points or not manifest.has_parent_index:  # Each window would scan all entries.
+        return lambda point_id: point_id < manifest.last_point_id
+    last_point = points[-1]
+    points = [point for point in points if point.epoch == last_point.epoch]
     if not points[0].point_id <= counters.point_id <= last_point.point_id:
         start_ns = last_point.clock_ns - _RECOUNT_INTERVAL_NS
         earlier_ids = (point.point_id for point in points if point.clock_ns <= start_ns)
-        cursor_id = max(earlier_ids, default=points[0].point_id)
-        counters = ChangeCounters(cursor_id, undecided_changes=counters.undecided_changes)
+        counters = ChangeCounters(max(earlier_ids, default=points[0].point_id))
 
     start_index = points.index(_find_retained_point(points, counters.point_id))
     for index in range(start_index, len(points) - 1, _WINDOWS_PER_STEP):
@@ -123,46 +117,8 @@ def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
         if max(point.entry_count for point in step_points) >= MIN_RECENT_LOSS_COUNT:
             _examine_windows(repository, counters, step_points, points)
             write_counters(repository.store, counters)
-    # A backfill job adds data without a new point, so each call examines these.
-    changes = counters.undecided_changes
-    counters.undecided_changes = [
-        c for c in changes if not _decide_change(repository, c, all_points)
-    ]
-    if counters.undecided_changes != changes:
-        write_counters(repository.store, counters)
     protected_ids = counters.list_protected_ids(last_point)
-    protected_ids |= _list_undecided_ids(counters, all_points)
     return lambda point_id: point_id < last_point.point_id and point_id not in protected_ids
-
-
-def _list_undecided_ids(counters: ChangeCounters, points: list[Point]) -> set[int]:
-    """Return the points that the holds of the undecided changes would have."""
-    point_ids = {i for change in counters.undecided_changes for i in change.list_point_ids()}
-    complete_points = [point for point in points if point.is_complete]
-    if not complete_points:
-        return point_ids
-    return point_ids | {_find_retained_point(complete_points, i).point_id for i in point_ids}
-
-
-def _decide_change(repository: Repository, undecided: UndecidedChange, points: list[Point]) -> bool:
-    """Hold the points of a change unless it is appends. Return False while that is unknown."""
-
-    def compare_subtree(base: View, view: View) -> bool:
-        comparison = SubtreeComparison(repository, base, view, undecided.scope)
-        if comparison.is_mass_change:
-            change, other_point_ids = comparison.describe_change()
-            other_point_ids += [undecided.change.clean_point_id, *undecided.other_point_ids]
-            _hold_points(repository, change, other_point_ids, comparison.find_last_change_id())
-        return not comparison.is_undecided
-
-    base = _find_retained_point(points, undecided.base_point_id)
-    if (base.point_id, base.epoch) == (undecided.base_point_id, points[-1].epoch):
-        return _apply_to_views(repository, [base, points[-1]], compare_subtree)
-    # No later point can be compared with the base.
-    clean = _find_retained_point(points, undecided.change.clean_point_id)
-    change = replace(undecided.change, clean_point_id=clean.point_id)
-    _hold_points(repository, change, undecided.other_point_ids, change.point_id)
-    return True
 
 
 def _hold_points(
@@ -207,10 +163,7 @@ def _examine_windows(
         if any(map(len, counts)):
             counters.add_window(base, point, pl.concat(counts))
             counters.replace_counters(
-                [
-                    _examine_subtree(repository, due, counters.undecided_changes, retained, point)
-                    for due in counters.list_due()
-                ]
+                [_examine_subtree(repository, due, retained, point) for due in counters.list_due()]
             )
 
     for (base, point), batches in zip(itertools.pairwise(points), windows, strict=True):
@@ -304,16 +257,9 @@ def _classify_new_links(base: View, links: pl.DataFrame) -> pl.DataFrame:
 
 
 def _examine_subtree(
-    repository: Repository,
-    counter: ChangeCounter,
-    undecided_changes: list[UndecidedChange],
-    retained: list[Point],
-    point: Point,
+    repository: Repository, counter: ChangeCounter, retained: list[Point], point: Point
 ) -> ChangeCounter:
-    """Hold a point if the subtree has a mass change, or add to `undecided_changes`.
-
-    Return its next counter.
-    """
+    """Hold a point if the subtree has a mass change. Return its next counter."""
 
     def compare_subtree(base: View, view: View) -> SubtreeComparison:
         comparison = SubtreeComparison(repository, base, view, counter.scope)
@@ -321,17 +267,6 @@ def _examine_subtree(
             _hold_points(
                 repository, *comparison.describe_change(), comparison.find_last_change_id()
             )
-        elif comparison.is_undecided and not any(
-            (item.scope, item.base_point_id) == (counter.scope, base.point_id)
-            for item in undecided_changes
-        ):
-            description = comparison.describe_change()
-            if len(undecided_changes) < _MAX_UNDECIDED_CHANGE_COUNT:
-                undecided_changes.append(
-                    UndecidedChange(counter.scope, base.point_id, *description)
-                )
-            else:
-                _hold_points(repository, *description, comparison.find_last_change_id())
         return comparison
 
     def reset_counter(due_count: int, loss_point_id: int) -> ChangeCounter:

@@ -27,7 +27,7 @@ from fidsync.repository.mass_changes.changes import (
     FID_HASH,
     add_name_stems,
     compare_files,
-    estimate_overwritten_fractions,
+    estimate_overwritten_fraction,
     list_changed_fids,
     scan_inode_versions,
     select_files,
@@ -68,11 +68,7 @@ class Scope(NamedTuple):
 
 
 class SubtreeComparison:
-    """The files of a scope in `base`, and what remains of them in `view`.
-
-    `loss_count` includes the pending changes that can be appends. If they decide whether this is
-    a mass change, `is_undecided` is set instead of `is_mass_change`.
-    """
+    """The files of a scope in `base`, and what remains of them in `view`."""
 
     def __init__(self, repository: Repository, base: View, view: View, scope: Scope) -> None:
         self._repository = repository
@@ -83,21 +79,20 @@ class SubtreeComparison:
         self._files = files = compare_files(files, view)
         file_count = _estimate_count(files)
         self.required_count = max(file_count // 2 + 1, scope.get_min_loss_count(base.point))
-        fractions = estimate_overwritten_fractions(repository.store, base, view, files)
-        deleted_count, overwritten_count = _estimate_losses(files, fractions[0])
+        self._overwritten_fraction = estimate_overwritten_fraction(
+            repository.store, base, view, files
+        )
+        deleted_count, overwritten_count = self._estimate_losses(files)
         if scope.includes_recent and deleted_count:
             # Recent files that give way to unrelated ones are the normal work of a job.
             net_count = max(base.point.entry_count - view.point.entry_count, 0)
             net_count += _estimate_count(files.filter("is_dataless"))  # They keep their entries.
             replaced = _select_replaced(view, files.filter("is_deleted", is_dataless=False))
             deleted_count = min(deleted_count, net_count + _estimate_count(replaced))
-        self.loss_count = deleted_count + _estimate_losses(files, fractions[1])[1]
+        self.loss_count = deleted_count + overwritten_count
         # The base precedes only the first sampled change, so it can already lack some files.
         is_large = scope.includes_recent or file_count >= 0.9 * MIN_OLD_FILE_COUNT
-        self.is_mass_change = is_large and deleted_count + overwritten_count >= self.required_count
-        is_possible = is_large and self.loss_count >= self.required_count
-        self.is_undecided = is_possible and not self.is_mass_change
-        self._overwritten_fraction = fractions[self.is_undecided]
+        self.is_mass_change = is_large and self.loss_count >= self.required_count
 
     def describe_change(self) -> tuple[MassChange, list[int]]:
         """Locate a mass change in the tree and in time. The caller assigns `hold_label`.
@@ -116,7 +111,7 @@ class SubtreeComparison:
         files = _select_below(self._base, self._files, directory.fids[-1])
         files = self._files if files.is_empty() else files  # No path reaches them yet.
         affected = files.filter(_IS_AFFECTED)
-        deleted_count, overwritten_count = _estimate_losses(files, self._overwritten_fraction)
+        deleted_count, overwritten_count = self._estimate_losses(files)
         clean_point_id, burst_base_id = self._find_base_ids(affected, directory.fids[-1])
         change = MassChange(
             hold_label="",
@@ -175,6 +170,12 @@ class SubtreeComparison:
         files = margin._files
         is_sampled = (files["weight"] > 1).any() or files["is_written"].sum() > COMPARED_FILE_COUNT
         return margin_id if is_sampled or margin.loss_count else clean_point_id
+
+    def _estimate_losses(self, files: pl.DataFrame) -> tuple[int, int]:
+        """Return the numbers of deleted and of overwritten files."""
+        written_count = _estimate_count(files.filter("is_written"))
+        deleted_count = _estimate_count(files.filter("is_deleted"))
+        return deleted_count, round(written_count * self._overwritten_fraction)
 
     def _find_base_ids(self, affected: pl.DataFrame, directory_fid: int) -> tuple[int, int]:
         """Return the IDs of the points before every known loss, and before the main burst."""
@@ -251,14 +252,7 @@ class SubtreeComparison:
         files = compare_files(files, view)
         if files["is_deleted"].any():
             return True
-        return estimate_overwritten_fractions(self._repository.store, base, view, files)[1] > 0
-
-
-def _estimate_losses(files: pl.DataFrame, overwritten_fraction: float) -> tuple[int, int]:
-    """Return the numbers of deleted and of overwritten files."""
-    written_count = _estimate_count(files.filter("is_written"))
-    deleted_count = _estimate_count(files.filter("is_deleted"))
-    return deleted_count, round(written_count * overwritten_fraction)
+        return estimate_overwritten_fraction(self._repository.store, base, view, files) > 0
 
 
 def _estimate_count(files: pl.DataFrame) -> int:
