@@ -273,3 +273,14 @@ def test_file_that_only_pruned_points_had_is_ignored(model, run_restore):
     model.publish()
     model.prune_points(point_id)
     assert run_restore(SINCE_START) == ({}, {})
+
+
+def test_file_whose_later_save_was_pruned_is_restored(model, run_restore):
+    model.add_file("notes", b"version 1")
+    model.publish()
+    model.add_file("notes", b"version 2")
+    pruned_id = model.publish()
+    model.unlink("notes")
+    model.publish()
+    model.prune_points(pruned_id)
+    assert run_restore(SINCE_START) == ({"notes": "version 1"}, {})

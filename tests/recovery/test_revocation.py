@@ -107,6 +107,21 @@ def test_restriction_protects_the_versions_that_a_rename_replaced(
         assert select_readable(mountpoint, denied_paths + permitted_paths) == permitted_paths
 
 
+def test_replacement_that_only_pruned_points_had_is_ignored(
+    model, repository_arguments, mountpoint
+):
+    """Compaction removes its rows from each table at another time, so they must not matter."""
+    model.add_file("file", b"data")
+    model.publish(FIRST_TIME_NS)
+    model.add_file("file", b"data", 0o600)
+    pruned_id = model.publish(2 * FIRST_TIME_NS)
+    model.unlink("file")
+    model.publish(3 * FIRST_TIME_NS)
+    model.prune_points(pruned_id)
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        assert select_readable(mountpoint, ["file"]) == ["file"]
+
+
 @pytest.mark.parametrize(
     ("changed_path", "expected"),
     [

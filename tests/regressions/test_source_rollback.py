@@ -221,3 +221,26 @@ def test_failback_that_copies_accepts_no_later_rollback(create_cluster, tmp_path
     cluster.start_nodes()
     wait_until(lambda: "oss0 was rolled back to before" in str(cluster.get_status()["alerts"]))
     assert repository.read_manifest().position == position
+
+
+def test_failback_of_an_earlier_epoch_refuses_a_rolled_back_server(
+    create_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    options = {"shards": 1, "storage_nodes": 1}
+    first = create_cluster({"replication": MANUAL_CUTS}, **options)
+    write_files(first, ["/input"], length=10)
+    point_id = sync_cluster(first)
+    first.run("promote", "--yes")
+    first.stop()
+    url = first.config.repository
+    cluster = create_cluster({"replication": MANUAL_CUTS}, repository=url, **options)
+    run_failback(cluster)
+    sync_cluster(cluster)
+    with lose_changes(cluster, ["oss0"]):
+        write_files(cluster, ["/replicated"], length=10)
+        cluster.start_nodes()
+        sync_cluster(cluster)
+    Repository.open(url).promote_backup()
+    with pytest.raises(FidsyncError, match="oss0 was rolled back"):
+        run_failback(cluster, "--point", point_id)

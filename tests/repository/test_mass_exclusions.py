@@ -125,3 +125,13 @@ def test_move_is_held_if_a_walk_finds_the_new_name_later(repository, new_path, i
     publish_windows(tree)
     assert [item.path for item in tree.apply_retention()] == [b"/project"] * is_held
     assert (complete_id in get_held_ids(repository)) == is_held
+
+
+def test_new_files_offset_the_move_of_recent_ones(repository):
+    tree = Tree(repository, other_entry_count=0)
+    for step in range(4):
+        tree.create_files(b"/job/step%d" % step, 400, mtime_ns=NOW_NS)
+        if step:
+            tree.move_directory(b"/job/step%d" % (step - 1), b"/scratch/step%d" % (step - 1))
+        publish_windows(tree)
+        assert tree.apply_retention() == []

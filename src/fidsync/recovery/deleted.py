@@ -263,9 +263,14 @@ class _ConflictFinder:
         self._restored_directories: dict[tuple[bytes, ...], int] = {}  # FIDs by path components.
 
     def find_conflicts(
-        self, view: View, paths: dict[_EntryKey, bytes], rows: pl.DataFrame
+        self, view: View, keys: set[_EntryKey], paths: dict[_EntryKey, bytes], rows: pl.DataFrame
     ) -> tuple[_Deletions, set[_EntryKey]]:
-        """Return the paths to report, and the keys of the `rows` that must not be restored."""
+        """Return the paths to report, and the keys of the `rows` that must not be restored.
+
+        The removed `keys` of `view` include those of the pruned points that followed it.
+        """
+        link_counts = Counter(key[:2] for key in keys)
+        self._later_links.update(link for link, count in link_counts.items() if count > 1)
         paths = {key: paths[key] for key in _list_keys(rows)}
         new_paths = {
             key: path for key, path in paths.items() if (key[0], path) not in self._conflicts
@@ -375,7 +380,9 @@ def _list_epoch_deletions(
         last_paths = {key[2]: path for key, (_, path) in unavailable.items()}
         later_fids = last_paths.keys() | excluded.keys()
         included_rows = rows.remove(IS_EXCLUDED)
-        conflicts, conflict_keys = conflict_finder.find_conflicts(tree.view, paths, included_rows)
+        conflicts, conflict_keys = conflict_finder.find_conflicts(
+            tree.view, keys, paths, included_rows
+        )
         yield conflicts
         unavailable_keys = set(_list_keys(rows.filter(_IS_UNAVAILABLE))) - conflict_keys
         for key in unavailable_keys:

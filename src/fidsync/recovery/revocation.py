@@ -149,7 +149,8 @@ class LaterPermissions:
             links = read_links(self._open_tree(last.point_id).view, BitMap64([replaced_fid]))
             for key in links["parent_fid", "name"].iter_rows():
                 rows = view.list_versions(ENTRIES, key).filter(pl.col("point_id") > last.point_id)
-                rows = rows.filter(pl.col("deleted").cum_sum() == 0)
+                is_retained = _is_in_retained_point(self._point_ids[epoch])
+                rows = rows.filter(pl.col("deleted").cum_sum() == 0, is_retained)
                 fids = to_bitmap(view.read_inodes(to_bitmap(rows["fid"]))["fid"])
                 fids = (fids | to_bitmap(rows["fid"].tail(1))) - found_fids
                 found_fids |= fids
@@ -178,6 +179,12 @@ def identify_caller(uid: int, gid: int, pid: int) -> Caller:
         if match := re.search(pattern, Path(f"/proc/{pid}/status").read_bytes(), re.M):
             return Caller(uid, gid, set(map(int, match[1].split())))
     return Caller(uid, gid, None)
+
+
+def _is_in_retained_point(point_ids: BitMap64) -> pl.Expr:
+    """The rows are the versions of one key, oldest first."""
+    index = pl.lit(pl.Series(list(point_ids), dtype=pl.Int64)).search_sorted(pl.col("point_id"))
+    return index < index.shift(-1, fill_value=len(point_ids))
 
 
 def _get_permissions(inode: Inode) -> Permissions:

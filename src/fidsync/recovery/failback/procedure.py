@@ -388,11 +388,13 @@ class Failback:
                 return previous._replace(cursor=cursor), fids
         checkpoint.clear_tables()
         manifest = self._manifest
-        position = manifest.position if self._has_base_fids(tree) else None
+        # The cursor also reveals a rollback, whatever the epoch of the tree.
+        last = manifest.position if manifest.source_identity == self._identity else None
+        position = last if self._has_base_fids(tree) else None
         if position and position.rollback:
             raise _create_rollback_error("a server")
         cursor, fids = self._list_changed_fids(
-            position.cut.unlogged_cursor if position else None, snapshot_name
+            last.cut.unlogged_cursor if last else None, snapshot_name
         )
         point_id = tree.base.point.point_id
         if (
