@@ -16,6 +16,7 @@ SETTINGS = {
 CAP = 100
 UID = 54321
 MIB = 1 << 20
+MARKER = random.Random(3).randbytes(1000)
 USAGE_TIMEOUT_SECONDS = 180  # The leader repeats a query only after 20 times its duration.
 
 
@@ -40,16 +41,17 @@ def test_sent_data_is_attributed_to_its_first_file_even_after_deletion(cluster, 
     client.unlink("/scratch/temporary")
     cluster.run("pause")  # So that one window has the whole copy.
     write_file(client, "/copy/output", data[: 8 * MIB])
+    write_file(client, "/ocean/later/marker", MARKER)  # A cached result lacks it.
     cluster.run("resume")
     sync_cluster(cluster)
 
     expected_usage = {
-        "byte_count": 10 * MIB,
+        "byte_count": 10 * MIB + len(MARKER),
         "directories": [
-            {"path": "/ocean", "byte_count": 8 * MIB},
+            {"path": "/ocean", "byte_count": 8 * MIB + len(MARKER)},
             {"path": "/scratch", "byte_count": 2 * MIB},
         ],
-        "owners": [{"uid": UID, "byte_count": 10 * MIB, "name": None}],
+        "owners": [{"uid": UID, "byte_count": 10 * MIB + len(MARKER), "name": None}],
     }
     wait_until(
         lambda: (cluster.run_json("status")["link_usage"] or {}).get("sent") == expected_usage,

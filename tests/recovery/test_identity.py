@@ -64,6 +64,21 @@ def test_root_of_another_file_system_is_refused(
     assert os.listdir(mirror) == ["unrelated"]
 
 
+def test_released_mirror_of_release_0_2_is_not_found_below_another_file_system(
+    model, tmp_path, mount_tmpfs
+):
+    model.add_file("file", b"data")
+    model.publish()
+    update_mirror(model, mirror := tmp_path / "mirror")
+    modify_state(mirror, directory_id=None, change_time_ns=0, is_released=True)
+    mount_tmpfs(other := tmp_path / "other")
+    (other / "below").mkdir()
+    subprocess.run(["mount", "--bind", mirror, other / "below"], check=True)
+    with open_root(other) as root, open_index(get_default_index_path(mirror)) as index:
+        state = replace(index.read_state(), inode_number=root.inode_number)
+        assert not is_indexed_tree(root, index, state)
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_released_mirror_of_release_0_2_is_recognized_after_renames(model, tmp_path, is_replaced):
     model.add_directory("run")

@@ -83,11 +83,14 @@ def _has_moved_inode(destination: Destination, index: DestinationIndex) -> bool:
     query = "SELECT signature FROM signatures WHERE signature IS NOT NULL ORDER BY signature"
     signatures = array("q", (signature for (signature,) in index.connection.execute(query)))
     stack = [get_short_path(destination.descriptor, b"")]
+    device = os.fstat(destination.descriptor).st_dev
     while stack:
         with suppress(OSError), os.scandir(stack.pop()) as entries:
             for entry in entries:
                 with suppress(OSError):
-                    signature = compute_signature(entry.stat(follow_symlinks=False))
+                    if (status := entry.stat(follow_symlinks=False)).st_dev != device:
+                        continue  # The mirror can be mounted below another file system.
+                    signature = compute_signature(status)
                     position = bisect_left(signatures, signature)
                     if signature in signatures[position : position + 1]:
                         return True
