@@ -15,3 +15,6 @@ the releases that state no count cannot connect.
 **Cost.** None. A manifest that an earlier release has committed keeps its acceptance until the next publication.
 
 **Test.** `test_failback_that_copies_accepts_no_later_rollback` in `tests/regressions/test_source_rollback.py`.
+
+**A regression of this fix,** found by a model tester of it. A pass tested for a rollback only if the tree's point was of the current epoch. With an earlier one, the
+failback succeeded and every cut was refused. Each pass to the former primary now tests it: `test_failback_of_an_earlier_epoch_refuses_a_rolled_back_server`.

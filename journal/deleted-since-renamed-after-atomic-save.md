@@ -15,3 +15,7 @@ point, and the user moved the new one away to make room for the restore. Ignorin
 **Cost.** That user needs a second command, and an atomic save that is followed by a rename gives exit code 3.
 
 **Test.** `test_file_that_a_renamed_one_had_replaced_is_only_named` in `tests/recovery/test_deleted_history.py`.
+
+**A regression of this fix,** found by a model tester of it. A file that was saved by `rename` and then deleted was named instead of restored,
+if the points with the saved version were pruned but not yet compacted. Both removals then belong to one retained point, and only those of later points
+counted as deletions of the name. The test is `test_file_whose_later_save_was_pruned_is_restored`.

@@ -15,3 +15,6 @@ the indexed paths.
 **Cost.** In that case only, 8 bytes of memory per indexed inode, and one `lstat` per entry of a foreign tree whose root has the same inode number.
 
 **Test.** `test_released_mirror_of_release_0_2_is_recognized_after_renames` in `tests/recovery/test_identity.py`.
+
+**A regression of this fix,** found by a model tester of it. The search crossed mounts, so another file system with the mirror mounted below it was accepted, and lost its
+files. It now stays on the root's device: `test_released_mirror_of_release_0_2_is_not_found_below_another_file_system`.

@@ -27,3 +27,11 @@ away in the window in which a third file took its name, once that successor is d
 ## Tests
 
 `test_restriction_protects_the_versions_that_a_rename_replaced` in `tests/recovery/test_revocation.py`
+
+## Found by a model tester of this fix
+
+A successor that only pruned points had could lose its `inodes` rows before its `entries` row, which looked like a lost run and denied a public file.
+Only successors that a retained point has count now: `test_replacement_that_only_pruned_points_had_is_ignored`.
+
+Pruning also removes the row that links two versions, and then the older one is readable again. That stays open. Keeping the row would need a new rule for compaction,
+which was not attempted.
