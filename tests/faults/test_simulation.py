@@ -74,10 +74,11 @@ def test_random_faults_keep_the_promises(seed):
     assert create_report(events).totals["points checked"] > 5
 
 
-def test_added_faults_keep_the_promises():
+@pytest.mark.parametrize("added_count", [2, 3])  # Each further fault changes the seed's run.
+def test_added_faults_keep_the_promises(added_count):
     fault_names = ["lose_records", "enforce_cap", "request_resync"]
     violations, events = run_simulation(
-        1, 80, fault_names=fault_names, added_fault_names=ADDED_FAULTS
+        1, 80, fault_names=fault_names, added_fault_names=list(ADDED_FAULTS)[:added_count]
     )
     assert not violations
     assert create_report(events).totals["points checked"] > 5
