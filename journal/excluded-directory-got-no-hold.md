@@ -40,4 +40,6 @@ entries, a new pattern without a `/` always adds a hold, and so can any change o
 `tests/repository/test_mass_exclusions.py`
 
 **A regression of this fix,** found by a model tester of it. A job that wrote a new directory and moved its previous one to an excluded path got a hold at each step,
-although it gets none if it deletes that directory. New files now offset excluded recent ones as they do deleted ones: `test_new_files_offset_the_move_of_recent_ones`.
+although it gets none if it deletes that directory. New files now offset the recent ones of a moved directory as they do deleted ones: `test_new_files_offset_the_move_of_recent_ones`.
+The first version offset every exclusion. The next tester showed that `sed -i.bak` with `*.bak` excluded then got no hold, so a renamed file and a new pattern
+are not offset: `test_new_files_do_not_offset_other_exclusions`.

@@ -45,6 +45,7 @@ def test_sent_data_is_attributed_to_its_first_file_even_after_deletion(cluster, 
     cluster.run("resume")
     sync_cluster(cluster)
 
+    status = cluster.run_json("status")
     expected_usage = {
         "byte_count": 10 * MIB + len(MARKER),
         "directories": [
@@ -57,7 +58,6 @@ def test_sent_data_is_attributed_to_its_first_file_even_after_deletion(cluster, 
         lambda: (cluster.run_json("status")["link_usage"] or {}).get("sent") == expected_usage,
         USAGE_TIMEOUT_SECONDS,
     )
-    status = cluster.run_json("status")
     assert (status["pending_file_count"], status["pending_bytes"]) == (0, 0)
     assert status["partial_point_age_seconds"] == status["point_age_seconds"]
     assert status["certificate_seconds_left"] > 30 * 86400

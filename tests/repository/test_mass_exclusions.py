@@ -135,3 +135,18 @@ def test_new_files_offset_the_move_of_recent_ones(repository):
             tree.move_directory(b"/job/step%d" % (step - 1), b"/scratch/step%d" % (step - 1))
         publish_windows(tree)
         assert tree.apply_retention() == []
+
+
+@pytest.mark.parametrize("cause", ["rename", "pattern"])
+def test_new_files_do_not_offset_other_exclusions(repository, cause):
+    """`sed -i.bak` replaces each file, and renames it to an excluded name."""
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/project", 400, mtime_ns=NOW_NS)
+    clean_id = publish_windows(tree)
+    tree.apply_retention()
+    tree.create_files(b"/other", 400, mtime_ns=NOW_NS)
+    if cause == "rename":
+        tree.publish(Tree.exclude_file, files, exclude_patterns=PATTERNS)
+    else:
+        publish_windows(tree, patterns=[*PATTERNS, "/project"])
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]

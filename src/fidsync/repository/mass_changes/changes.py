@@ -85,11 +85,17 @@ def compare_files(files: pl.DataFrame, view: View) -> pl.DataFrame:
     """Add `is_deleted`, `is_written` and `is_changed` to rows of `select_files`.
 
     A file that `view` excludes, or has without its data, is deleted and `is_dataless`.
+    It `has_stale_data` if only its path is excluded, as after the move of its directory.
     """
     inodes = view.read_inodes(to_bitmap(files["fid"]))
     is_excluded = is_in_bitmap(select_excluded_fids(view, to_bitmap(inodes["fid"])))
     new_version = pl.when(~is_excluded).then("data_version")
-    inodes = inodes.select("fid", new_mtime_ns="mtime_ns", new_version=new_version)
+    inodes = inodes.select(
+        "fid",
+        new_mtime_ns="mtime_ns",
+        new_version=new_version,
+        has_stale_data=is_excluded & pl.col("data_version").is_not_null(),
+    )
     is_written = (pl.col("data_version") != pl.col("new_version")) & (pl.col("size") > 0)
     is_deleted = pl.col("new_version").is_null()
     return files.join(inodes, on="fid", how="left").with_columns(

@@ -85,8 +85,12 @@ class SubtreeComparison:
         deleted_count, overwritten_count = self._estimate_losses(files)
         if scope.includes_recent and deleted_count:
             # Recent files that give way to unrelated ones are the normal work of a job.
-            dataless_count = _estimate_count(files.filter("is_dataless"))  # Their entries stay.
-            net_count = max(base.point.entry_count - view.point.entry_count + dataless_count, 0)
+            # Excluded files keep their entries. Only a moved directory can be such normal work.
+            excluded_count = _estimate_count(files.filter("is_dataless"))
+            has_same_patterns = base.point.exclude_patterns == view.point.exclude_patterns
+            moved_count = _estimate_count(files.filter("has_stale_data")) * has_same_patterns
+            net_count = max(base.point.entry_count - view.point.entry_count + moved_count, 0)
+            net_count += excluded_count - moved_count
             replaced = _select_replaced(view, files.filter("is_deleted", is_dataless=False))
             deleted_count = min(deleted_count, net_count + _estimate_count(replaced))
         self.loss_count = deleted_count + overwritten_count
