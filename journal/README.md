@@ -220,6 +220,7 @@ those of the time; [`docs/`](../docs) describes the present.
 - [Unusual patterns matched differently than in Git](irregular-patterns.md)
 - [A job's `chmod` of a directory survived in a mirror](job-chmod-in-a-resumed-mirror.md)
 - [One job took all automatic holds](job-exhausted-automatic-holds.md)
+- [The lab's trial once exhausted the memory at 20,000 changes/s](lab-trial-out-of-memory.md)
 - [A restore could not resume in its last step without `user.` attributes](last-step-without-attributes.md)
 - [`mount --all` denied users files that they may use](later-permissions-denied-too-much.md)
 - [`mount --all` ignored a later `chmod`](later-permissions-in-old-points.md)

@@ -19,6 +19,9 @@ The simulation makes three inodes unreadable at a time, mostly files, so it had 
 A renamed directory is walked as missing if its former path is below one of `unwalked_fids`, or is unknown. After lost records, a new
 link counts as a rename then, because the backup can lack the former entry. The simulation has the new fault `toggle_unreadable_directories`.
 
+Of 700 seeds from 1000000 with `--directed` and that fault, one had a violation. Seed 1000449 reads two inodes of the idle subtree in two windows, also without this fix.
+No directory is unreadable then, and no walk reads them. It has no diagnosis.
+
 ## Cost
 
 While such an inode stays unreadable, each window looks up the ancestors of its renamed directories.
