@@ -11,7 +11,7 @@ from pathlib import Path
 
 from benchmarks.testbed import TIMEOUT_SECONDS, create_testbed, print_summary
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.sender.client import request_sync
+from fidsync.control.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 

@@ -13,8 +13,8 @@ from benchmarks.testbed import (
     call_periodically,
     summarize_ages,
 )
+from fidsync.control.segments import SEGMENT_RECORD_COUNT
 from fidsync.errors import FidsyncError
-from fidsync.sender.backlog.segments import SEGMENT_RECORD_COUNT
 from fidsync.source.factory import open_source
 from tests.support.waiting import wait_until
 

@@ -13,7 +13,7 @@ from benchmarks.lookups import generate_rows
 from fidsync.repository.format.packs import encode_pack, hash_chunks, read_chunk_data
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES
-from fidsync.repository.store.base import open_store
+from fidsync.repository.store.factory import open_store
 
 FILE_COUNT = 25_000
 LOG_COUNT = 640

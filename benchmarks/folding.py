@@ -15,10 +15,11 @@ from typing import Annotated
 import typer
 
 from benchmarks.testbed import TIMEOUT_SECONDS, create_testbed
+from fidsync.changelog.indexes import IndexRange
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.control.flags import SummaryStore, summarize_records
+from fidsync.control.segments import SEGMENT_RECORD_COUNT, read_segment, split_range
 from fidsync.encoding import encode_msgpack
-from fidsync.sender.backlog.segments import SEGMENT_RECORD_COUNT, read_segment, split_range
-from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, summarize_records
 from fidsync.sim.load.generator import LoadGenerator, populate_files
 from fidsync.sim.load.workload import WorkloadSettings
 from fidsync.sim.stats import read_stats

@@ -23,7 +23,7 @@ from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, PARENTS, T
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_store
+from fidsync.repository.store.factory import open_store
 
 FILES_PER_DIRECTORY = 1000
 RUN_ROWS = 1000 * FILES_PER_DIRECTORY

@@ -16,8 +16,8 @@ from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack, hash_chunks, read_chunk_data
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import CHUNKS, INODES
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance, read_table
 
 LINE_BYTES = 200

@@ -16,7 +16,7 @@ import typer
 from benchmarks.recovery import assert_directories_equal
 from benchmarks.testbed import create_testbed, restrict_cores
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.recovery.mirror import get_default_index_path
+from fidsync.recovery.mirror.procedure import get_default_index_path
 from fidsync.repository.repository import Repository
 from fidsync.sim.load.generator import populate_files
 from fidsync.sim.load.workload import WorkloadSettings

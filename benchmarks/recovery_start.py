@@ -22,7 +22,7 @@ from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_store
+from fidsync.repository.store.factory import open_store
 from fidsync.repository.store.redundancy import put_redundant
 from tests.repository.model import Window
 from tests.support.cli import start_fidsync

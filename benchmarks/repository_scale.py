@@ -32,7 +32,7 @@ from fidsync.repository.maintenance import compaction
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_store
+from fidsync.repository.store.factory import open_store
 from tests.repository.model import Window, create_maintenance, list_runs
 from tests.support.waiting import wait_until
 

@@ -16,12 +16,12 @@ from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.dirty import compute_dirty_set
 from fidsync.changelog.merge import compute_weights
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.control.flags import summarize_records
 from fidsync.repository.format.packs import encode_pack, hash_chunks
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, WEIGHTS
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.protocol import create_tls_context
-from fidsync.sender.backlog.summaries import summarize_records
 from fidsync.source.factory import open_source
 
 DATA = os.urandom(12 << 20)

@@ -17,11 +17,11 @@ import pytest
 from msgspec.structs import astuple
 
 from fidsync.cluster.topology import find_free_addresses
-from fidsync.recovery.restore import restore_point
+from fidsync.control.client import request_sync
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.support.cli import build_command, start_fidsync
 from tests.support.failback import UNREPLICATED_PATTERN, check_failback, route_through_link

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from fidsync.receiver.messages import ProbeStorage
+from fidsync.protocol.receiver import ProbeStorage
 from fidsync.receiver.node import Receiver
 from fidsync.repository.store.base import StoreError
 

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from fidsync.cluster.certificates import create_certificates, get_tls_config
 from fidsync.errors import ConfigurationError, UnreachableError
-from fidsync.receiver.messages import ListKeys
+from fidsync.protocol.receiver import ListKeys
+from fidsync.protocol.sender import ApplyControls
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping
 from fidsync.rpc.server import Server
-from fidsync.sender.messages import ApplyControls
 from fidsync.sim.client import SimulatorClient
 
 

@@ -16,8 +16,8 @@ import msgspec
 
 import fidsync
 from fidsync.cli.main import main as run_fidsync
-from fidsync.recovery.failback.index import CopyIndex
-from fidsync.recovery.failback.writer import WriterClient
+from fidsync.failback.index import CopyIndex
+from fidsync.failback.writer import WriterClient
 from fidsync.repository.store.s3 import S3Store
 from fidsync.rpc.client import Client, PendingCall
 from tests.faults.wrapping import wrap_function

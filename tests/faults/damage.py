@@ -5,8 +5,9 @@ import functools
 
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import get_manifest_key
-from fidsync.repository.store.base import ObjectMissingError, open_backend
+from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.factory import open_backend
 from tests.faults.history import ObjectDamaged
 from tests.faults.tables import list_copy_keys, read_run_rows
 

@@ -6,8 +6,8 @@ import stat
 from pyroaring import BitMap64
 
 from fidsync.sim.client import SimulatorClient
-from fidsync.source.errors import BarrierError
 from fidsync.source.factory import open_source
+from fidsync.source_errors import BarrierError
 from tests.faults.features import find_second_links, read_source
 from tests.faults.source_faults import DANGLING_NAMES, DIRECTORY_LINKS, FAULT_DIRECTORY
 from tests.support.failback import (

@@ -10,7 +10,8 @@ import random
 from unittest import mock
 
 from fidsync.config import KEY_FILE_VARIABLE
-from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectMissingError, open_backend
+from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectMissingError
+from fidsync.repository.store.factory import open_backend
 from fidsync.repository.store.keyring import create_key_file
 from tests.faults.model import is_excluded
 from tests.faults.source_faults import (

@@ -2,9 +2,9 @@
 
 import stat
 
+from fidsync.control.client import request_sync
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_backend
-from fidsync.sender.client import request_sync
+from fidsync.repository.store.factory import open_backend
 from fidsync.sim.client import SimulatorClient
 from tests.faults.features import read_source
 from tests.faults.tree_workload import SOURCE_PATTERNS, modify_source

@@ -70,8 +70,8 @@ def call_in_thread(function):
 # Module, constant and value. A step otherwise needs 25,000 inodes per sender to have more tasks
 # than senders, and the volumes that lose power sync too slowly for log writes on the event loop.
 RARE_PATH_THRESHOLDS = [
-    ("fidsync.sender.coordinator.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
-    ("fidsync.sender.coordinator.steps", "_INODES_PER_TASK", (1, 6)),
+    ("fidsync.sender.window.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
+    ("fidsync.sender.window.steps", "_INODES_PER_TASK", (1, 6)),
     ("fidsync.sender.uplink.Uplink", "submit", staticmethod(call_in_thread)),
     ("fidsync.sender.tasks.context", "_MIN_PIPELINED_BATCH_BYTES", 1),
     ("fidsync.sim.segments", "_MAX_INLINE_SYNC_SECONDS", math.inf),

@@ -11,7 +11,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from fidsync.recovery.mirror import get_default_index_path, open_mirror
+from fidsync.recovery.mirror.procedure import get_default_index_path, open_mirror
 from fidsync.recovery.progress import ignore_progress
 from fidsync.repository.query.pending import PendingTree
 from tests.faults.consistency import list_differences, list_pending_paths

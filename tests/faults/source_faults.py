@@ -4,8 +4,8 @@ import contextlib
 import shutil
 
 from fidsync.cluster.link import LinkSettings
+from fidsync.control.client import request_sync
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 
 FAULT_DIRECTORY = b"faults"

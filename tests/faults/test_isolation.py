@@ -8,8 +8,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import MAX_FID, ROOT_FID, slice_fids
 from fidsync.changelog.records import RecordType
-from fidsync.receiver.handlers import HANDLERS
-from fidsync.receiver.messages import (
+from fidsync.control.state import SourceState
+from fidsync.protocol.receiver import (
     FidPage,
     IncludedInodes,
     ListJobRanges,
@@ -17,11 +17,11 @@ from fidsync.receiver.messages import (
     OrphanInodes,
     SelectInodes,
 )
+from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.selection import select_inodes
 from fidsync.repository.format.tables import PARENTS
 from fidsync.repository.query.view import View
-from fidsync.sender.coordinator.jobs import JobSupervisor
-from fidsync.sender.state import SourceState
+from fidsync.sender.backfill.supervisor import JobSupervisor
 from tests.faults.model import STRIPE_BYTES
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks

@@ -6,7 +6,8 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.repository.query.links import read_links
-from fidsync.sender.coordinator import changes, window
+from fidsync.sender.window import changes
+from fidsync.sender.window import replication as window
 from fidsync.source.interface import UnloggedChanges
 from tests.faults.model import STRIPE_BYTES
 from tests.faults.simulation.run import create_simulation

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.control.state import SourceState
 from fidsync.repository.format.position import Walk
-from fidsync.sender.coordinator.steps import WindowSteps
-from fidsync.sender.coordinator.walk import get_walk
-from fidsync.sender.state import SourceState
+from fidsync.sender.reconciliation.walk import get_walk
+from fidsync.sender.window.steps import WindowSteps
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
 from tests.faults.test_missing_data import (

@@ -5,8 +5,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import RecordType
-from fidsync.sender.coordinator.steps import WindowSteps
-from fidsync.source.errors import SnapshotMissingError
+from fidsync.sender.window.steps import WindowSteps
+from fidsync.source_errors import SnapshotMissingError
 from tests.faults.model import STRIPE_BYTES, Operation
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks

@@ -16,10 +16,10 @@ import pytest
 
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
+from fidsync.control.client import request_sync
+from fidsync.control.state import SourceState
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.monitoring.reader import StatusReader
-from fidsync.sender.client import request_sync
-from fidsync.sender.state import SourceState
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.faults import history, workload

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from fidsync.recovery import restore
+from fidsync.recovery.restore import procedure as restore
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.recovery.test_deleted_history import (  # noqa: F401
     interrupt_before_second_version,

@@ -9,15 +9,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fidsync.errors import FidsyncError
-from fidsync.recovery import shared_restore
 from fidsync.recovery.destination import files, tasks
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.hosts.command import _Host
 from fidsync.recovery.hosts.leader import SharedPool
 from fidsync.recovery.hosts.membership import Membership
-from fidsync.recovery.restore import Restore
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_restore import SharedRestore
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.restore import shared as shared_restore
+from fidsync.recovery.restore.procedure import Restore
+from fidsync.recovery.restore.shared import SharedRestore
 from fidsync.recovery.workers import WorkerPool
 from fidsync.watchdog import Watchdog
 from tests.known_issues.support import check_promise, parametrize_trigger

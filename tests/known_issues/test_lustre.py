@@ -7,9 +7,9 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA
 from fidsync.repository.format.tables import CHUNKS
-from fidsync.source.errors import BarrierError
 from fidsync.source.interface import SkipReason
 from fidsync.source.lustre import messages
+from fidsync.source_errors import BarrierError
 from tests.faults.simulation.scenarios import write_blocks
 from tests.faults.simulation.source import MemorySnapshot
 from tests.faults.test_isolation import get_fid

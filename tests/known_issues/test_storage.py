@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync.receiver.node import Receiver
-from fidsync.repository import automatic_holds
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_backend
+from fidsync.repository.retention import automatic_holds
 from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.factory import open_backend
 from fidsync.repository.store.keyring import Keyring, create_key_file
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
 from tests.repository.model import Window

@@ -14,7 +14,7 @@ from fidsync.config import NodeConfig
 from fidsync.monitoring.backup import BackupObserver, GetBackupStatus
 from fidsync.monitoring.observer import Observer
 from fidsync.monitoring.status import evaluate_status
-from fidsync.receiver.messages import GetReceiverStatus, ReceiverStatus
+from fidsync.protocol.receiver import GetReceiverStatus, ReceiverStatus
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 from fidsync.rpc.server import Server

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync import telemetry
+from fidsync.changelog.indexes import IndexRange
 from fidsync.config import (
     Config,
     NodeConfig,
@@ -14,6 +15,8 @@ from fidsync.config import (
     SimulatorConfig,
     SimulatorNodeConfig,
 )
+from fidsync.control.progress import RepositoryProgress
+from fidsync.control.state import Controls, Publication, RecordLoss, WalkProgress
 from fidsync.errors import UnreachableError
 from fidsync.monitoring import observer
 from fidsync.monitoring.backup import BackupStatus
@@ -23,11 +26,8 @@ from fidsync.monitoring.pending import PendingStatus
 from fidsync.monitoring.report import format_status
 from fidsync.monitoring.service import ChangeDetector
 from fidsync.monitoring.status import evaluate_status
+from fidsync.protocol.sender import GetSenderStatus, SenderStatus
 from fidsync.rpc.server import Server
-from fidsync.sender.backlog.summaries import IndexRange
-from fidsync.sender.messages import GetSenderStatus, SenderStatus
-from fidsync.sender.progress import RepositoryProgress
-from fidsync.sender.state import Controls, Publication, RecordLoss, WalkProgress
 from fidsync.source.interface import Consumer, LogState
 
 NOW_NS = 10**18

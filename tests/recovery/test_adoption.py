@@ -5,7 +5,7 @@ from pathlib import Path
 
 from fidsync.config import RetentionConfig
 from fidsync.repository.format.tables import BLOCK_BYTES
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.retention.policy import prune_points
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import corrupt_packs
 from tests.recovery.test_failback import run_failback

@@ -13,17 +13,17 @@ import pytest
 
 from fidsync.changelog.columns import ENTRY_SCHEMA
 from fidsync.cli import verify as cli
+from fidsync.control.client import SyncTimeoutError, hold_snapshot, request_sync
 from fidsync.errors import FidsyncError
 from fidsync.recovery.progress import ignore_progress
-from fidsync.recovery.restore import restore_point
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.recovery.verification import checkpoint, compare
 from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointWriter, Comparison
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import SyncTimeoutError, hold_snapshot, request_sync
-from fidsync.source.errors import UnreadableFileError
 from fidsync.source.factory import open_source
+from fidsync.source_errors import UnreadableFileError
 from tests.recovery.model import corrupt_packs, drop_file_data
 from tests.support.waiting import wait_until
 

@@ -7,10 +7,10 @@ import stat
 
 import pytest
 
-from fidsync.recovery.cache import PointCache
-from fidsync.recovery.history import list_versions
-from fidsync.recovery.point import PointTree
-from fidsync.recovery.rules import match_path
+from fidsync.recovery.mount.cache import PointCache
+from fidsync.recovery.points.history import list_versions
+from fidsync.recovery.points.point import PointTree
+from fidsync.recovery.points.rules import match_path
 from tests.recovery.test_identity import diverged_model  # noqa: F401
 from tests.recovery.test_selection import SINCE_START, read_files
 

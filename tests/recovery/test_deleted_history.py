@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from fidsync.recovery import restore
+from fidsync.recovery.restore import procedure as restore
 from tests.recovery.model import create_failure
 from tests.recovery.test_change_queries import remove_subtree
 from tests.recovery.test_selection import SINCE_START, output, read_files  # noqa: F401

@@ -21,30 +21,30 @@ from fidsync.cli.main import create_app
 from fidsync.cli.source_access import open_source_state
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import read_settings
+from fidsync.control.client import request_sync
+from fidsync.control.cut import SourceController
+from fidsync.control.state import Controls
 from fidsync.errors import ConfigurationError, FidsyncError
-from fidsync.receiver.commits import summarize_manifest
-from fidsync.recovery.failback import content, local
-from fidsync.recovery.failback.changes import DirectoryChanges
-from fidsync.recovery.failback.control import SourceControl
-from fidsync.recovery.failback.delegation import TOKEN_VARIABLE
-from fidsync.recovery.failback.inodes import InodeWriter
-from fidsync.recovery.failback.procedure import Failback
-from fidsync.recovery.failback.writer import hash_block
-from fidsync.recovery.mirror import get_default_index_path
-from fidsync.recovery.mirror_index import read_mirror_state
-from fidsync.recovery.restore import restore_point
+from fidsync.failback import content, local
+from fidsync.failback.changes import DirectoryChanges
+from fidsync.failback.control import SourceControl
+from fidsync.failback.delegation import TOKEN_VARIABLE
+from fidsync.failback.inodes import InodeWriter
+from fidsync.failback.procedure import Failback
+from fidsync.failback.writer import hash_block
+from fidsync.protocol.receiver import summarize_manifest
+from fidsync.recovery.mirror.index import read_mirror_state
+from fidsync.recovery.mirror.procedure import get_default_index_path
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import get_copy_key
-from fidsync.sender.client import request_sync
-from fidsync.sender.coordinator.cut import SourceController
 from fidsync.sender.coordinator.planning import advance_publication
-from fidsync.sender.state import Controls
 from fidsync.sim.client import SimulatorClient
-from fidsync.source.errors import UnreadableFileError
 from fidsync.source.operations import Rename, Write
 from fidsync.source.simulator.snapshot import SimulatorSnapshot
 from fidsync.source.simulator.writer import SimulatorExecutor
+from fidsync.source_errors import UnreadableFileError
 from tests.recovery.model import corrupt_packs
 from tests.support.cli import run_fidsync
 from tests.support.failback import check_failback, start_writer

@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from fidsync.recovery.failback.index import FailbackError
+from fidsync.control.client import request_sync
+from fidsync.failback.index import FailbackError
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import get_copy_key
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import corrupt_packs
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401

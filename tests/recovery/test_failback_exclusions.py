@@ -5,11 +5,11 @@ import shutil
 import polars as pl
 import pytest
 
-from fidsync.recovery.failback.source_state import SourceState
-from fidsync.recovery.restore import restore_point
+from fidsync.control.client import request_sync
+from fidsync.failback.source_state import SourceState
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.interface import SkipReason
 from fidsync.source.simulator.snapshot import SimulatorSnapshot

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from fidsync.recovery.failback.changes import MirrorChanges
+from fidsync.control.client import request_sync
+from fidsync.failback.changes import MirrorChanges
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import run_failback, run_in_process
 from tests.support.trees import read_source_tree

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from fidsync.recovery.restore import restore_point
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import Remove, create_operation_error

@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 
 from fidsync.errors import FidsyncError
-from fidsync.recovery.failback.procedure import Failback
+from fidsync.failback.procedure import Failback
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import (  # noqa: F401
     empty_cluster,

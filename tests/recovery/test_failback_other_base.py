@@ -6,9 +6,9 @@ import stat
 
 import pytest
 
+from fidsync.control.client import request_sync
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import isolate_index, run_failback, run_in_process  # noqa: F401
 from tests.support.failback import check_failback

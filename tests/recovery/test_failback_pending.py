@@ -2,7 +2,7 @@
 
 import pytest
 
-from fidsync.sender.client import request_sync
+from fidsync.control.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import isolate_index  # noqa: F401
 from tests.recovery.test_failback_damage import MOVED_PREFIX

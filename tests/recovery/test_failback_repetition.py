@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from fidsync.errors import FidsyncError
-from fidsync.recovery.failback.procedure import Failback
+from fidsync.failback.procedure import Failback
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
 from tests.recovery.test_mount import mount_point, pytestmark  # noqa: F401
 from tests.support.backup import sync_cluster

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.failback.namespace import NamespacePass
-from fidsync.recovery.failback.procedure import Failback
+from fidsync.failback.namespace import NamespacePass
+from fidsync.failback.procedure import Failback
 from fidsync.repository.format.position import Walk
 from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient

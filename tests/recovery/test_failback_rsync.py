@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
+from fidsync.failback.rsync import list_rsync_filters
 from fidsync.patterns import Matcher, compile_patterns
-from fidsync.recovery.failback.rsync import list_rsync_filters
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import empty_cluster, isolate_index  # noqa: F401
 from tests.test_runbook import Runbook

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.cli.source_access import open_source_state
 from fidsync.errors import FidsyncError
-from fidsync.recovery.failback import batch_markers, procedure
-from fidsync.recovery.failback.namespace import NamespacePass
-from fidsync.recovery.failback.writer import WriterClient
+from fidsync.failback import batch_markers, procedure
+from fidsync.failback.namespace import NamespacePass
+from fidsync.failback.writer import WriterClient
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.operations import SetAttributes
 from fidsync.source.simulator.writer import SimulatorExecutor

@@ -14,11 +14,11 @@ from fidsync.recovery.destination.update import Destination
 from fidsync.recovery.hosts import membership
 from fidsync.recovery.hosts.leader import SharedPool
 from fidsync.recovery.hosts.mailbox import open_mailbox_directory
-from fidsync.recovery.mirror import get_default_index_path
-from fidsync.recovery.restore import Restore, restore_point
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_mirror import release_mirror, resume_mirror
-from fidsync.recovery.shared_restore import SharedRestore
+from fidsync.recovery.mirror.procedure import get_default_index_path
+from fidsync.recovery.mirror.shared import release_mirror, resume_mirror
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.restore.procedure import Restore, restore_point
+from fidsync.recovery.restore.shared import SharedRestore
 from fidsync.recovery.workers import WorkerPool
 from fidsync.watchdog import Watchdog, read_clock
 from tests.support.trees import assert_trees_equal

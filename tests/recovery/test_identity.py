@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from fidsync.recovery.destination.identity import is_indexed_tree
 from fidsync.recovery.destination.index import DestinationError, open_index, read_saved_state
 from fidsync.recovery.destination.update import open_root
-from fidsync.recovery.mirror import get_default_index_path, open_mirror
-from fidsync.recovery.restore import restore_point
+from fidsync.recovery.mirror.procedure import get_default_index_path, open_mirror
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.repository import Repository
 from tests.recovery.model import Model
 from tests.recovery.test_mirror import update_mirror

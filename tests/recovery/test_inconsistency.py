@@ -10,9 +10,9 @@ import pytest
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.hosts.leader import SharedPool
-from fidsync.recovery.restore import Restore
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_restore import SharedRestore
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.restore.procedure import Restore
+from fidsync.recovery.restore.shared import SharedRestore
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import INODES
 from tests.recovery.model import delete_run

@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import pytest
 
-from fidsync.recovery.restore import restore_point
+from fidsync.control.client import request_sync
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 
 DATA = random.Random(0).randbytes(16 * BLOCK_BYTES)

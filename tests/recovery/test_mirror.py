@@ -9,10 +9,14 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
 from fidsync.recovery.destination import content, runner
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import get_default_index_path, open_mirror, read_mirror_status
-from fidsync.recovery.tree import PathNotFoundError
+from fidsync.recovery.mirror.procedure import (
+    get_default_index_path,
+    open_mirror,
+    read_mirror_status,
+)
+from fidsync.recovery.points.tree import PathNotFoundError
+from fidsync.repository.commits.losses import remove_lost_objects
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
-from fidsync.repository.losses import remove_lost_objects
 from fidsync.repository.repository import Repository
 from tests.recovery.model import Model, create_failure, delete_run
 from tests.support.cli import run_fidsync, run_fidsync_json, start_fidsync

@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.times import format_time
+from fidsync.recovery.points.times import format_time
 from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.repository.repository import Repository
 from tests.recovery.conftest import NOBODY_UID
@@ -116,7 +116,7 @@ def test_mount_of_all_points_follows_the_repository(model, repository_arguments,
 
 
 def test_mount_without_acl_support_grants_no_more_access(model):
-    from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
+    from fidsync.recovery.mount.filesystem import PointFileSystem  # Importing it loads libfuse.
 
     acl = {b"system.posix_acl_access": encode_acl("u::6 u:1:6 g::0 m::6 o::0")}
     model.add_file("file", mode=0o660, xattrs=acl)
@@ -127,7 +127,7 @@ def test_mount_without_acl_support_grants_no_more_access(model):
 
 
 def test_mountpoint_must_not_overlap_the_repository(model, repository_arguments, tmp_path):
-    from fidsync.recovery.mount import prepare_mountpoint
+    from fidsync.recovery.mount.procedure import prepare_mountpoint
 
     model.publish()
     result = run_fidsync("mount", *repository_arguments, tmp_path, expected_exit_code=2, timeout=60)
@@ -175,7 +175,7 @@ def read_file(file_system, path):
 
 
 def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
-    from fidsync.recovery.filesystem import PointFileSystem  # Importing it loads libfuse.
+    from fidsync.recovery.mount.filesystem import PointFileSystem  # Importing it loads libfuse.
 
     model.add_file("file", b"data")
     model.publish()

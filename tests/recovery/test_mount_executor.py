@@ -9,10 +9,10 @@ import pytest
 
 from fidsync.changelog.fid import format_fid
 from fidsync.errors import FidsyncError
+from fidsync.failback import posix
 from fidsync.recovery import durability
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.properties import TargetCounts
-from fidsync.recovery.failback import posix
 from fidsync.source.operations import Remove, Rename
 
 FIRST_FID = 1 << 40

@@ -9,8 +9,8 @@ from contextlib import suppress
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.mirror import get_default_index_path
-from fidsync.recovery.shared_mirror import release_mirror, resume_mirror
+from fidsync.recovery.mirror.procedure import get_default_index_path
+from fidsync.recovery.mirror.shared import release_mirror, resume_mirror
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_mirror import record_calls, update_mirror

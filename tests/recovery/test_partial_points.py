@@ -10,11 +10,11 @@ from datetime import date, timedelta
 import pytest
 from msgspec.structs import replace
 
+from fidsync.control.client import request_sync
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.mirror import get_default_index_path
-from fidsync.recovery.shared_mirror import resume_mirror
-from fidsync.recovery.times import format_time
-from fidsync.sender.client import request_sync
+from fidsync.recovery.mirror.procedure import get_default_index_path
+from fidsync.recovery.mirror.shared import resume_mirror
+from fidsync.recovery.points.times import format_time
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import ROOT_FID
 from tests.recovery.test_failback import isolate_index  # noqa: F401

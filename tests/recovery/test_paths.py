@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.recovery import paths
+from fidsync.recovery.points import paths
 from fidsync.repository.format import runs
 from tests.repository.model import create_maintenance
 

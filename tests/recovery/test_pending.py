@@ -1,8 +1,8 @@
 import os
 import stat
 
+from fidsync.repository.commits.losses import remove_lost_objects
 from fidsync.repository.format.tables import CHUNKS
-from fidsync.repository.losses import remove_lost_objects
 from fidsync.repository.query import pending
 from fidsync.repository.query.pending import ExactPointFinder, PendingTree, find_exact_point
 from tests.recovery.model import delete_run

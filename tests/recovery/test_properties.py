@@ -8,6 +8,7 @@ import pytest
 
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.failback.local import read_local_inode
 from fidsync.recovery.destination import attributes
 from fidsync.recovery.destination.properties import (
     POOL_MAP_VARIABLE,
@@ -16,7 +17,6 @@ from fidsync.recovery.destination.properties import (
     open_inode,
 )
 from fidsync.recovery.destination.update import Destination
-from fidsync.recovery.failback.local import read_local_inode
 from fidsync.source.lustre.properties import (
     APPEND_FLAG,
     IMMUTABLE_FLAG,

@@ -8,8 +8,8 @@ from datetime import datetime
 import pytest
 
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.times import parse_time
-from fidsync.recovery.tree import PathNotFoundError
+from fidsync.recovery.points.times import parse_time
+from fidsync.recovery.points.tree import PathNotFoundError
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.tables import ENTRIES, INODES
 from tests.recovery.model import delete_run

@@ -13,8 +13,8 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
-from fidsync.recovery.restore import restore_point
-from fidsync.recovery.tree import PathNotFoundError
+from fidsync.recovery.points.tree import PathNotFoundError
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError

@@ -10,13 +10,15 @@ from pathlib import Path
 
 import pytest
 
-from fidsync.recovery import restore, selector, shared_restore
 from fidsync.recovery.destination import files
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.update import Destination
-from fidsync.recovery.restore import Restore
-from fidsync.recovery.times import to_datetime
+from fidsync.recovery.points import selector
+from fidsync.recovery.points.times import to_datetime
+from fidsync.recovery.restore import procedure as restore
+from fidsync.recovery.restore import shared as shared_restore
+from fidsync.recovery.restore.procedure import Restore
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.store.base import StoreError
 from fidsync.watchdog import Watchdog

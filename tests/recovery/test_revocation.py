@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fidsync.recovery.times import format_time
+from fidsync.recovery.points.times import format_time
 from fidsync.repository.format.tables import ENTRIES, INODES
 from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import Node, delete_run

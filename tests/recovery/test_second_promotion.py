@@ -10,9 +10,14 @@ from msgspec.structs import replace
 from fidsync import watchdog
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import DamagedPointError, Mirror, get_default_index_path, open_mirror
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_mirror import SharedMirror, resume_mirror
+from fidsync.recovery.mirror.procedure import (
+    DamagedPointError,
+    Mirror,
+    get_default_index_path,
+    open_mirror,
+)
+from fidsync.recovery.mirror.shared import SharedMirror, resume_mirror
+from fidsync.recovery.points.selector import PointSelector
 from fidsync.repository.format.catalog import set_last_point
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import corrupt_packs
@@ -72,7 +77,7 @@ def test_running_mirror_applies_a_point_whose_pack_has_returned(
     end_failback(model, mirror)
     model.add_file("result", b"output")
     model.publish()
-    monkeypatch.setattr("fidsync.recovery.mirror._MIN_REREAD_DELAY_SECONDS", -3600)
+    monkeypatch.setattr("fidsync.recovery.mirror.procedure._MIN_REREAD_DELAY_SECONDS", -3600)
     index_path = get_default_index_path(mirror)
     with open_mirror(model.repository, mirror, index_path, worker_count=1) as running:
         path = max((tmp_path / "repository/data").rglob("*.pack"))
@@ -249,7 +254,7 @@ def test_output_of_jobs_is_not_replaced_by_a_damaged_copy(
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 def test_overlay_of_an_earlier_failover_needs_its_point_id(model, tmp_path):
-    from fidsync.recovery.mount import prepare_overlay  # Importing it loads libfuse.
+    from fidsync.recovery.mount.procedure import prepare_overlay  # Importing it loads libfuse.
 
     def select_point_id(*arguments):
         manifest, selector = model.repository.promote_backup(), PointSelector(*arguments)

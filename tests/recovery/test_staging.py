@@ -6,11 +6,11 @@ import os
 
 import pytest
 
-from fidsync.recovery import mirror as mirror_module
 from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_descriptor
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import get_default_index_path, open_mirror
-from fidsync.recovery.restore import restore_point
+from fidsync.recovery.mirror import procedure as mirror_module
+from fidsync.recovery.mirror.procedure import get_default_index_path, open_mirror
+from fidsync.recovery.restore.procedure import restore_point
 from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import create_failure
 from tests.recovery.test_identity import modify_state

@@ -13,8 +13,8 @@ import typer
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.cli import verify as command
 from fidsync.errors import FidsyncError
+from fidsync.recovery.points.tree import read_inode
 from fidsync.recovery.progress import ignore_progress
-from fidsync.recovery.tree import read_inode
 from fidsync.recovery.verification import checkpoint as checkpoints
 from fidsync.recovery.verification import scrub, structure
 from fidsync.recovery.verification.verify import Verifier

@@ -5,9 +5,9 @@ import contextlib
 import polars as pl
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.control.client import request_sync
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 from tests.faults.trial import RECOVERY_TIMEOUT_SECONDS, Trial, create_small_options
 from tests.support.waiting import wait_until

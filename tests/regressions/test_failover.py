@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import pytest
 
-from fidsync.sender.client import request_sync
+from fidsync.control.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.faults.trial import RECOVERY_TIMEOUT_SECONDS, Trial, create_small_options
 

@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 
 from fidsync.config import read_settings
+from fidsync.control.client import request_sync
 from fidsync.monitoring.reader import StatusReader
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import get_copy_key
-from fidsync.sender.client import request_sync
 from fidsync.sim.stats import read_stats
 from tests.faults.history import IdleSubtreeRead
 from tests.faults.trial import Trial, TrialOptions

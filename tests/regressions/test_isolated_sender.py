@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import pytest
 
+from fidsync.control.client import request_sync
+from fidsync.protocol.sender import ListDownServers
 from fidsync.rpc.client import Client
-from fidsync.sender.client import request_sync
-from fidsync.sender.messages import ListDownServers
 from fidsync.sim.client import SimulatorClient
 from tests.faults.trial import RECOVERY_TIMEOUT_SECONDS, Trial, create_small_options
 from tests.support.waiting import wait_until

@@ -6,8 +6,8 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.control.state import SourceState
 from fidsync.repository.repository import Repository
-from fidsync.sender.state import SourceState
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source

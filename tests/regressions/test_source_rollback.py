@@ -7,9 +7,9 @@ import shutil
 import pytest
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.control.client import request_sync
 from fidsync.errors import FidsyncError
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.recovery.test_failback import run_failback

@@ -5,7 +5,7 @@ import random
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.repository.backfill import BackfillBatch
+from fidsync.repository.commits.backfill import BackfillBatch
 from fidsync.repository.format.manifest import WindowStats, generate_key
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import ResumePosition

@@ -11,8 +11,8 @@ from pathlib import Path
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.repository.format import catalog
 from fidsync.repository.format.manifest import FORMAT_VERSION
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from fidsync.sim.client import SimulatorClient
 from tests.repository.model import KEEP_NOTHING, create_maintenance
 from tests.support.cluster import Cluster

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync.errors import FidsyncError
-from fidsync.repository.batching import BatchingChain
+from fidsync.repository.commits.batching import BatchingChain
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.repository import Repository

@@ -12,9 +12,10 @@ from pyroaring import BitMap64
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import cache as cache_module
-from fidsync.repository.store.base import ObjectMissingError, open_backend
+from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.cache import CachedStore
 from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.factory import open_backend
 from fidsync.repository.store.keyring import create_key_file
 from fidsync.repository.store.redundancy import get_copy_key
 from tests.faults.damage import damage_cached_file

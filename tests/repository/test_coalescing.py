@@ -13,7 +13,7 @@ from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.maintenance import coalesce
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.retention.policy import prune_points
 from tests.repository.model import KEEP_NOTHING, Window, list_runs, read_state, read_table
 
 

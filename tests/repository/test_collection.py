@@ -16,8 +16,8 @@ from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance import collector, ledger, listing
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from fidsync.repository.store.base import ObjectMissingError, Store, StoreError
 from fidsync.repository.store.redundancy import failed_keys, put_redundant
 from tests.repository.model import (

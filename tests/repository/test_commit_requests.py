@@ -5,12 +5,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.encoding import encode_msgpack
-from fidsync.receiver import commits, messages
-from fidsync.repository.backfill import BackfillBatch
+from fidsync.protocol import receiver as messages
+from fidsync.receiver import commits
+from fidsync.repository.commits.backfill import BackfillBatch
+from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import ResumePosition
-from fidsync.repository.publication import StalePlanError
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, compute_checksum
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant

@@ -12,8 +12,8 @@ from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance import runner as maintenance
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from tests.repository.backfill_model import BackfillHistory
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
 

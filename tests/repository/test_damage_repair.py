@@ -6,11 +6,11 @@ from pathlib import Path
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.recovery.restore import restore_point
+from fidsync.control.client import request_sync
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import get_copy_key
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.repository.model import list_runs
 from tests.support.trees import assert_restored_tree_equal, read_source_tree

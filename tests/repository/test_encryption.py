@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fidsync.errors import ConfigurationError, CorruptDataError
-from fidsync.repository.store.base import StoreError, open_store
+from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.factory import open_store
 from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
 
 SEGMENT_BYTES = 16 << 10

@@ -4,9 +4,9 @@ from unittest import mock
 
 import polars as pl
 
+from fidsync.protocol.frames import decode_frame, encode_frame
+from fidsync.protocol.receiver import HashRanges
 from fidsync.receiver.extents import hash_ranges
-from fidsync.receiver.messages import HashRanges
-from fidsync.receiver.tasks import decode_frame, encode_frame
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.repack import write_pack

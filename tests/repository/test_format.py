@@ -9,12 +9,12 @@ import duckdb
 import numpy as np
 import pytest
 
-from fidsync.recovery.restore import restore_point
+from fidsync.control.client import request_sync
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_store
+from fidsync.repository.store.factory import open_store
 from fidsync.repository.store.redundancy import get_copy_key
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.model import Model
 from tests.repository.cluster_fixture import configure_cluster

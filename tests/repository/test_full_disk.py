@@ -12,8 +12,8 @@ import msgspec
 import pytest
 
 from fidsync.repository.format.tables import INODES
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from fidsync.repository.store import nfs
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance, list_runs

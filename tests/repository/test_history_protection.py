@@ -14,18 +14,18 @@ from pyroaring import BitMap64
 from fidsync.cli import release
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
-from fidsync.receiver import messages
+from fidsync.protocol import receiver as messages
 from fidsync.receiver.handlers import HANDLERS
-from fidsync.repository import locks
 from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
 from fidsync.repository.format.packs import hash_chunks, read_chunk_data
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.runs import encode_run
 from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.repository.maintenance.repack import move_chunks
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention import locks
+from fidsync.repository.retention.policy import prune_points
 from fidsync.repository.store.base import compute_checksum
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from fidsync.rpc.client import Client

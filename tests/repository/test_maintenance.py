@@ -6,11 +6,11 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from fidsync.repository.chain import KEPT_MANIFEST_COUNT
+from fidsync.repository.commits.chain import KEPT_MANIFEST_COUNT
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance import runner as maintenance
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from fidsync.repository.store.directory import DirectoryStore
 from tests.repository.model import KEEP_NOTHING, History, create_maintenance, list_runs
 from tests.support.waiting import wait_until

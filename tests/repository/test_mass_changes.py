@@ -13,19 +13,19 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.cli import hold
 from fidsync.errors import ConfigurationError
-from fidsync.repository import automatic_holds
-from fidsync.repository.automatic_holds import list_unacknowledged_changes
 from fidsync.repository.format.manifest import WindowStats, get_manifest_key
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.maintenance import runner
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.mass_changes import subtree
 from fidsync.repository.mass_changes.changes import FID_HASH
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY, read_counters, write_state_object
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention import automatic_holds
+from fidsync.repository.retention.automatic_holds import list_unacknowledged_changes
+from fidsync.repository.retention.policy import prune_points
 from fidsync.repository.store.redundancy import get_copy_key
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance
 

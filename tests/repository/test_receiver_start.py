@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from fidsync.cli import receiver as command
-from fidsync.receiver import messages
+from fidsync.protocol import receiver as messages
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import GetLeaderStatus, LeaderStatus, Peers

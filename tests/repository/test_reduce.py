@@ -4,9 +4,9 @@ import polars as pl
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.receiver.messages import ReduceTask
+from fidsync.protocol.receiver import ReduceTask
+from fidsync.protocol.results import TaskOutput, WindowId
 from fidsync.receiver.reduce import _read_weight_batches
-from fidsync.receiver.tasks import TaskOutput, WindowId
 from fidsync.repository.format.runs import ROW_GROUP_ROWS
 from fidsync.repository.format.tables import WEIGHTS
 

@@ -8,12 +8,16 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import encode_json
 from fidsync.errors import CorruptDataError
-from fidsync.repository.chain import KEPT_MANIFEST_COUNT, RepositoryMissingError
+from fidsync.repository.commits.chain import KEPT_MANIFEST_COUNT, RepositoryMissingError
+from fidsync.repository.commits.publication import (
+    PromotedError,
+    SourceMismatchError,
+    StalePlanError,
+)
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.position import Walk
-from fidsync.repository.maintenance.retention import prune_points
-from fidsync.repository.publication import PromotedError, SourceMismatchError, StalePlanError
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from tests.repository.model import (
     KEEP_NOTHING,
     History,

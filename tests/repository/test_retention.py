@@ -6,17 +6,17 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
+from fidsync.repository.commits.losses import describe_unknown_rows
 from fidsync.repository.format.manifest import WindowStats
 from fidsync.repository.format.tables import INODES
-from fidsync.repository.losses import describe_unknown_rows
-from fidsync.repository.maintenance.retention import (
+from fidsync.repository.query.pending import find_exact_point
+from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import (
     DAY_NS,
     HOUR_NS,
     prune_points,
     select_expired_points,
 )
-from fidsync.repository.query.pending import find_exact_point
-from fidsync.repository.repository import Repository
 from tests.recovery.model import Model
 from tests.repository.model import KEEP_NOTHING, History, Window
 

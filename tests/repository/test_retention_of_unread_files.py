@@ -1,6 +1,6 @@
 """Retention keeps the last version of each file that the source cannot read."""
 
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.retention.policy import prune_points
 from tests.repository.model import KEEP_NOTHING
 from tests.repository.test_mass_changes import Tree
 

@@ -15,7 +15,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError
-from fidsync.repository import losses
+from fidsync.repository.commits import losses
 from fidsync.repository.format import catalog
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.format.packs import read_intact_chunks

@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from fidsync.repository.chain import ManifestChain
+from fidsync.repository.commits.chain import ManifestChain
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.store.directory import DirectoryStore
 from fidsync.repository.store.redundancy import get_copy_key

@@ -10,7 +10,7 @@ import pytest
 from fidsync.recovery.verification import scrub
 from fidsync.repository import liveness, pins
 from fidsync.repository.maintenance.copies import record_losses
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.retention.policy import prune_points
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs

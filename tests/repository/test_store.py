@@ -15,7 +15,8 @@ import pytest
 
 from fidsync.errors import ConfigurationError, CorruptDataError
 from fidsync.repository.store import s3
-from fidsync.repository.store.base import ObjectMissingError, StoreError, open_store
+from fidsync.repository.store.base import ObjectMissingError, StoreError
+from fidsync.repository.store.factory import open_store
 
 
 @pytest.fixture

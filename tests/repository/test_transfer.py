@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from fidsync.config import KEY_FILE_VARIABLE
 from fidsync.errors import ConfigurationError, FidsyncError
-from fidsync.receiver.commits import summarize_manifest
-from fidsync.recovery.point import is_damaged
-from fidsync.recovery.transfer import _Transfer, copy_repository
+from fidsync.protocol.receiver import summarize_manifest
+from fidsync.recovery.copy.transfer import _Transfer, copy_repository
+from fidsync.recovery.points.point import is_damaged
 from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointFile
 from fidsync.repository.copy_fence import suspend_collection
 from fidsync.repository.format import catalog
@@ -24,8 +24,9 @@ from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.collector import Collector, _Pass
 from fidsync.repository.maintenance.repair import record_damaged_packs
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import StoreError, open_backend
+from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.directory import DirectoryStore
+from fidsync.repository.store.factory import open_backend
 from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
 from tests.faults.wrapping import patch_function
 from tests.repository.model import History, Window
@@ -257,7 +258,9 @@ def test_collector_that_is_paused_during_an_update_deletes_nothing(
     history, repository, outdated_copy
 ):
     def run_steps(original, *arguments):
-        with mock.patch("fidsync.recovery.transfer.Collector"):  # The update's own pass is later.
+        with mock.patch(
+            "fidsync.recovery.copy.transfer.Collector"
+        ):  # The update's own pass is later.
             assert copy_to(repository, outdated_copy.store.url).is_complete
         original(*arguments)
 

@@ -3,7 +3,7 @@
 import pytest
 
 from fidsync.repository.maintenance.reports import take_reports
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.repository.retention.policy import prune_points
 from tests.recovery.model import Model
 from tests.repository.model import KEEP_NOTHING
 from tests.repository.test_scrub import list_pack_keys

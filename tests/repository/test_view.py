@@ -6,8 +6,8 @@ from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.repository.format import lookup_blocks, runs
 from fidsync.repository.format.packs import read_chunk_data
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES
-from fidsync.repository.maintenance.retention import prune_points
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 from tests.repository.model import FIDS, KEEP_NOTHING, NAMES, History, Window, create_maintenance
 
 

@@ -13,8 +13,9 @@ from pyroaring import BitMap64
 from fidsync.cluster.certificates import create_certificates, get_tls_config
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, FidsyncError, UnreachableError
-from fidsync.receiver.messages import PutObject
-from fidsync.repository.store.base import compute_checksum, open_store
+from fidsync.protocol.receiver import PutObject
+from fidsync.repository.store.base import compute_checksum
+from fidsync.repository.store.factory import open_store
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import (

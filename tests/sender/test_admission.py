@@ -5,8 +5,9 @@ from collections import Counter
 
 import pytest
 
+from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.tables import BLOCK_BYTES
-from fidsync.sender.admission import MAX_PACK_BYTES, AdmissionQueue, UploadClass
+from fidsync.sender.admission import MAX_PACK_BYTES, AdmissionQueue
 
 TICK_SECONDS = 0.01
 WINDOW_TASKS = [UploadClass.WINDOW] * 6

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from fidsync.sender.client import hold_snapshot, request_sync
+from fidsync.control.client import hold_snapshot, request_sync
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 from tests.support.waiting import wait_until

@@ -7,10 +7,10 @@ from unittest import mock
 import pytest
 
 from fidsync.config import ReplicationConfig
+from fidsync.control.cut import FreezeBudget, SourceController, format_trial_name
 from fidsync.errors import UnreachableError
-from fidsync.sender.coordinator.cut import FreezeBudget, SourceController, format_trial_name
-from fidsync.source.errors import BarrierError
 from fidsync.source.factory import open_source
+from fidsync.source_errors import BarrierError
 
 
 @pytest.fixture(scope="module")

@@ -4,15 +4,15 @@ from types import SimpleNamespace
 import pytest
 
 from fidsync.errors import UnreachableError
-from fidsync.receiver.messages import ListKeys
-from fidsync.receiver.tasks import TaskResult
+from fidsync.protocol.receiver import ListKeys
+from fidsync.protocol.results import TaskResult
 from fidsync.repository.format.manifest import WindowStats
 from fidsync.rpc.cancellation import CancelledError, check_cancellation
 from fidsync.rpc.protocol import Request
 from fidsync.scheduler import runner
 from fidsync.sender.admission import AdmissionQueue
 from fidsync.sender.coordinator import dispatcher
-from fidsync.sender.coordinator.executor import collect_results
+from fidsync.sender.window.executor import collect_results
 from tests.support.waiting import wait_until
 
 

@@ -2,9 +2,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from fidsync.control.state import LeaseClaim
 from fidsync.sender.coordinator import lease as lease_module
 from fidsync.sender.coordinator.lease import Lease
-from fidsync.sender.state import LeaseClaim
 from fidsync.source.register import CasRegister
 
 

@@ -19,7 +19,7 @@ from fidsync.changelog.merge import (
     substitute_fids,
 )
 from fidsync.changelog.records import RecordType, encode_record
-from fidsync.sender.coordinator.migration import find_migration_effects
+from fidsync.sender.window.migration import find_migration_effects
 from tests.changelog.capture import apply_changes, load_cut, load_entries, load_window_records
 from tests.sender.migration_model import MigrationModel
 

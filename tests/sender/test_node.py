@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from fidsync.control.state import Controls
 from fidsync.errors import FidsyncError, UnreachableError
-from fidsync.sender.messages import PausedError, WaitForPaths
-from fidsync.sender.state import Controls
+from fidsync.protocol.sender import PausedError, WaitForPaths
 from tests.sender.test_stall_timeout import sender as locked_sender  # noqa: F401
 
 

@@ -139,7 +139,7 @@ def test_pending_file_is_read_when_its_server_is_retired(simulation):
 
 def test_recent_file_is_pending_although_the_coordinator_clock_is_ahead(simulation):
     name, _ = create_files(simulation)
-    with mock.patch("fidsync.sender.coordinator.cut.time") as clock:
+    with mock.patch("fidsync.control.cut.time") as clock:
         clock.monotonic, clock.monotonic_ns = (
             simulation.clock.read_seconds,
             simulation.clock.read_ns,

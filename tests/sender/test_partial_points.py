@@ -8,9 +8,9 @@ from unittest.mock import Mock
 import pytest
 
 from fidsync.config import MonitoringConfig, ReplicationConfig
-from fidsync.receiver.messages import PendingData
-from fidsync.sender.coordinator.budget import Budget, compute_link_share
-from fidsync.sender.coordinator.jobs import JobSupervisor
+from fidsync.protocol.receiver import PendingData
+from fidsync.sender.backfill.supervisor import JobSupervisor
+from fidsync.sender.window.budget import Budget, compute_link_share
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats
 from tests.support.backup import (

@@ -3,8 +3,8 @@
 import pytest
 
 from fidsync.errors import ConfigurationError
+from fidsync.protocol.receiver import FindExactPoint
 from fidsync.receiver.confirmation import find_confirming_point
-from fidsync.receiver.messages import FindExactPoint
 from fidsync.repository.repository import Repository
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.stats import read_stats

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync.cli import deregister, resync
-from fidsync.repository.publication import PromotedError
+from fidsync.control.state import SourceState
+from fidsync.repository.commits.publication import PromotedError
 from fidsync.repository.repository import Repository
 from fidsync.sender.coordinator.planning import RepositoryMismatchError
-from fidsync.sender.state import SourceState
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks
 from tests.faults.simulation.store import MemoryStore

@@ -5,8 +5,8 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
-from fidsync.sender.client import request_sync
-from fidsync.sender.coordinator.rollback import record_cut
+from fidsync.control.client import request_sync
+from fidsync.control.rollback import record_cut
 from fidsync.sim.client import SimulatorClient
 from tests.regressions.test_source_rollback import SERVER_NAMES, lose_published_changes, write_files
 from tests.sender.test_lease import MemoryStateStore

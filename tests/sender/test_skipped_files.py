@@ -8,10 +8,10 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA, is_in_bitmap
+from fidsync.control.state import SourceState
+from fidsync.protocol.tasks import InodeTask
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
 from fidsync.repository.format.tables import CHUNKS, INODES
-from fidsync.sender.state import SourceState
-from fidsync.sender.tasks.messages import InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.source.interface import SkipReason
 from tests.faults.simulation.run import create_simulation

@@ -9,8 +9,8 @@ from pyroaring import BitMap, BitMap64
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.repository.format.tables import BLOCK_BYTES
-from fidsync.sender.coordinator.pending import SpanQueue
 from fidsync.sender.tasks.spans import count_data_bytes, list_spans
+from fidsync.sender.window.pending import SpanQueue
 
 FILE_SCHEMA = {
     "fid": pl.UInt64,

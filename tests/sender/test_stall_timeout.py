@@ -5,7 +5,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from fidsync.receiver.messages import GetManifest
+from fidsync.protocol.receiver import GetManifest
 from fidsync.sender import node
 
 

@@ -6,19 +6,19 @@ import polars as pl
 import pytest
 
 from fidsync.changelog.ranges import MAX_FILE_BYTES
-from fidsync.receiver.messages import OpenBackfill, ReplaceChunks
-from fidsync.sender.coordinator.pending import SpanQueue
-from fidsync.sender.tasks.messages import ChunkTask, InodeTask
+from fidsync.protocol.receiver import OpenBackfill, ReplaceChunks
+from fidsync.protocol.tasks import ChunkTask, InodeTask
 from fidsync.sender.tasks.spans import SPAN_SCHEMA
+from fidsync.sender.window.pending import SpanQueue
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.wrapping import patch_function
 
 SMALL_TASKS = {
-    "fidsync.sender.coordinator.steps._INODES_PER_TASK": (1, 1),
-    "fidsync.sender.coordinator.stream._MIN_TASK_BYTES": 1,
-    "fidsync.sender.coordinator.stream._MAX_TASK_BYTES": 1,
+    "fidsync.sender.window.steps._INODES_PER_TASK": (1, 1),
+    "fidsync.sender.window.stream._MIN_TASK_BYTES": 1,
+    "fidsync.sender.window.stream._MAX_TASK_BYTES": 1,
 }
 
 

@@ -1,5 +1,5 @@
+from fidsync.protocol.sender import Sync
 from fidsync.sender.coordinator import sync_requests
-from fidsync.sender.messages import Sync
 
 
 def test_request_gets_one_more_cut_after_its_plan_was_closed(monkeypatch):

@@ -8,11 +8,11 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import OPTIONAL_INODE_SCHEMA, is_in_bitmap
+from fidsync.control.state import SourceState
 from fidsync.rpc import protocol
-from fidsync.sender.state import SourceState
 from fidsync.sender.tasks.context import read_readable_files
-from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.factory import open_source
+from fidsync.source_errors import BatchTooLargeError
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, write_blocks
 from tests.faults.simulation.source import MemorySnapshot

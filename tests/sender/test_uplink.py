@@ -2,10 +2,11 @@ import threading
 import time
 from types import SimpleNamespace
 
+from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.rpc.cancellation import check_cancellation
 from fidsync.sender import admission
-from fidsync.sender.admission import MAX_PACK_BYTES, UploadClass
+from fidsync.sender.admission import MAX_PACK_BYTES
 from fidsync.sender.uplink import Uplink
 from tests.support.waiting import wait_until
 

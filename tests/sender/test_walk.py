@@ -8,13 +8,13 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.control.client import request_sync
+from fidsync.control.state import SourceState
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
-from fidsync.sender.state import SourceState
 from fidsync.sim.client import SimulatorClient
-from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.factory import open_source
+from fidsync.source_errors import ConsumerMissingError
 from tests.support.waiting import wait_until
 
 SETTINGS = {

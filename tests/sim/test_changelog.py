@@ -11,8 +11,8 @@ from fidsync.changelog.records import RecordType
 from fidsync.sim import database, segments
 from fidsync.sim.messages import ClientEvictedError
 from fidsync.sim.metadata import service as metadata_service
-from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.interface import Consumer
+from fidsync.source_errors import ConsumerMissingError
 from tests.sim.file_system import CONSUMER, read_records
 from tests.support.waiting import wait_until
 

@@ -11,8 +11,8 @@ from fidsync.sim import database, versions
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.sim.metadata import reader
-from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.simulator import servers
+from fidsync.source_errors import BatchTooLargeError
 from tests.sim.file_system import CONSUMER, read_content, read_entries, take_snapshot
 from tests.support.waiting import wait_until
 

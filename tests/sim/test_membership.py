@@ -12,8 +12,8 @@ from fidsync.cluster.topology import ClusterOptions
 from fidsync.errors import FidsyncError
 from fidsync.sim import service
 from fidsync.sim.layout import STRIPE_BYTES, get_shard_index
-from fidsync.source.errors import BarrierError, SnapshotMissingError, UnknownServerError
 from fidsync.source.factory import open_source
+from fidsync.source_errors import BarrierError, SnapshotMissingError, UnknownServerError
 from tests.sim.file_system import read_content
 from tests.sim.test_changes import Cut, copy_disk
 from tests.support.waiting import wait_until

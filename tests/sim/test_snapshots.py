@@ -14,7 +14,7 @@ from fidsync.sim.client import SimulatorClient
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.sim.metadata import reader as shard_reader
 from fidsync.sim.stats import read_stats
-from fidsync.source.errors import BarrierError, SnapshotMissingError, UnreadableFileError
+from fidsync.source_errors import BarrierError, SnapshotMissingError, UnreadableFileError
 from tests.sim.file_system import read_content, read_entries, read_inode, take_cut, take_snapshot
 from tests.support.waiting import wait_until
 

@@ -11,7 +11,7 @@ class Invocation:
     standard_input: str = ""
 
 
-SMALL_SEGMENTS = "fidsync.sender.backlog.segments.SEGMENT_RECORD_COUNT = 2000"
+SMALL_SEGMENTS = "fidsync.control.segments.SEGMENT_RECORD_COUNT = 2000"
 
 EXEMPT_SCRIPTS = {
     "benchmarks/hung_node.py",  # node_faults.py starts it.

@@ -109,7 +109,7 @@ def create_deep_symlink(path):
 
 def execute_without_paths(mount_path, operation):
     """Execute an operation of a failback whose FIDs have no path, and return its FID."""
-    from fidsync.recovery.failback.posix import MountExecutor
+    from fidsync.failback.posix import MountExecutor
 
     root = os.open(mount_path, os.O_DIRECTORY)
     try:

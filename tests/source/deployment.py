@@ -15,7 +15,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.process import Node, stop_nodes
 from fidsync.cluster.topology import find_free_addresses
 from fidsync.config import load_config
-from fidsync.sender.client import hold_snapshot
+from fidsync.control.client import hold_snapshot
 from fidsync.source.lustre.agent.node import RUNTIME_DIRECTORY
 from tests.source import client_node
 from tests.support.cli import build_command, run_fidsync, start_fidsync

@@ -16,8 +16,8 @@ from fidsync.changelog.columns import INODE_SCHEMA, OPTIONAL_INODE_SCHEMA, RANGE
 from fidsync.changelog.decoder import decode_records
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.merge import compute_weights, merge_weights
-from fidsync.source.errors import BarrierError, ConsumerMissingError, SnapshotMissingError
 from fidsync.source.lustre.properties import PROPERTIES_XATTR
+from fidsync.source_errors import BarrierError, ConsumerMissingError, SnapshotMissingError
 from tests.support.waiting import wait_until
 
 MEBIBYTE = 1 << 20

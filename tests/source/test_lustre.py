@@ -12,11 +12,11 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, parse_fid
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.failback.unreplicated import create_private_attributes
-from fidsync.source.errors import UnreadableFileError
+from fidsync.failback.unreplicated import create_private_attributes
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.agent.llapi import convert_inode_number
 from fidsync.source.operations import Create, Link, Remove, Rename, SetAttributes, Write
+from fidsync.source_errors import UnreadableFileError
 from tests.source import client_node, workload
 
 OBD_FAIL_MDS_READPAGE_PACK = 0x105

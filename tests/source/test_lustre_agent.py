@@ -17,7 +17,6 @@ from fidsync.config import Config, LustreConfig, NodeConfig, ReplicationConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, UnreachableError
 from fidsync.rpc.protocol import MessageTooLargeError
 from fidsync.rpc.server import Server
-from fidsync.source.errors import BarrierError, UnknownServerError
 from fidsync.source.lustre import messages, snapshot
 from fidsync.source.lustre.adapter import LustreSource
 from fidsync.source.lustre.agent import llapi, node, setup
@@ -26,6 +25,7 @@ from fidsync.source.lustre.agent.service import create_handlers
 from fidsync.source.lustre.checks import list_setup_problems
 from fidsync.source.lustre.records import UNKNOWN_PARENT_FID
 from fidsync.source.lustre.routing import Router
+from fidsync.source_errors import BarrierError, UnknownServerError
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.support.waiting import wait_until
 

@@ -13,11 +13,11 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import parse_fid
 from fidsync.cli import deregister
 from fidsync.config import ReplicationConfig
+from fidsync.control.cut import SourceController
 from fidsync.errors import FidsyncError, UnreachableError
-from fidsync.sender.coordinator.cut import SourceController
-from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import changes, messages
 from fidsync.source.lustre.layouts import Layout
+from fidsync.source_errors import SnapshotMissingError
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.sender.test_lease import MemoryStateStore
 from tests.source.test_lustre_agent import (  # noqa: F401

@@ -12,8 +12,8 @@ from pyroaring import BitMap64
 
 from fidsync.deployment.trial_cut import check_cut
 from fidsync.errors import FidsyncError
-from fidsync.source.errors import BarrierError
 from fidsync.source.lustre.agent.node import RUNTIME_DIRECTORY, list_mounts
+from fidsync.source_errors import BarrierError
 from tests.source import client_node
 from tests.support.waiting import wait_until
 

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from fidsync.sender.client import hold_snapshot
+from fidsync.control.client import hold_snapshot
 from tests.source import client_node
 from tests.source.deployment import TIMEOUT_SECONDS, start_deployment
 

@@ -11,12 +11,12 @@ from blake3 import blake3
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import format_fid, parse_fid
-from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.files import MountedFiles, merge_nearest_extents, stat_descriptor
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.properties import Properties
+from fidsync.source_errors import BatchTooLargeError, UnreadableFileError
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.source.test_lustre_layouts import (
     END_OF_FILE,

@@ -15,18 +15,18 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import union_dirty_sets
 from fidsync.changelog.fid import ROOT_FID, format_fid, parse_fid
 from fidsync.cli import exclude
+from fidsync.control.state import SourceState
 from fidsync.errors import ConfigurationError
 from fidsync.rpc import protocol
-from fidsync.sender.coordinator.migration import find_migration_effects
-from fidsync.sender.state import SourceState
 from fidsync.sender.tasks.context import read_readable_files
-from fidsync.source.errors import UnreadableFileError
+from fidsync.sender.window.migration import find_migration_effects
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi, node
 from fidsync.source.lustre.agent.files import MountedFiles
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.properties import decode_striping
 from fidsync.source.lustre.snapshot import LustreSnapshot
+from fidsync.source_errors import UnreadableFileError
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.recovery.model import create_failure
 from tests.source.test_lustre_agent import CONSUMER, captured_node, open_source, start_agents  # noqa: F401

@@ -3,11 +3,11 @@
 import tempfile
 from pathlib import Path
 
-from fidsync.recovery.restore import restore_point
+from fidsync.control.client import request_sync
+from fidsync.protocol.sender import GetSenderStatus
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
-from fidsync.sender.client import request_sync
-from fidsync.sender.messages import GetSenderStatus
 from tests.support.trees import assert_restored_tree_equal, read_source_tree
 
 # Only `sync` takes a cut, so that a test decides what each window contains.

@@ -4,6 +4,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fidsync.changelog.columns import RANGE_SCHEMA
+
 MAX_FILE_BYTES = (1 << 63) - 1
 
 END = pl.col("offset") + pl.col("length")
@@ -110,3 +112,9 @@ def _enumerate_indexes(starts: Integers, ends: Integers) -> tuple[Integers, Inte
     counts = np.maximum(ends - starts, 0)
     rows = np.repeat(np.arange(len(counts)), counts)
     return rows, (starts + counts - counts.cumsum())[rows] + np.arange(len(rows))
+
+
+def clip_to_sizes(ranges: pl.DataFrame, files: pl.DataFrame, size_column: str) -> pl.DataFrame:
+    length = pl.min_horizontal("length", pl.col(size_column) - pl.col("offset"))
+    joined = ranges[RANGE_SCHEMA.names()].join(files["fid", size_column], on="fid")
+    return joined.select("fid", "offset", length=length)

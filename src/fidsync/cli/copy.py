@@ -12,7 +12,7 @@ from fidsync.cli.recovery_options import (
     open_repository,
     show_progress,
 )
-from fidsync.recovery.transfer import LOST_POINT_PREFIX, CopyReport, copy_repository
+from fidsync.recovery.copy.transfer import LOST_POINT_PREFIX, CopyReport, copy_repository
 
 
 def run_command(

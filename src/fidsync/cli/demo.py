@@ -20,12 +20,12 @@ from fidsync.cluster.launcher import LocalCluster
 from fidsync.cluster.process import stop_nodes
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import Config
+from fidsync.control.client import request_sync
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS, StatusReader
 from fidsync.recovery.access import limit_mode_for_other_group
-from fidsync.recovery.restore import restore_point
+from fidsync.recovery.restore.procedure import restore_point
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.tree import read_all_files
 from fidsync.sim.connections import get_simulator_config

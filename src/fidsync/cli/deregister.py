@@ -9,11 +9,11 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
+from fidsync.control.client import apply_controls
+from fidsync.control.cut import SourceController
+from fidsync.control.flags import SummaryStore
 from fidsync.errors import UnreachableError
-from fidsync.recovery.failback.control import DestroyFailbackSnapshots, SourceControl
-from fidsync.sender.backlog.summaries import SummaryStore
-from fidsync.sender.client import apply_controls
-from fidsync.sender.coordinator.cut import SourceController
+from fidsync.failback.control import DestroyFailbackSnapshots, SourceControl
 
 
 def run_command(

@@ -14,9 +14,9 @@ from fidsync.cli.recovery_options import (
     RepositoryOption,
     open_repository,
 )
-from fidsync.recovery.diff import Change, PointComparison
-from fidsync.recovery.salvage import call_despite_losses
-from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.points.diff import Change, PointComparison
+from fidsync.recovery.points.salvage import call_despite_losses
+from fidsync.recovery.points.selector import PointSelector
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.damage import list_damage

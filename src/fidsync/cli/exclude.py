@@ -11,8 +11,8 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
 from fidsync.config import load_config
+from fidsync.control.state import compute_instance_id
 from fidsync.errors import ConfigurationError
-from fidsync.sender.state import compute_instance_id
 from fidsync.source.interface import Source
 
 

@@ -23,32 +23,32 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.config import Config, load_config
 from fidsync.errors import ConfigurationError
-from fidsync.files import write_file_atomically
-from fidsync.processes import reduce_garbage_collection
-from fidsync.recovery.destination.marker_file import get_state_directory
-from fidsync.recovery.failback.changes import OverlayChanges
-from fidsync.recovery.failback.control import SourceControl
-from fidsync.recovery.failback.delegation import DelegatingClient, read_token
-from fidsync.recovery.failback.index import FailbackError, open_copy_index
-from fidsync.recovery.failback.procedure import Failback, PassReport, has_unfinished_markers
-from fidsync.recovery.failback.promotion import (
+from fidsync.failback.changes import OverlayChanges
+from fidsync.failback.control import SourceControl
+from fidsync.failback.delegation import DelegatingClient, read_token
+from fidsync.failback.index import FailbackError, open_copy_index
+from fidsync.failback.procedure import Failback, PassReport, has_unfinished_markers
+from fidsync.failback.promotion import (
     get_promotion_number,
     hold_last_points,
     needs_failback,
 )
-from fidsync.recovery.failback.rsync import list_rsync_filters
-from fidsync.recovery.failback.selection import (
+from fidsync.failback.rsync import list_rsync_filters
+from fidsync.failback.selection import (
     check_entry_count,
     explain_unrecorded_loss,
     open_local_tree,
     open_point_tree,
     scan_local_tree,
 )
-from fidsync.recovery.failback.tree import BackupTree
-from fidsync.recovery.failback.writer import CheckSource, WriterClient, WriterConnection
-from fidsync.recovery.mirror import get_default_index_path
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_mirror import resume_mirror
+from fidsync.failback.tree import BackupTree
+from fidsync.failback.writer import CheckSource, WriterClient, WriterConnection
+from fidsync.files import write_file_atomically
+from fidsync.processes import reduce_garbage_collection
+from fidsync.recovery.destination.marker_file import get_state_directory
+from fidsync.recovery.mirror.procedure import get_default_index_path
+from fidsync.recovery.mirror.shared import resume_mirror
+from fidsync.recovery.points.selector import PointSelector
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum

@@ -12,10 +12,10 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.recovery_options import PoolMapOption
 from fidsync.config import Config, SimulatorConfig, load_config
 from fidsync.errors import ConfigurationError
+from fidsync.failback.delegation import add_delegation, read_token
+from fidsync.failback.posix import MountExecutor
+from fidsync.failback.writer import Writer
 from fidsync.monitoring.logs import configure_logging
-from fidsync.recovery.failback.delegation import add_delegation, read_token
-from fidsync.recovery.failback.posix import MountExecutor
-from fidsync.recovery.failback.writer import Writer
 from fidsync.rpc.server import Server, reduce_thread_switch_interval
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool

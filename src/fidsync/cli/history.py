@@ -15,9 +15,9 @@ from fidsync.cli.recovery_options import (
     describe_inode,
     open_repository,
 )
-from fidsync.recovery.history import Version, list_versions
-from fidsync.recovery.times import format_time, to_datetime
-from fidsync.recovery.tree import PathNotFoundError
+from fidsync.recovery.points.history import Version, list_versions
+from fidsync.recovery.points.times import format_time, to_datetime
+from fidsync.recovery.points.tree import PathNotFoundError
 
 
 def run_command(

@@ -14,8 +14,8 @@ from fidsync.cli.recovery_options import (
     TimeOption,
     open_repository,
 )
-from fidsync.recovery.selector import PointSelector
-from fidsync.repository.locks import get_lock_end, get_partial_label, parse_lock_end
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.repository.retention.locks import get_lock_end, get_partial_label, parse_lock_end
 
 
 def run_command(

@@ -4,8 +4,8 @@ from pathlib import Path
 
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
-from fidsync.repository.store.base import open_store
 from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.factory import open_store
 from fidsync.repository.store.keyring import Keyring
 
 

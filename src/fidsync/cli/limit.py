@@ -8,7 +8,7 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
-from fidsync.sender.client import apply_controls
+from fidsync.control.client import apply_controls
 from fidsync.text import parse_rate
 
 

@@ -22,12 +22,12 @@ from fidsync.cli.recovery_options import (
     warn_of_paths,
 )
 from fidsync.patterns import Matcher
-from fidsync.recovery.point import Entry, Omission
-from fidsync.recovery.rules import derive_matcher
-from fidsync.recovery.salvage import SalvagingTree, iterate_directory
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.times import to_datetime
-from fidsync.recovery.tree import Inode
+from fidsync.recovery.points.point import Entry, Omission
+from fidsync.recovery.points.rules import derive_matcher
+from fidsync.recovery.points.salvage import SalvagingTree, iterate_directory
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.points.times import to_datetime
+from fidsync.recovery.points.tree import Inode
 from fidsync.repository.query.resolution import normalize_path
 
 

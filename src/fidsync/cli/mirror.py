@@ -23,16 +23,16 @@ from fidsync.cli.recovery_options import (
     warn_of_omissions,
 )
 from fidsync.errors import ConfigurationError, FidsyncError
-from fidsync.recovery.mirror import (
+from fidsync.recovery.mirror.index import (
+    check_mirror_tree,
+)
+from fidsync.recovery.mirror.procedure import (
     DamagedPointError,
     Mirror,
     get_default_index_path,
     read_mirror_status,
 )
-from fidsync.recovery.mirror_index import (
-    check_mirror_tree,
-)
-from fidsync.recovery.shared_mirror import SharedMirror
+from fidsync.recovery.mirror.shared import SharedMirror
 
 _POLL_INTERVAL_SECONDS = 0.5
 

@@ -15,7 +15,7 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.monitoring.logs import configure_logging
-from fidsync.recovery.selector import PointSelector
+from fidsync.recovery.points.selector import PointSelector
 from fidsync.text import escape_text
 
 
@@ -45,14 +45,14 @@ def run_command(
     The repository is never modified by writes to the mount.
     """
     try:
-        from fidsync.recovery.mount import (
+        from fidsync.recovery.mount.procedure import (
             prepare_mountpoint,
             prepare_overlay,
             serve_file_system,
             serve_overlay,
             serve_point,
         )
-        from fidsync.recovery.timeline import TimelineFileSystem
+        from fidsync.recovery.mount.timeline import TimelineFileSystem
     except OSError as error:
         raise FidsyncError(f"{error}; install the system package fuse3") from error
 

@@ -7,9 +7,9 @@ import typer
 from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_table, print_warning
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
-from fidsync.recovery.point import is_damaged
-from fidsync.recovery.salvage import call_despite_losses
-from fidsync.recovery.times import format_time, to_datetime
+from fidsync.recovery.points.point import is_damaged
+from fidsync.recovery.points.salvage import call_despite_losses
+from fidsync.recovery.points.times import format_time, to_datetime
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 

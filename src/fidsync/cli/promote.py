@@ -17,24 +17,24 @@ from fidsync.cli.recovery_options import (
     show_progress,
 )
 from fidsync.errors import ConfigurationError
+from fidsync.failback.promotion import promote_backup
 from fidsync.recovery.destination.report import PathProblem, PendingFile
-from fidsync.recovery.failback.promotion import promote_backup
-from fidsync.recovery.fallbacks import Fallbacks, find_partial_point_id
-from fidsync.recovery.mirror import (
-    get_default_index_path,
-)
-from fidsync.recovery.mirror_index import (
+from fidsync.recovery.mirror.fallbacks import Fallbacks, find_partial_point_id
+from fidsync.recovery.mirror.index import (
     check_index_access,
     check_mirror_tree,
     read_mirror_state,
 )
-from fidsync.recovery.mirror_release import (
+from fidsync.recovery.mirror.procedure import (
+    get_default_index_path,
+)
+from fidsync.recovery.mirror.release import (
     end_outdated_release,
     has_unreplicated_output,
     list_missing_content,
 )
-from fidsync.recovery.shared_mirror import release_mirror
-from fidsync.recovery.times import format_time
+from fidsync.recovery.mirror.shared import release_mirror
+from fidsync.recovery.points.times import format_time
 from fidsync.repository.repository import OutdatedPromotionError, Repository
 from fidsync.watchdog import get_watchdog
 

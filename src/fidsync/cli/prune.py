@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_table
 from fidsync.config import RetentionConfig, load_config
-from fidsync.recovery.times import format_time
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.recovery.points.times import format_time
 from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import prune_points
 
 
 def run_command(

@@ -19,9 +19,9 @@ from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination.properties import POOL_MAP_VARIABLE
 from fidsync.recovery.destination.report import PendingFile, Report
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.points.tree import Inode
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.tree import Inode
 from fidsync.repository.repository import Repository
 
 _MAX_LISTED_PATH_COUNT = 20

@@ -8,7 +8,7 @@ from fidsync.cli.options import JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
 from fidsync.errors import ConfigurationError
-from fidsync.repository.locks import get_partial_label
+from fidsync.repository.retention.locks import get_partial_label
 
 
 def run_command(

@@ -27,11 +27,11 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import validate_patterns
-from fidsync.recovery.deleted import find_point_range, read_last_root, restore_deleted_files
 from fidsync.recovery.destination.selection import Selection
-from fidsync.recovery.restore import Restore
-from fidsync.recovery.selector import PointSelector
-from fidsync.recovery.shared_restore import SharedRestore
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.restore.deleted import find_point_range, read_last_root, restore_deleted_files
+from fidsync.recovery.restore.procedure import Restore
+from fidsync.recovery.restore.shared import SharedRestore
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.watchdog import read_standard_input

@@ -4,7 +4,7 @@ from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import print_line
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
-from fidsync.sender.client import apply_controls
+from fidsync.control.client import apply_controls
 
 
 def run_command(config_path: ConfigOption) -> None:

@@ -6,8 +6,8 @@ from collections.abc import Iterator
 
 from fidsync.changelog.fid import InvalidFidError, parse_fid
 from fidsync.config import Config
+from fidsync.control.state import SourceState
 from fidsync.errors import ConfigurationError
-from fidsync.sender.state import SourceState
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Source
 

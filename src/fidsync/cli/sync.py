@@ -10,10 +10,10 @@ from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
 from fidsync.config import Config, load_config
+from fidsync.control.client import request_sync
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
 from fidsync.repository.query.resolution import normalize_path, split_path
-from fidsync.sender.client import request_sync
 
 
 def run_command(

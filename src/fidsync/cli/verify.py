@@ -23,6 +23,7 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.cli.source_access import open_source_state
 from fidsync.config import load_config
+from fidsync.control.client import hold_snapshot
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.recovery.hosts.command import digest_command
 from fidsync.recovery.verification.checkpoint import (
@@ -37,12 +38,11 @@ from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.sharing import verify_on_hosts
 from fidsync.recovery.verification.verify import Verification, Verifier
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.chain import REPAIR_COMMAND
+from fidsync.repository.commits.chain import REPAIR_COMMAND
 from fidsync.repository.format.manifest import get_manifest_key
 from fidsync.repository.maintenance.copies import find_deleted_sequence
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import open_store
-from fidsync.sender.client import hold_snapshot
+from fidsync.repository.store.factory import open_store
 from fidsync.text import parse_rate
 
 

@@ -15,11 +15,11 @@ import msgspec
 
 from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig, TlsConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
-from fidsync.receiver.messages import GetManifest, ReplicationState
+from fidsync.protocol.receiver import GetManifest, ReplicationState
+from fidsync.repository.commits.publication import check_source
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.maintenance.retention import describe_shorter_retention
-from fidsync.repository.publication import check_source
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import describe_shorter_retention
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping, ProtocolVersionError, create_tls_context
 from fidsync.rpc.tls import read_expiry_time

@@ -8,12 +8,12 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import Config
+from fidsync.control.cut import compute_cut_interval, format_trial_name
 from fidsync.deployment.checks import Finding
 from fidsync.errors import FidsyncError
-from fidsync.sender.coordinator.cut import compute_cut_interval, format_trial_name
-from fidsync.source.errors import BarrierError
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Source
+from fidsync.source_errors import BarrierError
 
 # A window needs this share of the interval if changes arrive at half the replicator's capacity.
 _WINDOW_SHARE = 0.5

@@ -6,11 +6,11 @@ from collections.abc import Iterator
 from rich import filesize
 
 from fidsync.config import Config
+from fidsync.control.progress import describe_rollback
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
 from fidsync.monitoring.observer import Observation, SourceObservation
-from fidsync.sender.progress import describe_rollback
 from fidsync.text import escape_text
 
 _CAP_WARNING_FRACTION = 0.5

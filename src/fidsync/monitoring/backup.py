@@ -11,21 +11,24 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fidsync.control.progress import RepositoryProgress, get_progress
+from fidsync.control.state import WalkProgress, summarize_walk
 from fidsync.monitoring.cache import CachedQuery
 from fidsync.monitoring.inconsistency import find_inconsistency
 from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Subtree
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
 from fidsync.monitoring.usage import measure_link_usage
-from fidsync.receiver.commits import summarize_manifest
-from fidsync.repository.automatic_holds import list_automatic_labels, list_unacknowledged_changes
+from fidsync.protocol.receiver import summarize_manifest
 from fidsync.repository.format.manifest import Manifest, MassDeletion
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.maintenance.ledger import read_pack_data_bytes
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.automatic_holds import (
+    list_automatic_labels,
+    list_unacknowledged_changes,
+)
 from fidsync.rpc.protocol import CrossSiteRequest
 from fidsync.rpc.router import Handlers
-from fidsync.sender.progress import RepositoryProgress, get_progress
-from fidsync.sender.state import WalkProgress, summarize_walk
 
 T = TypeVar("T")
 

@@ -11,7 +11,10 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fidsync.changelog.indexes import IndexRange
 from fidsync.config import Config, NodeConfig, TlsConfig
+from fidsync.control.flags import SummaryStore
+from fidsync.control.state import Controls, Publication, SourceState, WalkProgress
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.monitoring.backup import (
     BackupStatus,
@@ -20,13 +23,11 @@ from fidsync.monitoring.backup import (
     advance_ages,
 )
 from fidsync.monitoring.model import NodeStatus, Subtree
-from fidsync.receiver.messages import GetReceiverStatus
+from fidsync.protocol.receiver import GetReceiverStatus
+from fidsync.protocol.sender import GetSenderStatus
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
 from fidsync.rpc.tls import read_expiry_time
-from fidsync.sender.backlog.summaries import IndexRange, SummaryStore
-from fidsync.sender.messages import GetSenderStatus
-from fidsync.sender.state import Controls, Publication, SourceState, WalkProgress
 from fidsync.shards import format_shard_name
 from fidsync.source.factory import open_source
 from fidsync.source.interface import LogState, Shard, Source

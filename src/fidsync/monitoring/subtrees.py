@@ -10,8 +10,8 @@ from collections.abc import Iterator, Mapping
 
 from pyroaring import BitMap64
 
+from fidsync.control.flags import DirtySummary, SummaryStore
 from fidsync.monitoring.model import Subtree
-from fidsync.sender.backlog.summaries import DirtySummary, SummaryStore
 from fidsync.source.interface import Source
 
 MAX_SUBTREE_COUNT = 100

@@ -12,7 +12,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.changelog.ranges import merge_ranges
+from fidsync.changelog.ranges import clip_to_sizes, merge_ranges
 from fidsync.monitoring.model import DirectoryUsage, LinkUsage, OwnerUsage, Usage
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, Point, get_plan_prefix
@@ -20,7 +20,6 @@ from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, PENDING
 from fidsync.repository.query.directories import join_first_links, read_parent_directories
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.sender.tasks.spans import clip_to_sizes
 
 _SENT_INTERVAL_NS = 300 * 10**9
 _MAX_SENT_ROW_COUNT = 100_000  # Shortens the interval under a high load.

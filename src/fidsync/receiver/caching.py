@@ -16,8 +16,9 @@ from fidsync.receiver.peers import (
     Peers,
     ReadCachedRanges,
 )
-from fidsync.repository.store.base import Store, add_encryption, compute_checksum, open_backend
+from fidsync.repository.store.base import Store, compute_checksum
 from fidsync.repository.store.cache import CachedStore
+from fidsync.repository.store.factory import add_encryption, open_backend
 from fidsync.rpc.router import Handlers
 
 _CLEANUP_INTERVAL_SECONDS = 30.0

@@ -11,8 +11,9 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import format_fid, union_bitmaps
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
-from fidsync.receiver import messages
-from fidsync.receiver.messages import ReplicationState
+from fidsync.protocol import receiver as messages
+from fidsync.protocol.receiver import ReplicationState, summarize_manifest
+from fidsync.repository.commits.publication import StalePlanError, get_open_plan
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
     Manifest,
@@ -22,46 +23,13 @@ from fidsync.repository.format.manifest import (
 )
 from fidsync.repository.format.runs import Run, read_pack_usage, read_run
 from fidsync.repository.format.tables import PENDING, WEIGHTS
-from fidsync.repository.locks import get_lock_end
-from fidsync.repository.publication import StalePlanError, get_open_plan
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.locks import get_lock_end
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
 from fidsync.repository.store.redundancy import get_copy_key
 
 _CONCURRENT_READ_COUNT = 16
 _MAX_HOLD_COUNT = 1000
-
-
-def summarize_manifest(manifest: Manifest) -> ReplicationState:
-    position, point, pending = manifest.position, manifest.newest_point, manifest.pending.files
-    return ReplicationState(
-        repository_id=manifest.repository_id,
-        sequence=manifest.sequence,
-        clock_ns=manifest.clock_ns,
-        epoch=manifest.epoch,
-        source_identity=manifest.source_identity,
-        consumer=manifest.consumer,
-        promoted=manifest.promoted,
-        is_adopting=manifest.adopted_point_id is not None,
-        accepts_rollback=manifest.accepts_rollback,
-        failback_count=manifest.failback_count,
-        position=position,
-        plan=manifest.plan,
-        plan_id=manifest.plan_id,
-        backfill=manifest.backfill,
-        last_point_id=manifest.last_point_id,
-        complete_point_id=point.point_id if point else 0,
-        complete_point_time_ns=point.cut_time_ns if point else 0,
-        damage=[
-            damage
-            for damage in manifest.damage
-            if damage.affects_point(manifest.epoch, manifest.last_point_id + 1)
-        ],
-        pending_file_count=len(pending.fids),
-        job_file_count=len(manifest.pending.job.fids),
-        job_bytes=manifest.pending.job.byte_count,
-        clearable_indexes=position.get_clearable_indexes(pending.start_indexes) if position else {},
-    )
 
 
 def _confirm_state(repository: Repository, manifest: Manifest) -> ReplicationState:

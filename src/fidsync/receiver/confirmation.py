@@ -7,7 +7,7 @@ from pyroaring import BitMap64
 
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
-from fidsync.receiver.messages import FindExactPoint
+from fidsync.protocol.receiver import FindExactPoint
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.pending import ExactPointFinder
 from fidsync.repository.query.resolution import lookup_names, split_path

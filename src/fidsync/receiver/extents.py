@@ -8,9 +8,10 @@ from blake3 import blake3
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import END, align_ranges, clip_ranges, subtract_ranges
-from fidsync.receiver.messages import HashRanges, ListEmptyRanges, LookupIntactChunks, ReplaceChunks
-from fidsync.receiver.tasks import TaskOutput, TaskResult, decode_frame, encode_frame
-from fidsync.repository.epochs import PRELOAD_POINT_ID
+from fidsync.protocol.frames import HASHED_RANGE_SCHEMA, decode_frame, encode_frame
+from fidsync.protocol.receiver import HashRanges, ListEmptyRanges, LookupIntactChunks, ReplaceChunks
+from fidsync.protocol.results import TaskOutput, TaskResult
+from fidsync.repository.commits.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.maintenance.scrub import report_damage
@@ -18,8 +19,6 @@ from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.repository.store.redundancy import put_redundant
-
-HASHED_RANGE_SCHEMA = pl.Schema({**RANGE_SCHEMA, "hash": pl.Binary()})
 
 _MAX_READ_AMPLIFICATION = 16  # A small overwrite in a large chunk has probably changed its bytes.
 _READ_BATCH_BYTES = 32 << 20

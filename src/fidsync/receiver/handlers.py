@@ -3,7 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
-from fidsync.receiver import commits, extents, lookups, messages, predecessors
+from fidsync.protocol import receiver as messages
+from fidsync.receiver import commits, extents, lookups, predecessors
 from fidsync.receiver.confirmation import find_confirming_point
 from fidsync.receiver.reduce import reduce_weights
 from fidsync.receiver.selection import measure_pending_data, select_inodes

@@ -25,7 +25,7 @@ from fidsync.receiver.peers import (
     ListLiveObjects,
     Peers,
 )
-from fidsync.repository.chain import MAX_CLOCK_LEAD_NS
+from fidsync.repository.commits.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.maintenance.compaction import (
     CLAIM_TIMEOUT_SECONDS,
     Claim,

@@ -4,21 +4,19 @@ import stat
 import threading
 
 import polars as pl
-from blake3 import blake3
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids
-from fidsync.receiver import messages
-from fidsync.receiver.messages import PendingPage
-from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.protocol import receiver as messages
+from fidsync.protocol.frames import decode_frame, encode_frame, hash_xattrs
+from fidsync.protocol.receiver import PendingPage
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, PARENTS, PENDING
 from fidsync.repository.query.links import read_link_hints, read_links, select_miscounted_fids
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import HASH_BYTES
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 _PENDING_PAGE_FILE_COUNT = 20_000
@@ -26,11 +24,6 @@ _MIN_JOB_PAGE_ROW_COUNT = 100_000  # A job's tasks wait for each page.
 _MIN_PATCHED_FILE_BYTES = 64 << 10
 _MIN_PATCHED_FILE_COUNT = 100
 _PROBED_FILE_BYTES = 8 << 20
-
-
-def hash_xattrs(inodes: pl.DataFrame) -> pl.Series:
-    """Return a bounded substitute for the column `xattrs`, for comparisons between hosts."""
-    return inodes["xattrs"].map_elements(lambda data: blake3(data).digest(HASH_BYTES), pl.Binary)
 
 
 def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> messages.BaseInodes:

@@ -14,15 +14,15 @@ from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.memory import retain_freed_buffers
 from fidsync.processes import ErrorReporter
-from fidsync.receiver import messages
+from fidsync.protocol import receiver as messages
 from fidsync.receiver.caching import clean_cache, create_cache_handlers, open_cached_store
 from fidsync.receiver.commits import count_committed_runs
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
 from fidsync.receiver.mount_record import record_mount_point, require_mount_point
 from fidsync.receiver.peers import Peers
-from fidsync.repository.batching import BatchingChain
-from fidsync.repository.chain import ManifestChain
+from fidsync.repository.commits.batching import BatchingChain
+from fidsync.repository.commits.chain import ManifestChain
 from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository

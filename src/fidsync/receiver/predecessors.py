@@ -10,10 +10,10 @@ import difflib
 import polars as pl
 
 from fidsync.changelog.columns import to_bitmap
+from fidsync.protocol.frames import decode_frame
+from fidsync.protocol.receiver import EntryKey, FindOriginals, FindPredecessors, Predecessor
 from fidsync.receiver.adoption import pair_links
-from fidsync.receiver.messages import EntryKey, FindOriginals, FindPredecessors, Predecessor
-from fidsync.receiver.tasks import decode_frame
-from fidsync.repository.epochs import PRELOAD_POINT_ID
+from fidsync.repository.commits.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CONTENTS, ENTRIES, ORIGINS

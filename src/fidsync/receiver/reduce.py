@@ -14,8 +14,9 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import merge_weights, substitute_fids
-from fidsync.receiver.messages import ReduceResult, ReduceTask
-from fidsync.receiver.tasks import TaskOutput, decode_frame, encode_frame
+from fidsync.protocol.frames import decode_frame, encode_frame
+from fidsync.protocol.receiver import ReduceResult, ReduceTask
+from fidsync.protocol.results import TaskOutput
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository

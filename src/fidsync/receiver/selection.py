@@ -13,9 +13,9 @@ from fidsync.changelog.matching import LinkedPaths
 from fidsync.changelog.ranges import merge_ranges
 from fidsync.errors import CorruptDataError
 from fidsync.patterns import compile_patterns
-from fidsync.receiver import messages
+from fidsync.protocol import receiver as messages
+from fidsync.protocol.receiver import FidPage
 from fidsync.receiver.lookups import read_pending_rows
-from fidsync.receiver.messages import FidPage
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import Manifest

@@ -17,7 +17,7 @@ import msgspec
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
 from fidsync.files import TEMPORARY_SUFFIX
-from fidsync.repository.chain import ManifestChain
+from fidsync.repository.commits.chain import ManifestChain
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.liveness import AgeTracker, renew_periodically
 from fidsync.repository.store.base import ObjectMissingError, Store, StoreError

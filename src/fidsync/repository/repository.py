@@ -10,11 +10,11 @@ from typing import Self
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError, FidsyncError
-from fidsync.repository import publication
-from fidsync.repository.automatic_holds import AUTOMATIC_LABEL_PREFIX
-from fidsync.repository.backfill import BackfillBatch, commit_batch, open_job
-from fidsync.repository.chain import ManifestChain
-from fidsync.repository.epochs import PRELOAD_EPOCH, PRELOAD_POINT_ID, accept_source
+from fidsync.repository.commits import publication
+from fidsync.repository.commits.backfill import BackfillBatch, commit_batch, open_job
+from fidsync.repository.commits.chain import ManifestChain
+from fidsync.repository.commits.epochs import PRELOAD_EPOCH, PRELOAD_POINT_ID, accept_source
+from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import (
     Manifest,
@@ -25,14 +25,15 @@ from fidsync.repository.format.manifest import (
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
-from fidsync.repository.holds import validate_label
-from fidsync.repository.locks import get_partial_label, set_lock
 from fidsync.repository.pins import pin_newest_manifest
-from fidsync.repository.publication import StalePlanError
 from fidsync.repository.query.cache import create_run_check
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.query.view import View
-from fidsync.repository.store.base import ObjectMissingError, Store, open_store
+from fidsync.repository.retention.automatic_holds import AUTOMATIC_LABEL_PREFIX
+from fidsync.repository.retention.holds import validate_label
+from fidsync.repository.retention.locks import get_partial_label, set_lock
+from fidsync.repository.store.base import ObjectMissingError, Store
+from fidsync.repository.store.factory import open_store
 
 _CACHED_RUN_CHECK_COUNT = 4
 

@@ -1,1 +1,1 @@
-"""The primary site's node. `cycle` is the replication cycle; start reading there."""
+"""The primary site's node. Start reading at `coordinator.cycle`."""

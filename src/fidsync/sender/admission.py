@@ -6,9 +6,9 @@ budget. See journal/feedback-loops.md.
 
 import collections
 import dataclasses
-import enum
 import math
 
+from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.tables import BLOCK_BYTES
 
 MAX_PACK_BYTES = 12 << 20  # malloc maps larger buffers afresh, which costs a fifth of the rate.
@@ -26,16 +26,6 @@ _BURST_SECONDS = 0.2  # Of the operator's bandwidth limit.
 _SMALL_PACK_OVERRUN_SECONDS = 20.0
 _LARGE_PACK_OVERRUN_SECONDS = 4.0
 _MAX_SMALL_PACK_BYTES = 2 * BLOCK_BYTES
-
-
-class UploadClass(enum.IntEnum):
-    """The first two precede the others, which get equal shares."""
-
-    METADATA = 0
-    PRIORITY = 1
-    SMALL_FILES = 2
-    WINDOW = 3
-    BACKFILL = 4
 
 
 @dataclasses.dataclass(eq=False)

@@ -4,8 +4,8 @@ import contextlib
 from collections.abc import Mapping
 
 from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.protocol.sender import ListDownServers
 from fidsync.rpc.client import Client
-from fidsync.sender.messages import ListDownServers
 from fidsync.source.interface import Source
 
 _PEER_DEADLINE_SECONDS = 10.0

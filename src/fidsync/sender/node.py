@@ -12,23 +12,23 @@ from msgspec.structs import asdict
 
 from fidsync import telemetry
 from fidsync.config import Config, NodeConfig
+from fidsync.control.limiter import BacklogLimiter
+from fidsync.control.state import LeaseClaim, SourceState
 from fidsync.errors import FidsyncError, UnreachableError
-from fidsync.receiver.messages import AddHold, FindExactPoint
+from fidsync.protocol import sender as messages
+from fidsync.protocol.receiver import AddHold, FindExactPoint
+from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.catalog import PointMissingError
-from fidsync.repository.publication import StalePlanError
 from fidsync.repository.store.base import StoreError
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.server import Server
-from fidsync.sender import messages
-from fidsync.sender.backlog.limiter import BacklogLimiter
 from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
 from fidsync.sender.errors import log_error
 from fidsync.sender.isolation import IsolationDetector
-from fidsync.sender.state import LeaseClaim, SourceState
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
 from fidsync.sender.uplink import Uplink

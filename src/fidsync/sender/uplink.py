@@ -11,13 +11,14 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from fidsync import telemetry
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
-from fidsync.receiver.messages import LEADER_REQUEST_TYPES, ProbeStorage, PutObject
+from fidsync.protocol.receiver import LEADER_REQUEST_TYPES, ProbeStorage, PutObject
+from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.store.base import StoreError, compute_checksum
 from fidsync.rpc.cancellation import cancel_after, check_cancellation
 from fidsync.rpc.client import Client
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import Ping, ReplyT, Request
-from fidsync.sender.admission import AdmissionQueue, Upload, UploadClass
+from fidsync.sender.admission import AdmissionQueue, Upload
 from fidsync.sender.tasks.context import T
 
 _OUTAGE_TIMEOUT_SECONDS = 120.0

@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from fidsync.source.errors import BarrierError
+from fidsync.source_errors import BarrierError
 
 
 class ServerBarrier:

@@ -7,7 +7,7 @@ immutable, and None means absent.
 from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
-from fidsync.source.errors import SnapshotMissingError
+from fidsync.source_errors import SnapshotMissingError
 
 K = TypeVar("K")
 V = TypeVar("V")

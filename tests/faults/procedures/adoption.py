@@ -17,9 +17,9 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.cluster.topology import ClusterOptions
-from fidsync.recovery.reader import read_extents
+from fidsync.control.client import request_sync
+from fidsync.recovery.points.reader import read_extents
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.faults.cluster import FaultCluster
 from tests.faults.history import StepDiscovered

@@ -12,9 +12,9 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from fidsync.recovery.failback.local import TIMESTAMP_MARGIN_NS
+from fidsync.control.client import request_sync
+from fidsync.failback.local import TIMESTAMP_MARGIN_NS
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.source.factory import open_source
 from tests.faults.failback_checker import (

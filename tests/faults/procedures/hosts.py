@@ -6,11 +6,11 @@ import os
 import time
 from unittest.mock import patch
 
+from fidsync.control.client import request_sync
 from fidsync.recovery.destination.index import DestinationError
-from fidsync.recovery.mirror import get_default_index_path, read_mirror_status
-from fidsync.recovery.shared_mirror import release_mirror
+from fidsync.recovery.mirror.procedure import get_default_index_path, read_mirror_status
+from fidsync.recovery.mirror.shared import release_mirror
 from fidsync.repository.repository import Repository
-from fidsync.sender.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from tests.faults.features import check_pending_paths, get_exit_code
 from tests.faults.host_group import FAULTY_START_COUNT, HostGroup

@@ -10,20 +10,25 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.receiver import commits, messages
+from fidsync.control import cut, limiter
+from fidsync.protocol import receiver as messages
+from fidsync.protocol.results import TaskOutput, WindowId
+from fidsync.receiver import commits
 from fidsync.receiver.handlers import HANDLERS
-from fidsync.receiver.tasks import TaskOutput, WindowId
-from fidsync.repository import backfill as repository_backfill
 from fidsync.repository import repository as repository_module
+from fidsync.repository.commits import backfill as repository_backfill
+from fidsync.repository.commits.publication import add_runs
 from fidsync.repository.format.pending import PendingState
 from fidsync.repository.format.tables import ENTRIES, PENDING
-from fidsync.repository.maintenance import collector, retention, versions
-from fidsync.repository.publication import add_runs
+from fidsync.repository.maintenance import collector, versions
 from fidsync.repository.query.pending import PendingTree
-from fidsync.sender.backlog import limiter
-from fidsync.sender.coordinator import backfill, cut, cycle, stream, sync_requests, window
-from fidsync.sender.coordinator import walk as walk_module
+from fidsync.repository.retention import policy as retention
+from fidsync.sender.backfill import job as backfill
+from fidsync.sender.coordinator import cycle, sync_requests
+from fidsync.sender.reconciliation import walk as walk_module
 from fidsync.sender.tasks import chunks, inodes, large_files
+from fidsync.sender.window import replication as window
+from fidsync.sender.window import stream
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.wrapping import patch_function
 

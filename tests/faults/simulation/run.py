@@ -20,8 +20,8 @@ from types import SimpleNamespace
 from unittest import mock
 
 from fidsync.repository.maintenance import repair
-from fidsync.sender.coordinator.executor import TASKS_PER_SERVER
 from fidsync.sender.tasks import chunks
+from fidsync.sender.window.executor import TASKS_PER_SERVER
 from tests.faults import history
 from tests.faults.report import create_report, print_violations
 from tests.faults.simulation.client import BURST_ACTIONS
@@ -34,9 +34,9 @@ from tests.faults.wrapping import patch_function
 WALL_CLOCK_OFFSET_NS = 1_800_000_000 * 10**9
 # With these, a few small files make several tasks, batches and levels.
 THRESHOLDS = {
-    "fidsync.sender.coordinator.pending._SPAN_COST_BYTES": 512 << 10,
-    "fidsync.sender.coordinator.pending._SMALL_FILE_SPAN_COST_BYTES": 512 << 10,
-    "fidsync.sender.coordinator.steps._INODES_PER_TASK": (8, 8),
+    "fidsync.sender.window.pending._SPAN_COST_BYTES": 512 << 10,
+    "fidsync.sender.window.pending._SMALL_FILE_SPAN_COST_BYTES": 512 << 10,
+    "fidsync.sender.window.steps._INODES_PER_TASK": (8, 8),
     "fidsync.sender.coordinator.sync_requests._POLL_SECONDS": 0,
     "fidsync.repository.maintenance.levels.FANOUT": 2,
     "fidsync.repository.format.catalog.POINTS_PER_PAGE": 4,
@@ -48,15 +48,15 @@ def choose_small_tasks(seed):
     generator = random.Random(f"{seed}/tasks")
     inode_count, sender_count = generator.choice([2, 2, 4]), generator.choice([1, 2, 4])
     thresholds = {
-        "steps._INODES_PER_TASK": (inode_count, inode_count),
-        "stream._MIN_TASK_BYTES": generator.choice([1, 512 << 10, 1 << 20]),
-        "stream._MAX_TASK_BYTES": generator.choice([1 << 20, 128 << 20]),
-        "pending._EAGERLY_SORTED_SPAN_COUNT": generator.choice([0, 50_000]),
-        "backfill._COMMIT_INTERVAL_SECONDS": generator.choice([0, 0, 1]),
+        "window.steps._INODES_PER_TASK": (inode_count, inode_count),
+        "window.stream._MIN_TASK_BYTES": generator.choice([1, 512 << 10, 1 << 20]),
+        "window.stream._MAX_TASK_BYTES": generator.choice([1 << 20, 128 << 20]),
+        "window.pending._EAGERLY_SORTED_SPAN_COUNT": generator.choice([0, 50_000]),
+        "backfill.job._COMMIT_INTERVAL_SECONDS": generator.choice([0, 0, 1]),
     }
     burst = {"actions": BURST_ACTIONS, "pack_bytes": 1, "walk_inodes_per_window": 1000}
     return generator.choice([{}, burst, burst]) | {
-        "thresholds": {f"fidsync.sender.coordinator.{k}": v for k, v in thresholds.items()},
+        "thresholds": {f"fidsync.sender.{k}": v for k, v in thresholds.items()},
         "sender_count": sender_count,
         "slot_count": TASKS_PER_SERVER * generator.randint(1, sender_count),
     }
@@ -116,7 +116,9 @@ def create_simulation(seed, thresholds=None, **options):
             stack.enter_context(patch_for_new_threads(name, value))
         simulation = Simulation(seed, clock, **options)
         job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
-        stack.enter_context(mock.patch("fidsync.sender.coordinator.jobs.threading", job_threading))
+        stack.enter_context(
+            mock.patch("fidsync.sender.backfill.supervisor.threading", job_threading)
+        )
         stack.enter_context(count_resets(simulation.coverage))
         stack.enter_context(patch_claim_wait(simulation))
         stack.callback(simulation.kill_coroutines)

@@ -1,6 +1,6 @@
 """Short scripts for the simulation, which reach the situations that the backfill rules are for."""
 
-from fidsync.receiver.messages import CommitBackfill
+from fidsync.protocol.receiver import CommitBackfill
 from tests.faults.model import STRIPE_BYTES
 from tests.faults.simulation.steps import SHARED_DIRECTORIES, UNTIL_END
 

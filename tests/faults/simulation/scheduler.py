@@ -5,12 +5,12 @@ import threading
 from collections import Counter
 from concurrent.futures import Future
 
+from fidsync.protocol.receiver import PutObject
+from fidsync.protocol.tasks import ChunkTask, InodeTask
 from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
-from fidsync.receiver.messages import PutObject
 from fidsync.repository.store.base import compute_checksum
 from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.handlers import HANDLERS as SENDER_HANDLERS
-from fidsync.sender.tasks.messages import ChunkTask, InodeTask
 
 RUNNING_TASK_COUNT = 3
 SLOW_PACK_SECONDS = 0.5

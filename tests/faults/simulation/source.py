@@ -16,8 +16,8 @@ from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType,
 from fidsync.changelog.tails import hash_tail
 from fidsync.errors import UnreachableError
 from fidsync.shards import format_shard_name
-from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from fidsync.source.interface import Barrier, Consumer, LogState, UnloggedChanges
+from fidsync.source_errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 from tests.faults import history
 from tests.faults.checker import FID_SHARD_SHIFT, FIRST_SHARD_PREFIX
 from tests.faults.model import Inode, Model, encode_path

@@ -12,15 +12,15 @@ import uuid
 from types import SimpleNamespace
 
 from fidsync.config import MonitoringConfig, PathsConfig, ReplicationConfig, RetentionConfig
+from fidsync.control.limiter import BacklogLimiter
+from fidsync.control.state import SourceState
 from fidsync.errors import FidsyncError
-from fidsync.repository.maintenance.retention import prune_points
+from fidsync.protocol.sender import Sync
 from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.repository import Repository
-from fidsync.sender.backlog.limiter import BacklogLimiter
+from fidsync.repository.retention.policy import prune_points
 from fidsync.sender.coordinator.cycle import Coordinator
-from fidsync.sender.messages import Sync
-from fidsync.sender.state import SourceState
 from tests.faults import history, workload
 from tests.faults.checker import check_history
 from tests.faults.damage import ObjectDamager

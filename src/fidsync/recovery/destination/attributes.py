@@ -24,7 +24,7 @@ from fidsync.recovery.destination.properties import (
     set_flags,
     write_directory_layouts,
 )
-from fidsync.recovery.tree import Inode
+from fidsync.recovery.points.tree import Inode
 from fidsync.source.lustre.properties import (
     PROPERTIES_XATTR,
     Properties,

@@ -19,7 +19,7 @@ from fidsync.recovery.destination.tasks import (
     open_destination,
 )
 from fidsync.recovery.hosts.messages import decode_frame, encode_frame
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 
 
 class BatchTask(NamedTuple):

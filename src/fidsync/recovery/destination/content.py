@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import polars as pl
 
-from fidsync.recovery.reader import Extent, read_extents
+from fidsync.recovery.points.reader import Extent, read_extents
 from fidsync.recovery.syscalls import punch_hole
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import Store

@@ -11,10 +11,10 @@ from typing import NamedTuple
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.index import DestinationIndex, ProblemKind
+from fidsync.recovery.destination.local_paths import ABSENCE_ERRORS, open_short_path
 from fidsync.recovery.destination.properties import open_inode, set_flags
 from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.update import Destination
-from fidsync.recovery.failback.local import ABSENCE_ERRORS, open_short_path
 
 FLAGS_FILE_NAME = "command-flags"
 

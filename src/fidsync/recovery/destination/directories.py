@@ -19,7 +19,7 @@ from fidsync.recovery.destination.properties import (
     create_directory,
     get_short_path,
 )
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 from fidsync.source.lustre.properties import (
     Properties,
 )

@@ -27,7 +27,7 @@ from fidsync.recovery.destination.index import (
     ProblemKind,
     compute_signature,
 )
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 from fidsync.recovery.workers import WorkerPool
 
 _DIRECTORIES_PER_TASK = 500

@@ -52,10 +52,14 @@ from fidsync.recovery.destination.tasks import (
     is_in_base,
     open_destination,
 )
-from fidsync.recovery.handle import open_cached_repository, open_cached_tree, open_cached_view
-from fidsync.recovery.point import IS_AVAILABLE, Omission
-from fidsync.recovery.reader import read_file_rows
-from fidsync.recovery.tree import Inode, Link, iterate_inodes
+from fidsync.recovery.points.handle import (
+    open_cached_repository,
+    open_cached_tree,
+    open_cached_view,
+)
+from fidsync.recovery.points.point import IS_AVAILABLE, Omission
+from fidsync.recovery.points.reader import read_file_rows
+from fidsync.recovery.points.tree import Inode, Link, iterate_inodes
 from fidsync.source.interface import SkipReason
 
 

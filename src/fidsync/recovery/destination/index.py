@@ -21,7 +21,7 @@ from pyroaring import BitMap64
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.recovery.destination.sqlite_paths import get_database_uri
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 from fidsync.repository.format.manifest import Manifest
 
 # The parent of a restored path that is not a directory. It has no inode.

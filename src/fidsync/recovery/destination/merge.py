@@ -16,7 +16,7 @@ from fidsync.recovery.destination.directories import (
 from fidsync.recovery.destination.report import PathProblem
 from fidsync.recovery.destination.result import NOT_A_DIRECTORY_REASON, describe_rejection
 from fidsync.recovery.destination.staging import get_staging_name
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 
 _ACCESS_REASON = "in an existing directory that grants more access than the backup's"
 

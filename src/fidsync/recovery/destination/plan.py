@@ -27,9 +27,9 @@ from fidsync.recovery.destination.index import (
     ProblemKind,
     SubtreeVersion,
 )
-from fidsync.recovery.point import IS_AVAILABLE, Omission, PointTree
-from fidsync.recovery.rules import PathRules, derive_matcher
-from fidsync.recovery.tree import (
+from fidsync.recovery.points.point import IS_AVAILABLE, Omission, PointTree
+from fidsync.recovery.points.rules import PathRules, derive_matcher
+from fidsync.recovery.points.tree import (
     BATCH_ROW_COUNT,
     Link,
     batch_pages,

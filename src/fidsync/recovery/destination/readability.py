@@ -7,8 +7,8 @@ import polars as pl
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.recovery.destination.index import DestinationIndex
-from fidsync.recovery.handle import ViewHandle, open_cached_repository, open_cached_view
-from fidsync.recovery.reader import read_extents
+from fidsync.recovery.points.handle import ViewHandle, open_cached_repository, open_cached_view
+from fidsync.recovery.points.reader import read_extents
 from fidsync.recovery.workers import WorkerPool
 
 _BYTES_PER_TASK = 16 << 30

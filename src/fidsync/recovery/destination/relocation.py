@@ -23,9 +23,9 @@ from fidsync.recovery.destination.index import (
     SubtreeVersion,
     summarize_status,
 )
-from fidsync.recovery.point import PointTree
-from fidsync.recovery.rules import derive_matcher
-from fidsync.recovery.tree import Link, PathNotFoundError
+from fidsync.recovery.points.point import PointTree
+from fidsync.recovery.points.rules import derive_matcher
+from fidsync.recovery.points.tree import Link, PathNotFoundError
 
 FIRST_CREATED_FID = 1 << 61  # Far above the sequences that a source allocates.
 

@@ -13,8 +13,8 @@ from fidsync.recovery.destination.index import (
 )
 from fidsync.recovery.destination.plan import plan_comparison
 from fidsync.recovery.destination.relocation import FIRST_CREATED_FID, Relocation
-from fidsync.recovery.pairing import pair_trees
-from fidsync.recovery.point import PointTree
+from fidsync.recovery.points.pairing import pair_trees
+from fidsync.recovery.points.point import PointTree
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.query.damage import list_damage
 from fidsync.repository.repository import Repository

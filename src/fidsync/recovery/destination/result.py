@@ -5,7 +5,7 @@ import errno
 from collections.abc import Iterable
 
 from fidsync.recovery.destination.index import InodeStatus, Problem, ProblemKind
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 
 NOT_A_DIRECTORY_REASON = "blocked by a name that is no directory in the destination"
 

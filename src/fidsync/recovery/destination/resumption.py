@@ -13,7 +13,7 @@ from fidsync.recovery.destination.index import (
     ProblemKind,
 )
 from fidsync.recovery.destination.result import describe_rejection
-from fidsync.recovery.tree import Link
+from fidsync.recovery.points.tree import Link
 
 
 def clear_plan(index: DestinationIndex) -> None:

@@ -18,7 +18,7 @@ from fidsync.recovery.destination.selection import CopyPlanner
 from fidsync.recovery.destination.steps import RESTRICTION_STEP, Step
 from fidsync.recovery.destination.tasks import UpdateContext, compute_task_cost
 from fidsync.recovery.destination.update import Destination
-from fidsync.recovery.handle import ViewHandle
+from fidsync.recovery.points.handle import ViewHandle
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.workers import TaskT, WorkerPool, take_until
 

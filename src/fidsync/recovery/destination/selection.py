@@ -28,11 +28,17 @@ from fidsync.recovery.destination.index import (
 from fidsync.recovery.destination.plan import add_entries, record_damaged_listings
 from fidsync.recovery.destination.result import NOT_A_DIRECTORY_REASON
 from fidsync.recovery.destination.tasks import TASK_BYTES
-from fidsync.recovery.handle import ViewHandle, open_cached_tree
-from fidsync.recovery.partitions import ListingPartition, split_listing
-from fidsync.recovery.point import IS_AVAILABLE, IS_EXCLUDED, Entry, PointTree, omit_second_links
-from fidsync.recovery.rules import PathRules
-from fidsync.recovery.tree import Link, get_directory_fids
+from fidsync.recovery.points.handle import ViewHandle, open_cached_tree
+from fidsync.recovery.points.partitions import ListingPartition, split_listing
+from fidsync.recovery.points.point import (
+    IS_AVAILABLE,
+    IS_EXCLUDED,
+    Entry,
+    PointTree,
+    omit_second_links,
+)
+from fidsync.recovery.points.rules import PathRules
+from fidsync.recovery.points.tree import Link, get_directory_fids
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_inodes

@@ -45,9 +45,9 @@ from fidsync.recovery.destination.tasks import (
     split_entries,
     split_large_file,
 )
-from fidsync.recovery.handle import open_cached_tree
-from fidsync.recovery.point import IS_AVAILABLE
-from fidsync.recovery.tree import iterate_inodes
+from fidsync.recovery.points.handle import open_cached_tree
+from fidsync.recovery.points.point import IS_AVAILABLE
+from fidsync.recovery.points.tree import iterate_inodes
 
 _DETACHED = f"removed WHERE disposal != {Disposal.RENAME}"
 _ATTACHED = f"pending WHERE is_directory AND origin != {Origin.SAME_NAME}"

@@ -26,8 +26,8 @@ from fidsync.recovery.destination.index import (
     open_index,
 )
 from fidsync.recovery.destination.staging import get_descriptor_path, open_private_directory
-from fidsync.recovery.handle import ViewHandle, open_cached_view
-from fidsync.recovery.tree import read_inode
+from fidsync.recovery.points.handle import ViewHandle, open_cached_view
+from fidsync.recovery.points.tree import read_inode
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.source.lustre.properties import (

@@ -36,8 +36,8 @@ from fidsync.recovery.destination.staging import (
     open_private_directory,
 )
 from fidsync.recovery.durability import commit_targets
+from fidsync.recovery.points.tree import Inode
 from fidsync.recovery.syscalls import sync_file_system
-from fidsync.recovery.tree import Inode
 from fidsync.text import escape_text
 
 LOST_AND_FOUND = "lost+found"  # The root of a new ext4 file system has it.

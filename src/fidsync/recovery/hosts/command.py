@@ -26,7 +26,7 @@ from fidsync.recovery.workers import TASKS_PER_WORKER, WorkerPool
 from fidsync.repository.store.base import compute_checksum
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.rpc.protocol import PROTOCOL_NAME
-from fidsync.source.errors import SnapshotMissingError
+from fidsync.source_errors import SnapshotMissingError
 from fidsync.watchdog import request_restart
 
 OutcomeT = TypeVar("OutcomeT")

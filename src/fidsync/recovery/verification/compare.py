@@ -31,15 +31,15 @@ from fidsync.changelog.columns import (
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.ranges import END, split_ranges, subtract_ranges
 from fidsync.config import load_config
-from fidsync.recovery.handle import (
+from fidsync.recovery.points.handle import (
     ViewHandle,
     create_handle,
     open_cached_repository,
     open_cached_view,
 )
+from fidsync.recovery.points.reader import read_extents
+from fidsync.recovery.points.tree import get_directory_fids, get_excluded_fids
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.reader import read_extents
-from fidsync.recovery.tree import get_directory_fids, get_excluded_fids
 from fidsync.recovery.verification.checkpoint import CheckpointWriter, Comparison
 from fidsync.recovery.verification.structure import Problems, add_problems, select_included_fids
 from fidsync.recovery.workers import WorkerPool, take_until
@@ -50,9 +50,9 @@ from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
-from fidsync.source.errors import SnapshotMissingError, UnreadableFileError
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot, Source
+from fidsync.source_errors import SnapshotMissingError, UnreadableFileError
 
 SNAPSHOT_SECONDS = 300.0
 UNREADABLE_DESCRIPTION = "unreadable at the source, so not compared"

@@ -11,7 +11,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, format_fid, union_bitmaps
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.paths import find_paths
+from fidsync.recovery.points.paths import find_paths
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.packs import read_chunk_data

@@ -3,8 +3,8 @@
 from pyroaring import BitMap64
 
 from fidsync.config import Config
-from fidsync.sender.client import request_sync
-from fidsync.sender.state import SourceState
+from fidsync.control.client import request_sync
+from fidsync.control.state import SourceState
 
 _MAX_REQUEST_COUNT = 1000  # The controls and the manifest hold each open request.
 

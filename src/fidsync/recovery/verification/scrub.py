@@ -14,7 +14,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import FidsyncError
-from fidsync.recovery.handle import open_cached_repository
+from fidsync.recovery.points.handle import open_cached_repository
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.verification.checkpoint import CheckpointWriter
 from fidsync.recovery.workers import WorkerPool

@@ -14,10 +14,15 @@ from fidsync.changelog.matching import LinkedPaths
 from fidsync.changelog.ranges import END
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.handle import ViewHandle, open_cached_view
 from fidsync.recovery.hosts.messages import decode_frame, encode_frame
-from fidsync.recovery.partitions import ListingPartition, Partition, split_listing, split_table
-from fidsync.recovery.tree import (
+from fidsync.recovery.points.handle import ViewHandle, open_cached_view
+from fidsync.recovery.points.partitions import (
+    ListingPartition,
+    Partition,
+    split_listing,
+    split_table,
+)
+from fidsync.recovery.points.tree import (
     get_directory_fids,
     get_excluded_fids,
     is_invalid_entry,

@@ -12,9 +12,9 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import has_file_type, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.ranges import END
-from fidsync.recovery.handle import create_handle
+from fidsync.recovery.points.handle import create_handle
+from fidsync.recovery.points.tree import get_excluded_fids
 from fidsync.recovery.progress import ReportProgress
-from fidsync.recovery.tree import get_excluded_fids
 from fidsync.recovery.verification.checkpoint import Comparison
 from fidsync.recovery.verification.compare import UNREADABLE_DESCRIPTION
 from fidsync.recovery.verification.damage import (
@@ -54,8 +54,8 @@ from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import MediaError
 from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
-from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Snapshot
+from fidsync.source_errors import UnreadableFileError
 
 _MAX_EXAMPLE_COUNT = 1000
 

@@ -18,7 +18,7 @@ from collections.abc import Iterable, Iterator
 
 import polars as pl
 
-from fidsync.repository.chain import KEPT_MANIFEST_COUNT
+from fidsync.repository.commits.chain import KEPT_MANIFEST_COUNT
 from fidsync.repository.copy_fence import CollectionSuspendedError, read_copy_token
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import (

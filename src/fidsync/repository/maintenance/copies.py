@@ -13,11 +13,11 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import select_fids
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.commits.losses import add_damage, describe_unknown_rows, remove_lost_objects
 from fidsync.repository.format.fid_sets import LostFids
 from fidsync.repository.format.manifest import Manifest, close_writers, get_manifest_key
 from fidsync.repository.format.position import Walk
 from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
-from fidsync.repository.losses import add_damage, describe_unknown_rows, remove_lost_objects
 from fidsync.repository.maintenance.ledger import Ledger
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, to_bitmap
+from fidsync.repository.commits.losses import add_damage
 from fidsync.repository.format.damage import Damage, hash_pack_key
 from fidsync.repository.format.manifest import Manifest, close_writers
 from fidsync.repository.format.packs import expand_slices, hash_chunks, read_intact_chunks
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS
-from fidsync.repository.losses import add_damage
 from fidsync.repository.maintenance.compaction import ChunkMover, CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.repack import move_chunks, write_pack

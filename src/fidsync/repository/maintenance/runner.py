@@ -37,14 +37,14 @@ from fidsync.repository.maintenance.levels import (
 )
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
-from fidsync.repository.maintenance.retention import (
+from fidsync.repository.maintenance.scrub import Scrub
+from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
+from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import (
     describe_shorter_retention,
     extend_retention,
     prune_points,
 )
-from fidsync.repository.maintenance.scrub import Scrub
-from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
-from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.repository.store.reserve import FULL_MARKER_KEY, StoreFullError

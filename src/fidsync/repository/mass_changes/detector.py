@@ -19,11 +19,6 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.repository.automatic_holds import (
-    add_automatic_hold,
-    hold_before_mass_change,
-    is_acknowledged,
-)
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.mass_change import MassChange
@@ -59,6 +54,11 @@ from fidsync.repository.query.directories import join_first_links, read_parent_d
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.automatic_holds import (
+    add_automatic_hold,
+    hold_before_mass_change,
+    is_acknowledged,
+)
 
 logger = logging.getLogger(__name__)
 

@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
+from fidsync.repository.commits.losses import remove_lost_objects
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import Manifest, find_data_keys
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, PENDING, Table
-from fidsync.repository.losses import remove_lost_objects
 from fidsync.repository.query.view import View
 
 

@@ -2,9 +2,7 @@
 
 import abc
 import itertools
-import os
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
 from typing import TypeVar
 
 from blake3 import blake3
@@ -124,35 +122,6 @@ class Store(abc.ABC):
         """Return the keys of the complete objects that start with `prefix`, sorted."""
         keys = self.scan_keys(prefix, start_after)
         return sorted(key for key in keys if not key.endswith(TEMPORARY_SUFFIX))
-
-
-def open_store(url: str) -> Store:
-    """Open a directory path or an `s3://bucket/prefix` URL, without accessing it."""
-    return add_encryption(open_backend(url))
-
-
-def add_encryption(store: Store) -> Store:
-    """Like the S3 credentials, the key file is named in the environment, which workers inherit."""
-    if key_path := os.environ.get(KEY_FILE_VARIABLE):
-        from fidsync.repository.store.encrypted import EncryptedStore
-
-        return EncryptedStore(store, Path(key_path).absolute())
-    return store
-
-
-def open_backend(url: str) -> Store:
-    """Like `open_store`, but return the stored bytes even if they are encrypted."""
-    # The backends import this module.
-    if url.startswith("s3://"):
-        from fidsync.repository.store.s3 import S3Store
-
-        return S3Store(url)
-    path = url.removeprefix("file://")
-    if not path or "://" in path:
-        raise ConfigurationError(f"repository {url!r} is not a directory or s3://BUCKET/PREFIX")
-    from fidsync.repository.store.directory import DirectoryStore
-
-    return DirectoryStore(Path(path).absolute())
 
 
 def require_plaintext(data: Buffer) -> None:

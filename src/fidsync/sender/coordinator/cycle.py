@@ -13,33 +13,33 @@ from msgspec.structs import asdict, replace
 from fidsync import telemetry
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
+from fidsync.control.cut import SourceController
+from fidsync.control.state import Publication, SourceState
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, UnreachableError
-from fidsync.receiver.messages import GetManifest, OpenPlan, Publish, ReplicationState
+from fidsync.protocol.receiver import GetManifest, OpenPlan, Publish, ReplicationState
+from fidsync.protocol.sender import PausedError
+from fidsync.repository.commits.publication import PromotedError, StalePlanError
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.position import Plan
-from fidsync.repository.publication import PromotedError, StalePlanError
 from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
 from fidsync.rpc.cancellation import CancelledError
-from fidsync.sender.coordinator.budget import Budget
-from fidsync.sender.coordinator.cut import SourceController
-from fidsync.sender.coordinator.exclusions import expire_exclusions
-from fidsync.sender.coordinator.executor import Executor
-from fidsync.sender.coordinator.jobs import JobSupervisor
+from fidsync.sender.backfill.supervisor import JobSupervisor
 from fidsync.sender.coordinator.planning import (
     advance_publication,
     check_repository,
     create_plan,
     mark_promotion,
 )
-from fidsync.sender.coordinator.steps import WindowSteps
 from fidsync.sender.coordinator.sync_requests import SyncRequests
-from fidsync.sender.coordinator.window import replicate_window
-from fidsync.sender.messages import PausedError
-from fidsync.sender.state import Publication, SourceState
 from fidsync.sender.uplink import Uplink
-from fidsync.source.errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
+from fidsync.sender.window.budget import Budget
+from fidsync.sender.window.exclusions import expire_exclusions
+from fidsync.sender.window.executor import Executor
+from fidsync.sender.window.replication import replicate_window
+from fidsync.sender.window.steps import WindowSteps
 from fidsync.source.interface import Source
+from fidsync.source_errors import ConsumerMissingError, SnapshotMissingError, UnreadableFileError
 
 logger = logging.getLogger(__name__)
 

@@ -11,17 +11,17 @@ from concurrent.futures import Future
 from fidsync import telemetry
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
-from fidsync.receiver.messages import GetObject, ListKeys, ReduceTask
-from fidsync.receiver.tasks import TaskResult
+from fidsync.protocol.receiver import GetObject, ListKeys, ReduceTask
+from fidsync.protocol.results import TaskResult
+from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.scheduler.runner import run_tasks
-from fidsync.sender.coordinator.executor import TASKS_PER_SERVER, ResultT
 from fidsync.sender.tasks.context import T
-from fidsync.sender.tasks.messages import ChunkTask, InodeTask, ListTask, ScanTask
 from fidsync.sender.uplink import Uplink
+from fidsync.sender.window.executor import TASKS_PER_SERVER, ResultT
 
 logger = logging.getLogger(__name__)
 

@@ -5,8 +5,8 @@ import threading
 import time
 from collections.abc import Callable
 
+from fidsync.control.state import LeaseClaim
 from fidsync.rpc.probing import LATENCY_FACTOR
-from fidsync.sender.state import LeaseClaim
 from fidsync.source.register import CasRegister
 
 

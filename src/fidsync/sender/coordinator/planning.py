@@ -7,20 +7,20 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
-from fidsync.errors import FidsyncError
-from fidsync.receiver.messages import ReplicationState
-from fidsync.repository.format.position import Plan
-from fidsync.repository.publication import check_source
-from fidsync.sender.coordinator.changes import UnknownChangesError
-from fidsync.sender.coordinator.cut import CutResult
-from fidsync.sender.coordinator.rollback import create_rollback
-from fidsync.sender.progress import (
+from fidsync.control.cut import CutResult
+from fidsync.control.progress import (
     describe_missing_commit,
     describe_rollback,
     get_progress,
     get_recorded_progress,
 )
-from fidsync.sender.state import Controls, Publication, RecordLoss, summarize_walk
+from fidsync.control.rollback import create_rollback
+from fidsync.control.state import Controls, Publication, RecordLoss, summarize_walk
+from fidsync.errors import FidsyncError
+from fidsync.protocol.receiver import ReplicationState
+from fidsync.repository.commits.publication import check_source
+from fidsync.repository.format.position import Plan
+from fidsync.sender.window.changes import UnknownChangesError
 
 _get_shard_set = operator.attrgetter("shard_names", "retired_shard_count")
 

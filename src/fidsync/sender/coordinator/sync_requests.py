@@ -4,9 +4,9 @@ import dataclasses
 import threading
 import time
 
+from fidsync.protocol.sender import CancelSync, Sync, SyncReply
 from fidsync.repository.format.pending import Backfill
 from fidsync.repository.format.position import ResumePosition
-from fidsync.sender.messages import CancelSync, Sync, SyncReply
 
 _POLL_SECONDS = 1.0
 _EXPIRY_SECONDS = 30.0

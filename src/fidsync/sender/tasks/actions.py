@@ -13,8 +13,8 @@ from fidsync.changelog.columns import (
     is_in_bitmap,
     select_fids,
 )
-from fidsync.receiver.lookups import hash_xattrs
-from fidsync.sender.tasks.messages import InodeTask
+from fidsync.protocol.frames import hash_xattrs
+from fidsync.protocol.tasks import InodeTask
 
 # Up to these sizes, sending a whole file costs less than looking up its previous version.
 MAX_REWRITTEN_FILE_BYTES = 64 << 10

@@ -19,15 +19,14 @@ from fidsync.changelog.ranges import (
     split_ranges,
     subtract_ranges,
 )
-from fidsync.receiver import messages
-from fidsync.receiver.extents import HASHED_RANGE_SCHEMA
-from fidsync.receiver.messages import Predecessor
-from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.protocol import receiver as messages
+from fidsync.protocol.frames import HASHED_RANGE_SCHEMA, decode_frame, encode_frame
+from fidsync.protocol.receiver import Predecessor
+from fidsync.protocol.tasks import ChunkResult, ChunkTask
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.sender.tasks.context import NotAdmittedError, TaskContext, read_readable_files
-from fidsync.sender.tasks.messages import ChunkResult, ChunkTask
 from fidsync.sender.tasks.originals import find_originals, find_predecessors
 
 # Below these, sending the data costs less than asking whether the backup has it.

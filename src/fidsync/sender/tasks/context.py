@@ -15,14 +15,14 @@ from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.receiver.tasks import TaskOutput, WindowId
+from fidsync.protocol.results import TaskOutput, WindowId
+from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.rpc.protocol import ReplyT, Request
-from fidsync.sender.admission import UploadClass
-from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import Snapshot, Source
+from fidsync.source_errors import UnreadableFileError
 
 P = ParamSpec("P")
 T = TypeVar("T")

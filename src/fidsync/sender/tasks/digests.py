@@ -15,7 +15,7 @@ from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.spans import select_large_changes
-from fidsync.source.errors import UnreadableFileError
+from fidsync.source_errors import UnreadableFileError
 
 MIN_INDEXED_FILE_BYTES = 4 * BLOCK_BYTES
 

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
-from fidsync.receiver.tasks import TaskResult
-from fidsync.sender.tasks import messages
+from fidsync.protocol import tasks as messages
+from fidsync.protocol.results import TaskResult
 from fidsync.sender.tasks.chunks import copy_chunks
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.inodes import copy_inodes

@@ -18,11 +18,11 @@ from fidsync.changelog.columns import (
     to_series,
 )
 from fidsync.changelog.matching import LinkedPaths
-from fidsync.receiver.messages import LookupInodes
-from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.protocol.frames import decode_frame, encode_frame
+from fidsync.protocol.receiver import LookupInodes
+from fidsync.protocol.tasks import InodeResult, InodeTask, UploadClass
 from fidsync.repository.format.packs import hash_chunks
 from fidsync.repository.format.tables import CHUNKS, INODES
-from fidsync.sender.admission import UploadClass
 from fidsync.sender.tasks.actions import (
     IS_DIRECTORY,
     IS_FILE,
@@ -38,7 +38,6 @@ from fidsync.sender.tasks.context import (
     read_trusted_links,
 )
 from fidsync.sender.tasks.large_files import inspect_files
-from fidsync.sender.tasks.messages import InodeResult, InodeTask
 from fidsync.sender.tasks.rollback import mark_suspects
 from fidsync.sender.tasks.skipped import (
     count_skipped_changes,
@@ -46,7 +45,7 @@ from fidsync.sender.tasks.skipped import (
     select_unverified_copies,
 )
 from fidsync.sender.tasks.spans import list_spans
-from fidsync.source.errors import BatchTooLargeError, UnreadableFileError
+from fidsync.source_errors import BatchTooLargeError, UnreadableFileError
 
 # A busy sender would otherwise defer files to chunk tasks, which cost several times more per file.
 _MIN_PACK_COUNT = 3

@@ -7,8 +7,8 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.receiver.messages import ListEmptyRanges, Predecessor
-from fidsync.receiver.tasks import decode_frame, encode_frame
+from fidsync.protocol.frames import decode_frame, encode_frame
+from fidsync.protocol.receiver import ListEmptyRanges, Predecessor
 from fidsync.repository.format.tables import CONTENTS
 from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.digests import hash_tails, update_fingerprints

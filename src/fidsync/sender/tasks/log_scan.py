@@ -6,16 +6,17 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
 from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, union_dirty_sets
+from fidsync.changelog.indexes import IndexRange
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
-from fidsync.receiver.messages import EntryKey
+from fidsync.control.flags import SummaryStore, find_covered_end
+from fidsync.control.segments import read_segment
+from fidsync.protocol.receiver import EntryKey
+from fidsync.protocol.tasks import ListResult, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
 from fidsync.repository.format.tables import WEIGHTS
-from fidsync.sender.backlog.segments import read_segment
-from fidsync.sender.backlog.summaries import IndexRange, SummaryStore, find_covered_end
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
-from fidsync.sender.tasks.messages import ListResult, ListTask, ScanResult, ScanTask
-from fidsync.source.errors import SnapshotMissingError, UnknownServerError, UnreadableFileError
 from fidsync.source.interface import Shard
+from fidsync.source_errors import SnapshotMissingError, UnknownServerError, UnreadableFileError
 
 ROWS_PER_SAMPLE = 2048
 

@@ -5,8 +5,8 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
-from fidsync.receiver.messages import FindOriginals, FindPredecessors, Predecessor
-from fidsync.receiver.tasks import encode_frame
+from fidsync.protocol.frames import encode_frame
+from fidsync.protocol.receiver import FindOriginals, FindPredecessors, Predecessor
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.digests import MIN_INDEXED_FILE_BYTES, read_fingerprints
 from fidsync.sender.tasks.spans import select_large_changes

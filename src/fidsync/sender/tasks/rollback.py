@@ -9,9 +9,9 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import has_file_type, is_in_bitmap, select_fids, to_series
 from fidsync.changelog.fid import MAX_FID, slice_fids
 from fidsync.changelog.ranges import clip_ranges, merge_ranges
+from fidsync.protocol.tasks import InodeTask
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.sender.tasks.context import TaskContext
-from fidsync.sender.tasks.messages import InodeTask
 from fidsync.sender.tasks.skipped import mark_skipped_files
 
 _IS_FILE = has_file_type(stat.S_IFREG)

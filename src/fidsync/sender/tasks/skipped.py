@@ -4,7 +4,7 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import is_in_bitmap, select_fids
-from fidsync.sender.tasks.messages import InodeTask
+from fidsync.protocol.tasks import InodeTask
 from fidsync.source.interface import SkipReason
 
 # Set in `archive_version` if the file got a new version without a write. Its chunks are then a

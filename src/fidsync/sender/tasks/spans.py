@@ -8,12 +8,13 @@ from fidsync.changelog.ranges import (
     END,
     MAX_FILE_BYTES,
     clip_ranges,
+    clip_to_sizes,
     overlay_ranges,
     subtract_ranges,
 )
+from fidsync.protocol.tasks import InodeTask
 from fidsync.repository.format.tables import PENDING
 from fidsync.sender.tasks.context import read_readable_files
-from fidsync.sender.tasks.messages import InodeTask
 from fidsync.source.interface import Snapshot
 
 # A span is a `pending` row that has not been stored.
@@ -90,12 +91,6 @@ def subtract_spans(spans: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
     if ranges.is_empty():
         return spans
     return clip_ranges(spans, subtract_ranges(spans, ranges))[SPAN_SCHEMA.names()]
-
-
-def clip_to_sizes(ranges: pl.DataFrame, files: pl.DataFrame, size_column: str) -> pl.DataFrame:
-    length = pl.min_horizontal("length", pl.col(size_column) - pl.col("offset"))
-    joined = ranges[RANGE_SCHEMA.names()].join(files["fid", size_column], on="fid")
-    return joined.select("fid", "offset", length=length)
 
 
 def count_data_bytes(spans: pl.DataFrame) -> int:

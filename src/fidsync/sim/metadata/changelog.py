@@ -14,7 +14,7 @@ from fidsync.sim.database import Database
 from fidsync.sim.operations import Row
 from fidsync.sim.segments import OFFSET_BITS
 from fidsync.sim.tables import Table
-from fidsync.source.errors import ConsumerMissingError
+from fidsync.source_errors import ConsumerMissingError
 
 logger = logging.getLogger(__name__)
 

@@ -14,7 +14,7 @@ from fidsync.sim import messages
 from fidsync.sim.database import Database
 from fidsync.sim.messages import EntryPage, InodeRows, ServerStats
 from fidsync.sim.metadata.shard import Shard
-from fidsync.source.errors import BatchTooLargeError
+from fidsync.source_errors import BatchTooLargeError
 
 ENTRIES_PER_PAGE = 100_000
 

@@ -40,7 +40,7 @@ from fidsync.sim.storage.extents import (
 )
 from fidsync.sim.tables import Table
 from fidsync.sim.versions import VersionedTable
-from fidsync.source.errors import UnreadableFileError
+from fidsync.source_errors import UnreadableFileError
 
 _BYTES_PER_SLICE = 256 << 10
 _DESTRUCTIONS_PER_SLICE = 300

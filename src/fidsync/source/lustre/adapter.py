@@ -12,7 +12,6 @@ from fidsync.config import LustreConfig, TlsConfig
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.shards import format_shard_name
-from fidsync.source.errors import ConsumerMissingError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.barriers import BarrierController, LustreBarrier
@@ -20,6 +19,7 @@ from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, ChangelogState, ChangelogUser
 from fidsync.source.lustre.mounts import SnapshotMounter
 from fidsync.source.lustre.routing import Router
+from fidsync.source_errors import ConsumerMissingError
 
 logger = logging.getLogger(__name__)
 

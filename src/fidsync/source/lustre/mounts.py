@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 
 from fidsync.errors import UnreachableError
-from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET
 from fidsync.source.lustre.routing import Router
+from fidsync.source_errors import SnapshotMissingError
 
 _RESTART_TIMEOUT_SECONDS = 30.0  # After this, a new cut without the OST is the faster way.
 _RETRY_SECONDS = 1.0

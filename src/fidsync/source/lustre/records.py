@@ -8,7 +8,7 @@ from fidsync.changelog.fid import pack_fid
 from fidsync.changelog.records import RecordType, encode_record
 
 # No snapshot has this directory, so a record that names it makes the window ask the MDTs what
-# changed. See `fidsync.sender.coordinator.migration`.
+# changed. See `fidsync.sender.window.migration`.
 UNKNOWN_PARENT_FID = pack_fid(0, 1)
 
 # Offsets in `changelog_rec`.

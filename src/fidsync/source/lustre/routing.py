@@ -15,9 +15,9 @@ from fidsync.errors import UnreachableError
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.shards import format_shard_name
-from fidsync.source.errors import UnknownServerError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.messages import MGS, NodeRoles
+from fidsync.source_errors import UnknownServerError
 
 T = TypeVar("T")
 

@@ -23,7 +23,6 @@ from fidsync.encoding import Buffer
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import MessageTooLargeError, ReplyT, Request
 from fidsync.shards import format_shard_name
-from fidsync.source.errors import UnreadableFileError, create_oversize_error
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.changes import ChangeTracker
 from fidsync.source.lustre.layouts import Layout
@@ -31,6 +30,7 @@ from fidsync.source.lustre.messages import SnapshotNotMountedError
 from fidsync.source.lustre.mounts import SnapshotMounter
 from fidsync.source.lustre.ranges import TrackedFile, list_file_changes, list_stored_ranges
 from fidsync.source.lustre.routing import Router
+from fidsync.source_errors import UnreadableFileError, create_oversize_error
 
 _REMOUNT_INTERVAL_SECONDS = 30.0
 _MAX_REQUEST_FID_COUNT = 25_000  # The coordinator passes the FIDs of a whole window.

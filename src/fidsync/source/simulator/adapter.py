@@ -25,10 +25,10 @@ from fidsync.sim.connections import (
     split_by_shard,
 )
 from fidsync.sim.membership import is_storage
-from fidsync.source.errors import BarrierError
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.simulator.cursor import Cursor, encode_cursor
 from fidsync.source.simulator.servers import Servers
+from fidsync.source_errors import BarrierError
 
 
 class _Barrier(Barrier, frozen=True):

@@ -10,8 +10,8 @@ from fidsync.rpc.client import Client
 from fidsync.sim.connections import split_by_shard
 from fidsync.sim.layout import LAYOUT_SHIFT, MAX_LAYOUT_COUNT, MAX_STRIPE_COUNT
 from fidsync.sim.membership import is_storage
-from fidsync.source.errors import SnapshotMissingError, UnknownServerError
 from fidsync.source.simulator.servers import Servers
+from fidsync.source_errors import SnapshotMissingError, UnknownServerError
 
 Integers = NDArray[np.int64]
 

@@ -18,8 +18,8 @@ from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.sim import messages
 from fidsync.sim.connections import Connections, get_simulator_config, require_replies, try_calls
 from fidsync.sim.membership import ROOT_SERVER_ID, Membership, is_storage, map_server_ids
-from fidsync.source.errors import UnknownServerError
 from fidsync.source.simulator.cursor import Cursor, decode_cursor
+from fidsync.source_errors import UnknownServerError
 
 # A cut waits this long for a storage server, so that a restart does not cause a partial point.
 RESTART_TIMEOUT_SECONDS = 3.0

@@ -27,10 +27,10 @@ from fidsync.sim import layout, messages
 from fidsync.sim.connections import FIDS_PER_REQUEST
 from fidsync.sim.layout import STRIPE_BYTES
 from fidsync.sim.membership import is_storage
-from fidsync.source.errors import BatchTooLargeError, create_oversize_error
 from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 from fidsync.source.simulator.placement import Integers, SnapshotPlacement
 from fidsync.source.simulator.servers import Servers
+from fidsync.source_errors import BatchTooLargeError, create_oversize_error
 
 _BYTES_PER_REQUEST = 8 << 20  # Well below the frame limit.
 

@@ -15,7 +15,6 @@ from pathlib import Path
 import msgspec
 
 from fidsync.changelog.fid import ROOT_FID, InvalidFidError, format_fid
-from fidsync.source.errors import UnreadableFileError
 from fidsync.source.interface import SkipReason
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.layouts import Layout, hash_identity
@@ -28,6 +27,7 @@ from fidsync.source.lustre.properties import (
     read_special_properties,
 )
 from fidsync.source.times import clamp_time
+from fidsync.source_errors import UnreadableFileError
 
 MAX_READ_BYTES = 4 << 20
 

@@ -9,7 +9,6 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from fidsync.source.errors import BarrierError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import (
     CommandError,
@@ -19,6 +18,7 @@ from fidsync.source.lustre.agent.node import (
     run_tool,
 )
 from fidsync.source.lustre.messages import MGS
+from fidsync.source_errors import BarrierError
 
 logger = logging.getLogger(__name__)
 

@@ -13,8 +13,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fidsync.errors import FidsyncError
-from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre.messages import MGS, NotMountedError
+from fidsync.source_errors import SnapshotMissingError
 
 logger = logging.getLogger(__name__)
 

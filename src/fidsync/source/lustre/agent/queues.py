@@ -11,9 +11,9 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from fidsync.source.errors import BarrierError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import Node, find_parameters, read_parameter
+from fidsync.source_errors import BarrierError
 
 logger = logging.getLogger(__name__)
 

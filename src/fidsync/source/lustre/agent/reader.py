@@ -17,12 +17,12 @@ from pyroaring import BitMap64
 from fidsync.changelog.tails import hash_tail
 from fidsync.errors import UnreachableError
 from fidsync.processes import create_process_pool, reduce_garbage_collection
-from fidsync.source.errors import BatchTooLargeError
 from fidsync.source.interface import MAX_VARIABLE_FIELD_BYTES
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.files import MAX_READ_BYTES, MountedFiles
 from fidsync.source.lustre.layouts import Layout
 from fidsync.source.lustre.messages import ByteRange, Entry, EntryPage, Inode
+from fidsync.source_errors import BatchTooLargeError
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")

@@ -14,7 +14,6 @@ from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError
 from fidsync.rpc.cancellation import interrupt_on_cancellation
-from fidsync.source.errors import SnapshotMissingError
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import (
     CommandError,
@@ -32,6 +31,7 @@ from fidsync.source.lustre.agent.send_stream import (
     read_storage_changes,
 )
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, StreamError
+from fidsync.source_errors import SnapshotMissingError
 
 T = TypeVar("T")
 

@@ -1,0 +1,1 @@
+"""The replicator's use of the source: its state, cuts, resync flags and operator controls."""

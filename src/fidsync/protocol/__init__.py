@@ -1,0 +1,1 @@
+"""The requests and replies that senders, receivers and commands exchange."""

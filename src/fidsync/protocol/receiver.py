@@ -1,0 +1,363 @@
+"""The requests that cross the link. All are idempotent, and any receiver can execute them.
+
+A `plan_id` names an open plan or backfill job, and a lookup reads its base. A field of type `bytes`
+without another description is a frame from `encode_frame`.
+"""
+
+import secrets
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import default_to_empty
+from fidsync.protocol.results import TaskResult, WindowId
+from fidsync.repository.commits.backfill import BackfillBatch
+from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.manifest import Manifest, WindowStats
+from fidsync.repository.format.pending import Backfill, PendingChanges
+from fidsync.repository.format.position import Plan, ResumePosition
+from fidsync.repository.format.runs import Run
+from fidsync.rpc.protocol import CrossSiteRequest, Request
+from fidsync.telemetry import Load
+
+EntryKey = tuple[int, bytes]  # Parent FID and name.
+
+
+class ReceiverStatus(msgspec.Struct, frozen=True):
+    errors: list[str]
+    is_leader: bool
+    load: Load
+
+
+class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
+    """The part of a durable manifest that the coordinator needs."""
+
+    repository_id: str
+    sequence: int
+    clock_ns: int
+    epoch: int
+    source_identity: str | None
+    consumer: str | None
+    promoted: bool
+    is_adopting: bool = False
+    accepts_rollback: bool = False
+    failback_count: int = 0
+    position: ResumePosition | None
+    plan: Plan | None
+    plan_id: int | None
+    backfill: Backfill | None
+    last_point_id: int
+    complete_point_id: int  # Of the newest complete point, or 0.
+    complete_point_time_ns: int
+    damage: list[Damage]  # That affects the next point.
+    # Of the files with pending ranges, in the last point.
+    pending_file_count: int
+    job_file_count: int
+    job_bytes: int
+    clearable_indexes: dict[str, int]  # No change up to these is pending.
+
+
+class Predecessor(msgspec.Struct, frozen=True):
+    """A file whose data a new file may have. Only a hint: data is reused by hash."""
+
+    fid: int
+    point_id: int | None = None  # When it last existed, if not in the plan's base.
+
+
+class GetReceiverStatus(CrossSiteRequest[ReceiverStatus]):
+    pass
+
+
+class ProbeStorage(CrossSiteRequest[None]):
+    """Fail or block unless the receiver can read the repository and write to it durably."""
+
+
+class GetManifest(CrossSiteRequest[ReplicationState]):
+    plan_id: int | None = None  # Selects the manifest that opened this plan, and not the newest.
+
+
+class OpenPlan(Request[ReplicationState]):
+    """The reply omits `plan` and `position`, which the caller has."""
+
+    plan: Plan
+
+
+class Publish(Request[ReplicationState]):
+    plan_id: int
+    position: ResumePosition
+    runs: list[Run]
+    stats: WindowStats
+    pending_changes: PendingChanges
+    run_lists: dict[str, str] = {}  # The keys and checksums of objects with further `runs`.
+
+
+class OpenBackfill(Request[ReplicationState]):
+    point_id: int
+    snapshot_name: str
+    request_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
+
+
+class CommitBackfill(Request[ReplicationState]):
+    batch: BackfillBatch
+
+
+class AddHold(CrossSiteRequest[int]):
+    label: str
+    point_id: int
+
+
+# Any receiver can execute these, but those of the leader share manifests instead of conflicting.
+LEADER_REQUEST_TYPES = GetManifest, OpenPlan, Publish, OpenBackfill, CommitBackfill
+
+
+class FindExactPoint(CrossSiteRequest[int | None]):
+    """Return the newest point from `min_point_id` on in which nothing of `paths` is pending.
+
+    Symlinks are followed. A path that is absent or excluded in that point is an error.
+    """
+
+    paths: list[bytes]
+    min_point_id: int
+
+
+class PutObject(Request[None]):
+    """The reply means that the object matched `checksum` and is durable."""
+
+    key: str
+    checksum: str
+    data: memoryview
+
+
+class GetObject(Request[bytes]):
+    key: str
+
+
+class ListKeys(Request[list[str]]):
+    prefix: str
+
+
+class BaseInodes(msgspec.Struct, frozen=True):
+    rows: bytes  # Of the table `inodes`, after `hash_xattrs`.
+    pending_fids: BitMap64  # They have pending ranges,
+    job_fids: BitMap64  # some of which belong to the open backfill job.
+
+
+class LookupInodes(Request[BaseInodes]):
+    """Return the inodes of `fids`, and of those of `optional_fids` that have pending ranges."""
+
+    plan_id: int
+    fids: BitMap64
+    optional_fids: BitMap64
+
+
+class LookupAncestors(Request[bytes]):
+    """Return the links to `fids` and to their ancestors."""
+
+    plan_id: int
+    fids: BitMap64
+
+
+class CheckLinkCounts(Request[BitMap64]):
+    """Return the `fids` that have too many names once the window's `runs` are added to the base."""
+
+    window: WindowId
+    runs: list[Run]
+    fids: BitMap64
+
+
+class CheckLinks(Request[BitMap64]):
+    """Like `CheckLinkCounts`, but return the `fids` that have a name which `links` lacks."""
+
+    window: WindowId
+    runs: list[Run]
+    fids: BitMap64
+    links: bytes
+    ignored_directories: BitMap64  # Their entries are outdated until a walk lists them.
+
+
+class HashRanges(Request[bytes]):
+    """Return `fid`, `offset`, `length` and `hash` of the stored start of each of the `ranges`.
+
+    They are sorted, disjoint and within one block each. The reply omits a range that has no data,
+    or that is cheaper to send than to compare. One with `is_damaged` is read from its packs.
+    """
+
+    plan_id: int
+    ranges: bytes
+    point_id: int | None = None  # An earlier point than the base.
+
+
+class LookupIntactChunks(Request[bytes]):
+    """Return the `chunks` rows, clipped, of those `ranges` whose data is intact in its packs."""
+
+    plan_id: int
+    ranges: bytes
+    point_id: int | None
+
+
+class ListEmptyRanges(Request[bytes]):
+    """Return the parts of `ranges` in which the base has no data. A dense file is omitted."""
+
+    plan_id: int
+    ranges: bytes
+
+
+class ReplaceChunks(Request[TaskResult]):
+    """Store a run that removes the base's data in the `cleared` ranges and adds `chunks`."""
+
+    window: WindowId
+    cleared: bytes
+    chunks: bytes
+
+
+class FindPredecessors(Request[dict[int, Predecessor]]):
+    """For each FID, find the present or deleted file whose name is closest to its entry."""
+
+    plan_id: int
+    entries: dict[int, EntryKey]
+
+
+class FindOriginals(Request[dict[int, Predecessor]]):
+    """For each row of `fid`, `fingerprint` and `size`, find a file of which it may be a copy."""
+
+    plan_id: int
+    files: bytes
+    links: bytes | None = None  # These lead from the root to more files, which are paired by path.
+
+
+class PendingPage(msgspec.Struct, frozen=True):
+    fids: BitMap64
+    rows: bytes  # All pending ranges of `fids`.
+    priority_fids: BitMap64
+    next_fid: int | None = None  # The start of a job's next page.
+
+
+class ListWindowRanges(Request[PendingPage]):
+    """Return a page of the pending files that the open backfill job does not own."""
+
+    plan_id: int
+    changed_fids: BitMap64  # After the priority files, these are preferred.
+
+
+class ListJobRanges(Request[PendingPage]):
+    """Return a page of the files that are pending in the job's point."""
+
+    plan_id: int
+    start_fid: int
+    is_priority: bool
+
+
+class PendingData(msgspec.Struct, frozen=True):
+    total_bytes: int
+    open_bytes: int  # In the files that were being written at the cut.
+
+
+class MeasurePendingData(Request[PendingData | None]):
+    """Return None if the point has very many pending ranges, or any that could not be read."""
+
+    point_id: int
+
+
+class RecentInodes(msgspec.Struct, frozen=True, tag=True):
+    """At least those that changed within this time before the base."""
+
+    seconds: float
+    walk_point_id: int  # Rows up to this point can be those of idle files.
+
+
+class AllInodes(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class OrphanInodes(msgspec.Struct, frozen=True, tag=True):
+    """Those without a link, among the ones that were written after this point."""
+
+    base_point_id: int
+
+
+class PendingInodes(msgspec.Struct, frozen=True, tag=True):
+    """Of those with pending ranges, at least the ones below `directories`."""
+
+    directories: BitMap64
+
+
+class DamagedInodes(msgspec.Struct, frozen=True, tag=True):
+    """Those that the damage of this object may affect."""
+
+    object_key: str
+
+
+class IncludedInodes(msgspec.Struct, frozen=True, tag=True):
+    """The files and subtrees whose data the base omits, but these patterns include."""
+
+    exclude_patterns: list[str]
+    has_unknown_renames: bool = False  # Files outside the base's patterns can lack data too.
+
+
+InodeSelection = (
+    AllInodes | RecentInodes | OrphanInodes | PendingInodes | DamagedInodes | IncludedInodes
+)
+
+
+class FidPage(msgspec.Struct, frozen=True):
+    fids: BitMap64
+    next_fid: int | None
+
+
+class SelectInodes(Request[FidPage]):
+    plan_id: int
+    selection: InodeSelection
+    start_fid: int
+
+
+class ReduceResult(TaskResult, frozen=True):
+    replacements: list[bytes] = []  # The `new_fid` and `old_fid` of each name that has both.
+    # The FIDs of the entries that were added to and removed from listed directories.
+    linked_fids: BitMap64 = default_to_empty()
+    unlinked_fids: BitMap64 = default_to_empty()
+
+
+class ReduceTask(Request[ReduceResult]):
+    """Sum the weights of the entries with `start <= key < end`, and store the changes."""
+
+    window: WindowId
+    start: EntryKey | None
+    end: EntryKey | None
+    weight_runs: list[Run]
+    ignored_directories: BitMap64  # The weights do not apply under these.
+    listed_directories: BitMap64  # The weights are all their entries.
+    # Substituted in the weights; see `MigrationEffects`.
+    original_fids: dict[int, int] = {}
+    stripes: dict[int, int] = {}
+
+
+def summarize_manifest(manifest: Manifest) -> ReplicationState:
+    position, point, pending = manifest.position, manifest.newest_point, manifest.pending.files
+    return ReplicationState(
+        repository_id=manifest.repository_id,
+        sequence=manifest.sequence,
+        clock_ns=manifest.clock_ns,
+        epoch=manifest.epoch,
+        source_identity=manifest.source_identity,
+        consumer=manifest.consumer,
+        promoted=manifest.promoted,
+        is_adopting=manifest.adopted_point_id is not None,
+        accepts_rollback=manifest.accepts_rollback,
+        failback_count=manifest.failback_count,
+        position=position,
+        plan=manifest.plan,
+        plan_id=manifest.plan_id,
+        backfill=manifest.backfill,
+        last_point_id=manifest.last_point_id,
+        complete_point_id=point.point_id if point else 0,
+        complete_point_time_ns=point.cut_time_ns if point else 0,
+        damage=[
+            damage
+            for damage in manifest.damage
+            if damage.affects_point(manifest.epoch, manifest.last_point_id + 1)
+        ],
+        pending_file_count=len(pending.fids),
+        job_file_count=len(manifest.pending.job.fids),
+        job_bytes=manifest.pending.job.byte_count,
+        clearable_indexes=position.get_clearable_indexes(pending.start_indexes) if position else {},
+    )

@@ -1,0 +1,78 @@
+"""What the tasks of a window have in common, whether a sender or a receiver executes them.
+
+A task reads only immutable inputs, and each attempt writes objects under new keys. Any number of
+attempts can therefore run anywhere, and the coordinator can use the result of any one.
+"""
+
+import itertools
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Any, Self
+
+import msgspec
+import polars as pl
+from msgspec.structs import astuple
+from pyroaring import BitMap64
+
+from fidsync.changelog.fid import union_bitmaps
+from fidsync.repository.format.manifest import WindowStats, generate_key
+from fidsync.repository.format.runs import Run, encode_run
+from fidsync.repository.format.tables import Table
+
+_MAX_RUN_MEMORY_BYTES = 64 << 20  # A run must fit in one message.
+
+
+class WindowId(msgspec.Struct, frozen=True):
+    plan_id: int  # Or the ID of a backfill job.
+    point_id: int
+    snapshot_name: str
+    unavailable_servers: list[str] = []
+    is_adopting: bool = False
+
+
+class TaskResult(msgspec.Struct, frozen=True, omit_defaults=True):
+    runs: list[Run] = []
+    stats: WindowStats = WindowStats()
+
+    def merge_results(self, others: Iterable[Self]) -> Self:
+        """Add the statistics, join the lists and unite the sets of FIDs."""
+        fields = zip(astuple(self), *map(astuple, others), strict=True)
+        return type(self)(*map(_merge_values, fields))
+
+
+class TaskOutput:
+    """Stores the objects of one attempt, and counts the fields of its `WindowStats`."""
+
+    def __init__(self, window: WindowId, put_object: Callable[[str, bytes], None]) -> None:
+        self.window = window
+        self.runs: list[Run] = []
+        self.counters: Counter[str] = Counter()
+        self._put_object = put_object
+
+    @property
+    def stats(self) -> WindowStats:
+        return WindowStats(**self.counters)
+
+    def write_rows(self, table: Table, *frames: pl.DataFrame) -> None:
+        """Store the rows of `frames`. Absent flags are false, and other absent columns null."""
+        if not any(map(len, frames)):
+            return
+        point_id = pl.lit(self.window.point_id).alias("point_id")
+        rows = pl.concat(
+            [table.conform_rows(frame.with_columns(point_id)) for frame in frames if len(frame)]
+        )
+        run_count = int(rows.estimated_size()) // _MAX_RUN_MEMORY_BYTES + 1
+        for run_rows in rows.iter_slices(len(rows) // run_count + 1):
+            key = generate_key(self.window.plan_id, f"{table.name}.parquet")
+            run, data = encode_run(table, run_rows, key)
+            self._put_object(key, data)
+            self.runs.append(run)
+
+
+def _merge_values(values: tuple[Any, ...]) -> Any:
+    if isinstance(values[0], BitMap64):
+        return union_bitmaps(values)
+    if isinstance(values[0], WindowStats):
+        names = WindowStats.__struct_fields__
+        return WindowStats(**{name: sum(getattr(v, name) for v in values) for name in names})
+    return list(itertools.chain.from_iterable(values))

@@ -1,0 +1,1 @@
+"""Copying a repository to another location."""

@@ -1,0 +1,1 @@
+"""Keeping a directory equal to the newest point."""

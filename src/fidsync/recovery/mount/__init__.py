@@ -1,0 +1,1 @@
+"""Recovery points as a FUSE file system."""

@@ -1,0 +1,200 @@
+"""Mounting a recovery point, read-only or under a writable overlay."""
+
+import functools
+import logging
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import mfusepy
+
+from fidsync.encoding import encode_json
+from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.files import write_file_atomically
+from fidsync.recovery.destination.attributes import AttributeWriter
+from fidsync.recovery.destination.index import Release
+from fidsync.recovery.destination.update import resolve_local_path
+from fidsync.recovery.mount.filesystem import FileSystem, PointFileSystem
+from fidsync.recovery.mount.overlay import (
+    BASE_FILE_NAME,
+    MOUNT_SOURCE_PREFIX,
+    OverlayBase,
+    read_overlay_base,
+)
+from fidsync.recovery.points.holds import hold_point
+from fidsync.recovery.points.point import PointTree, is_rolled_back
+from fidsync.recovery.points.selector import PointSelector
+from fidsync.recovery.progress import ignore_warning
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+# This is the documented default. Unless it is given, libfuse 3.12 to 3.14 print a warning.
+_THREAD_OPTIONS = {"max_idle_threads": 10} if mfusepy.fuse_version_major >= 3 else {}
+# The overlay stores the FUSE file handle of each file that it copies. After a remount the handle
+# names another file, which causes ESTALE. The kernel ignores stored handles if two lower layers
+# have the same UUID, so `empty` is a ramfs, whose UUID is null like that of FUSE.
+# `redirect_dir` and `metacopy` let a rename or a chmod copy no data.
+_OVERLAY_OPTIONS = (
+    "lowerdir=empty:lower,upperdir=upper,workdir=work,index=off,redirect_dir=on,metacopy=on"
+)
+
+logger = logging.getLogger(__name__)
+
+
+class MountError(FidsyncError):
+    """The kernel or libfuse refused a mount."""
+
+
+def prepare_mountpoint(
+    mountpoint: Path, repository: Repository, overlay_directory: Path | None
+) -> None:
+    """Create `mountpoint`. The server would deadlock on a hidden directory that it reads."""
+    resolved_mountpoint, url = resolve_local_path(mountpoint), repository.store.url
+    directories = {
+        "repository": None if "://" in url else Path(url),
+        "--writable": overlay_directory,
+    }
+    for description, path in directories.items():
+        # A path can also pass through the mountpoint, and leave it by a symlink.
+        prefixes = [path, *path.absolute().parents] if path else []
+        if any(
+            resolve_local_path(prefix).is_relative_to(resolved_mountpoint) for prefix in prefixes
+        ):
+            raise ConfigurationError(
+                f"mountpoint {mountpoint} would hide {description} {path}; choose another directory"
+            )
+        if path and resolved_mountpoint.is_relative_to(resolve_local_path(path)):
+            raise ConfigurationError(f"mountpoint {mountpoint} is inside {description} {path}")
+    mountpoint.mkdir(parents=True, exist_ok=True)
+
+
+def serve_point(
+    repository: Repository, view: View, mountpoint: Path, on_mounted: Callable[[], None]
+) -> None:
+    serve_file_system(PointFileSystem(repository, view, on_mounted), mountpoint)
+
+
+def serve_file_system(file_system: FileSystem, mountpoint: Path) -> None:
+    """Return once `mountpoint` is unmounted, or on SIGINT or SIGTERM."""
+    options: dict[str, Any] = file_system.mount_options | _THREAD_OPTIONS
+    try:
+        mfusepy.FUSE(
+            file_system,
+            str(mountpoint.absolute()),
+            encoding=sys.getfilesystemencoding(),
+            foreground=True,
+            ro=True,
+            use_ino=True,
+            default_permissions=True,
+            allow_other=os.geteuid() == 0,
+            kernel_cache=True,
+            **options,
+        )
+    except RuntimeError as error:
+        if not file_system.is_initialized:  # libfuse also reports a signal as an error.
+            raise MountError(f"cannot mount {mountpoint}: libfuse returned {error}") from error
+
+
+def prepare_overlay(
+    repository: Repository, manifest: Manifest, directory: Path, selector: PointSelector
+) -> OverlayBase:
+    """Create or reopen an overlay directory, and exempt its point from retention."""
+    if os.geteuid() != 0:
+        raise ConfigurationError(
+            "--writable mounts the kernel's overlay file system; run it as root"
+        )
+    repository_id, base_path = manifest.repository_id, directory / BASE_FILE_NAME
+
+    def select_point_id() -> int:
+        return selector.open_view(repository, manifest, [b"/"], ignore_warning).point_id
+
+    if not base_path.exists():
+        point = repository.catalog.find_point(manifest, select_point_id())
+        label = f"overlay-{secrets.token_hex(4)}"
+        release = Release(manifest.last_point_id, manifest.failback_count)
+        base = OverlayBase(repository_id, point.point_id, label, point.first_cut_time_ns, release)
+        selector = PointSelector()
+        directory.mkdir(0o700, parents=True, exist_ok=True)
+        if any(directory.iterdir()):
+            raise ConfigurationError(f"--writable {directory} is neither empty nor an overlay")
+        write_file_atomically(base_path, encode_json(base))
+    base = read_overlay_base(directory)
+    is_selected = selector.point_id is not None or selector.time_text is not None
+    if base.repository_id != repository_id or (is_selected and select_point_id() != base.point_id):
+        raise ConfigurationError(
+            f"--writable {directory} holds changes to point {base.point_id} of repository "
+            f"{base.repository_id}; select that point, or choose an empty directory"
+        )
+    if is_rolled_back(repository.catalog, manifest, base.point_id, base.first_cut_time_ns):
+        raise ConfigurationError(
+            f"--writable {directory} holds changes to point {base.point_id}, but the repository "
+            "was rolled back to an earlier point; choose an empty directory"
+        )
+    release = base.release or Release(base.point_id, 0)
+    if manifest.promoted and release.is_outdated(manifest) and not is_selected:
+        raise ConfigurationError(
+            f"--writable {directory} holds changes to point {base.point_id}, from before the last "
+            f"failback; choose an empty directory, or pass --point {base.point_id} for that tree"
+        )
+    hold_point(repository, manifest, base.hold_label, base.point_id, logger.warning)
+    return base
+
+
+def serve_overlay(
+    repository: Repository,
+    view: View,
+    directory: Path,
+    mountpoint: Path,
+    on_mounted: Callable[[], None],
+) -> None:
+    """Like `serve_point`, with all changes written to `directory`."""
+    _create_layers(view, directory)
+    # libfuse changes the working directory to the root.
+    mountpoint, directory = mountpoint.resolve(), directory.resolve()
+    original_device = mountpoint.stat().st_dev
+    errors: list[str] = []
+    serving_thread_id = threading.get_ident()
+
+    def mount_overlay() -> None:
+        run = functools.partial(subprocess.run, cwd=directory, capture_output=True, text=True)
+        try:
+            run(["mount", "-t", "ramfs", "none", "empty"], check=True)
+            source = f"{MOUNT_SOURCE_PREFIX}{directory}"
+            run(["mount", "-t", "overlay", "-o", _OVERLAY_OPTIONS, source, mountpoint], check=True)
+            on_mounted()
+        except subprocess.CalledProcessError as error:
+            errors.append(" ".join(error.stderr.split()))
+        except OSError as error:
+            errors.append(str(error))
+            signal.pthread_kill(serving_thread_id, signal.SIGTERM)  # Ends the FUSE session.
+        # The overlay then has the only references, so unmounting it ends the FUSE session.
+        run(["umount", "--lazy", "empty", "lower"])
+
+    thread = threading.Thread(target=mount_overlay)
+    try:
+        serve_point(repository, view, directory / "lower", thread.start)
+    finally:
+        if thread.is_alive():
+            thread.join()
+        if mountpoint.stat().st_dev != original_device:
+            subprocess.run(["umount", "--lazy", mountpoint])
+    if errors:
+        raise MountError(f"cannot mount an overlay with --writable {directory}: {errors[0]}")
+
+
+def _create_layers(view: View, directory: Path) -> None:
+    # `work` is created last, so that an interrupted preparation is repeated.
+    if not (directory / "work").exists():
+        for name in ("empty", "lower", "upper"):
+            (directory / name).mkdir(exist_ok=True)
+        # The root of an overlay has the attributes of its upper layer.
+        root = PointTree(view).resolve_path(b"/").get_inode()
+        AttributeWriter([], removes_xattrs=True).write_attributes(bytes(directory / "upper"), root)
+        (directory / "work").mkdir()

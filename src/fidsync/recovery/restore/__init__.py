@@ -1,0 +1,1 @@
+"""Restoring a point, or deleted files, into a directory."""

@@ -1,0 +1,1 @@
+"""The chain of manifests, and how each kind of commit changes a manifest."""

@@ -1,0 +1,73 @@
+"""Group commit: one manifest takes all the updates that wait in this process."""
+
+import contextlib
+import dataclasses
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from fidsync.repository.commits.chain import ManifestChain
+from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.store.base import Store
+
+# A receiver reads the same manifest for every request of a window.
+_TRUSTED_SECONDS = 2.0
+
+
+@dataclasses.dataclass(eq=False)
+class _Update:
+    function: Callable[[Manifest], Manifest]
+    allow_loss: bool
+    rank: int
+    result: Future[Manifest] = dataclasses.field(default_factory=Future)
+
+
+class BatchingChain(ManifestChain):
+    """A reply can include the effects of other updates, like that of a repeated request."""
+
+    def __init__(self, store: Store) -> None:
+        super().__init__(store, _TRUSTED_SECONDS)
+        self._waiting: list[_Update] = []
+        self._commit_lock = threading.Lock()
+
+    def commit(
+        self, update: Callable[[Manifest], Manifest], *, allow_loss: bool = False, rank: int = 0
+    ) -> Manifest:
+        self._waiting.append(entry := _Update(update, allow_loss, rank))
+        while not entry.result.done():
+            with self._commit_lock:
+                if not entry.result.done():
+                    self._commit_waiting()
+        return entry.result.result()
+
+    def _commit_waiting(self) -> None:
+        updates = sorted(self._waiting, key=lambda update: update.rank)
+        applied: list[_Update] = []
+
+        def apply_updates(manifest: Manifest) -> Manifest:
+            applied.clear()
+            for update in updates:
+                with contextlib.suppress(Exception):  # It is repeated alone, and then fails.
+                    manifest = update.function(manifest)
+                    applied.append(update)
+                if _has_new_writer_id(manifest):
+                    break
+            return manifest
+
+        with contextlib.suppress(Exception):
+            if len(updates) > 1 and (manifest := super().commit(apply_updates)) and applied:
+                for update in applied:
+                    self._waiting.remove(update)
+                    update.result.set_result(manifest)
+                return
+        self._waiting.remove(update := updates[0])
+        try:
+            update.result.set_result(super().commit(update.function, allow_loss=update.allow_loss))
+        except BaseException as error:
+            update.result.set_exception(error)
+
+
+def _has_new_writer_id(manifest: Manifest) -> bool:
+    """An ID is the sequence number of the next manifest, so only one update can take it."""
+    new_id, job = manifest.sequence + 1, manifest.backfill
+    return new_id in manifest.open_ids or (job is not None and job.batch_id == new_id)

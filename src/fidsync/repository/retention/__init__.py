@@ -1,0 +1,1 @@
+"""Which points are kept: the policy, holds and locks."""

@@ -1,0 +1,58 @@
+"""Hold labels, and the automatic hold before a large loss of entries in the whole tree."""
+
+import itertools
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from fidsync.errors import ConfigurationError
+from fidsync.repository.format.manifest import Manifest, MassDeletion, Point
+from fidsync.repository.retention.automatic_holds import add_automatic_hold
+
+MAX_LABEL_LENGTH = 100
+# An `rm -rf` spans many windows, so the loss is measured from the peak within this interval.
+MASS_DELETION_INTERVAL_NS = 600 * 10**9
+
+
+def validate_label(label: str) -> None:
+    if not (0 < len(label) <= MAX_LABEL_LENGTH and label.isprintable()):
+        raise ConfigurationError(
+            f"hold label {label!r} must have 1 to {MAX_LABEL_LENGTH} printable characters"
+        )
+
+
+def is_mass_deletion(old_entry_count: int, new_entry_count: int) -> bool:
+    """A tenth of the entries is unusual, except in a small tree, where it takes half."""
+    loss = old_entry_count - new_entry_count
+    return loss >= max(1000, old_entry_count / 10) or loss >= max(100, old_entry_count / 2)
+
+
+def hold_before_mass_deletion(manifest: Manifest, points: Iterator[Point]) -> Manifest:
+    """Hold the point that precedes a mass deletion. `points` starts at the newest point."""
+    points, all_points = itertools.tee(points)
+    newest, previous = next(points), next(points, None)
+    if not previous or previous.epoch != newest.epoch or previous.entry_count <= newest.entry_count:
+        return manifest
+    start_clock_ns = newest.clock_ns - MASS_DELETION_INTERVAL_NS
+    last = manifest.mass_deletion
+    if last and last.clock_ns > start_clock_ns and last.hold_label in manifest.holds:
+        return manifest  # The same deletion continues.
+
+    def is_candidate(point: Point) -> bool:
+        is_reported = last is not None and point.point_id < last.point_id
+        return point.epoch == newest.epoch and point.clock_ns > start_clock_ns and not is_reported
+
+    candidates = [previous, *itertools.takewhile(is_candidate, points)]
+    peak = max(candidates, key=lambda point: point.entry_count)
+    if not is_mass_deletion(peak.entry_count, newest.entry_count):
+        return manifest
+    manifest, label = add_automatic_hold(manifest, all_points, peak.point_id)
+    deletion = MassDeletion(
+        hold_label=label,
+        held_point_id=peak.point_id,
+        held_entry_count=peak.entry_count,
+        point_id=newest.point_id,
+        entry_count=newest.entry_count,
+        clock_ns=newest.clock_ns,
+    )
+    return replace(manifest, mass_deletion=deletion)

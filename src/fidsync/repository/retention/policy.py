@@ -1,0 +1,255 @@
+"""Which points to keep.
+
+A point's age is its distance from the last point on the repository clock, less any time without
+publication. So no wall clock can expire history, and neither can an outage.
+"""
+
+import bisect
+import functools
+import itertools
+import math
+import stat
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+import polars as pl
+from msgspec.structs import asdict, replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import read_ancestor_links
+from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.config import RetentionConfig
+from fidsync.repository.commits.chain import MAX_CLOCK_LEAD_NS
+from fidsync.repository.commits.epochs import list_used_epochs
+from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.tables import ENTRIES, PENDING
+from fidsync.repository.query.links import read_links
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+HOUR_NS = 3600 * 10**9
+DAY_NS = 24 * HOUR_NS
+
+# Expired partial points wait for this many others, because pruning them scans `pending`.
+_MIN_PARTIAL_POINT_COUNT = 32
+_START_ID = pl.min_horizontal("changed_point_id", "point_id")  # Of a row of `pending`.
+
+
+def select_expired_points(
+    points: Sequence[Point], held_ids: Collection[int], retention: RetentionConfig
+) -> list[Point]:
+    """Return the `points`, given oldest first, that no rule keeps."""
+    end_ns = _get_active_time(points[-1]) - MAX_CLOCK_LEAD_NS if points else 0
+
+    def select_younger(candidates: Iterable[Point], seconds: float) -> set[int]:
+        return {
+            p.point_id for p in candidates if max(end_ns - _get_active_time(p), 0) / 1e9 < seconds
+        }
+
+    last_ids = {point.point_id for point in points[-1:]}
+    last_ids |= select_younger(_list_period_ends(points, HOUR_NS), retention.keep_hourly_seconds)
+    last_ids |= select_younger(_list_period_ends(points, DAY_NS), retention.keep_daily_seconds)
+    kept_ids = {*last_ids, *held_ids, *select_younger(points, retention.keep_all_seconds)}
+    complete_id = None
+    for point in points:
+        complete_id = point.point_id if point.is_complete else complete_id
+        if point.point_id in last_ids and complete_id is not None:
+            kept_ids.add(complete_id)
+    return [point for point in points if point.point_id not in kept_ids]
+
+
+def extend_retention(
+    recorded: RetentionConfig | None, configured: RetentionConfig
+) -> RetentionConfig:
+    """Return the longer value of each setting, so that a typing error deletes no history."""
+    old_values = asdict(recorded or configured)
+    return RetentionConfig(
+        **{key: max(value, old_values[key]) for key, value in asdict(configured).items()}
+    )
+
+
+def describe_shorter_retention(
+    recorded: RetentionConfig | None, configured: RetentionConfig
+) -> str | None:
+    """Return a message that names the settings which receivers ignore, if there are any."""
+    applied = asdict(extend_retention(recorded, configured))
+    differences = [
+        f"{key} is {value:,.12g}, but the repository keeps {applied[key]:,.12g}"
+        for key, value in asdict(configured).items()
+        if value < applied[key]
+    ]
+    if not differences:
+        return None
+    return (
+        f"{'; '.join(differences)}; correct [retention], or confirm it with "
+        "`fidsync prune --save-retention`"
+    )
+
+
+def prune_points(
+    repository: Repository,
+    retention: RetentionConfig,
+    *,
+    dry_run: bool = False,
+    may_prune: Callable[[int], bool] = lambda _: True,
+) -> list[Point]:
+    """Remove and return the expired points. Compaction and collection free their space later."""
+    catalog = repository.catalog
+    expired: list[Point] = []
+    # The scan is outside the commit, which a publication could otherwise repeat forever.
+    _, allowed_ids = repository.chain.apply_to_newest(
+        lambda manifest: _list_prunable_ids(repository, manifest, retention)
+    )
+
+    def update(manifest: Manifest) -> Manifest:
+        nonlocal expired
+        points = catalog.list_points(manifest)
+        expired = [
+            p for p in _list_expired(manifest, points, retention) if p.point_id in allowed_ids
+        ]
+        if not expired or dry_run:
+            return manifest
+        manifest = catalog.remove_points(manifest, BitMap64(point.point_id for point in expired))
+        points = catalog.list_points(manifest)
+        epochs = list_used_epochs(manifest, points)
+        runs = catalog.list_runs(manifest)
+        damage = [
+            damage
+            for damage in manifest.damage
+            if any(damage.affects_point(point.epoch, point.point_id) for point in points)
+        ]
+        if damage != manifest.damage:
+            garbage = replace(manifest.garbage, unchecked_point_id=manifest.last_point_id)
+            manifest = replace(manifest, damage=damage, garbage=garbage)
+        return replace(
+            catalog.remove_runs(manifest, {r.object_key for r in runs if r.epoch not in epochs}),
+            prune_clock_ns=repository.chain.read_clock(),
+            prune_point_id=manifest.last_point_id,
+        )
+
+    if allowed_ids := set(filter(may_prune, allowed_ids)):
+        repository.chain.commit(update)
+    return expired
+
+
+def _list_expired(
+    manifest: Manifest, points: list[Point], retention: RetentionConfig
+) -> list[Point]:
+    # Until a complete point follows damage, an older one may be the last that can be restored.
+    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    held_ids = set(manifest.holds.values())
+    for damage in manifest.damage:
+        repaired_id = damage.repaired_point_id or math.inf
+        if damage.epoch == manifest.epoch and complete_id < repaired_id:
+            held_ids.update(point.point_id for point in points if point.point_id <= repaired_id)
+    if manifest.adopted_point_id:
+        held_ids.add(manifest.adopted_point_id)
+    if manifest.backfill:
+        held_ids.add(manifest.backfill.point_id)
+    return select_expired_points(points, held_ids, retention)
+
+
+def _list_prunable_ids(
+    repository: Repository, manifest: Manifest, retention: RetentionConfig
+) -> set[int]:
+    """Omit each point that precedes a change which is still pending, usually one per hour.
+
+    It is the newest point in which the subtree of that file is exact. A file that the source
+    cannot read keeps another point of that hour if the first lacks its last version.
+    """
+    points = repository.catalog.list_points(manifest)
+    expired_ids = {point.point_id for point in _list_expired(manifest, points, retention)}
+    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    partial_ids = {point_id for point_id in expired_ids if point_id > complete_id}
+    if not partial_ids:
+        return expired_ids
+    if len(partial_ids) < _MIN_PARTIAL_POINT_COUNT < points[-1].pending_file_count:
+        return expired_ids - partial_ids
+    view = repository.open_view(manifest, points[-1].point_id)
+    start_ids, pending_fids = BitMap64(), BitMap64()
+    version_ids: dict[int, int] = {}
+    for rows in view.scan_table(PENDING):
+        for start_id, version_id in _list_unread_versions(view, rows):
+            version_ids[start_id] = max(version_id, version_ids.get(start_id, 0))
+        start_ids |= _list_start_ids(rows)
+        pending_fids |= to_bitmap(rows["fid"])
+    links, checked_ids = None, set[int]()
+    while True:
+        preceding = [
+            point
+            for point, successor in itertools.pairwise(points)
+            if start_ids.range_cardinality(point.point_id + 1, successor.point_id + 1)
+        ]
+        # Of one hour, the first is exact for all these subtrees.
+        kept_ids = {point.point_id for point in _select_last_points(reversed(preceding), HOUR_NS)}
+        if (point_id := max(kept_ids - checked_ids, default=0)) <= complete_id:
+            return expired_ids - _add_version_points(points, kept_ids, version_ids, complete_id)
+        # The same path can already be pending there, as a file that was replaced since.
+        if links is None:
+            links = read_ancestor_links(functools.partial(read_links, view), pending_fids)
+        earlier = repository.open_view(manifest, point_id)
+        start_ids |= _list_start_ids(earlier.read_rows(PENDING, _resolve_links(earlier, links)))
+        checked_ids.add(point_id)
+
+
+def _list_start_ids(pending: pl.DataFrame) -> BitMap64:
+    return BitMap64(pending.group_by("fid").agg(id=_START_ID.min())["id"].unique())
+
+
+def _list_unread_versions(view: View, pending: pl.DataFrame) -> list[tuple[int, ...]]:
+    """Pair each point at which unread files became pending with the last that had written one."""
+    unread = pending.filter(length=0).select("fid", start_id=_START_ID)
+    files = view.read_inodes(to_bitmap(unread["fid"])).filter(has_file_type(stat.S_IFREG))
+    files = files.join(unread, on="fid").filter(pl.col("point_id") < pl.col("start_id"))
+    return files.group_by("start_id").agg(pl.max("point_id")).rows()
+
+
+def _add_version_points(
+    points: list[Point], kept_ids: set[int], version_ids: dict[int, int], complete_id: int
+) -> set[int]:
+    """Extend `kept_ids` by a point from each value of `version_ids` to before its key.
+
+    The files of a failed server were all written before its failure, so they share one point.
+    """
+    point_ids, result = [point.point_id for point in points], BitMap64(kept_ids)
+    for start_id, version_id in sorted(version_ids.items()):
+        if version_id > complete_id and not result.range_cardinality(version_id, start_id):
+            result.update(point_ids[: bisect.bisect_left(point_ids, start_id)][-1:])
+    return set(result)
+
+
+def _resolve_links(view: View, links: pl.DataFrame) -> BitMap64:
+    """Return the FIDs that `view` has at the paths which the `links` of another point form."""
+    fids = BitMap64([ROOT_FID])
+    parents = to_series(fids).to_frame().select(parent_fid="fid", resolved_fid="fid")
+    while len(children := links.join(parents, on="parent_fid")):
+        links = links.join(parents, on="parent_fid", how="anti")
+        keys = children.select("name", parent_fid="resolved_fid", linked_fid="fid")
+        entries = keys.join(view.lookup_entries(keys), on=ENTRIES.key_columns)
+        parents = entries.select(parent_fid="linked_fid", resolved_fid="fid")
+        fids |= to_bitmap(entries["fid"])
+    return fids
+
+
+def _list_period_ends(points: Sequence[Point], period_ns: int) -> list[Point]:
+    """Return each point that can have been the newest at the end of a period or of its epoch.
+
+    A cut that finds no change moves the last point's time forward. Such a point was first published
+    at an unknown time after its predecessor, so it counts for every period that ended in between.
+    """
+    periods = [0, *(_get_active_time(point) // period_ns for point in points)]
+    refreshed = (
+        point
+        for index, point in enumerate(points)
+        if point.cut_time_ns != point.first_cut_time_ns and periods[index] < periods[index + 1]
+    )
+    return [*_select_last_points(points, period_ns), *refreshed]
+
+
+def _select_last_points(points: Iterable[Point], period_ns: int) -> Iterable[Point]:
+    """Return the last of `points` in each period of each epoch."""
+    return {(point.epoch, _get_active_time(point) // period_ns): point for point in points}.values()
+
+
+def _get_active_time(point: Point) -> int:
+    return point.clock_ns - point.outage_ns

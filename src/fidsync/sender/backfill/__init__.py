@@ -1,0 +1,1 @@
+"""Backfill jobs, which copy the data that a partial point lacks."""

@@ -1,1 +1,0 @@
-"""Reading the change logs, and keeping them below the backlog cap."""

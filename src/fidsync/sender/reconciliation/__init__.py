@@ -1,0 +1,1 @@
+"""The searches for differences that no change log record names."""

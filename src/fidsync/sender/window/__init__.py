@@ -1,0 +1,1 @@
+"""The steps of one window. Start reading at `replication`."""

@@ -1,0 +1,31 @@
+"""All that a window or a backfill job can do to other nodes."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Protocol, TypeVar
+
+from fidsync.protocol.results import TaskResult
+from fidsync.rpc.protocol import Request
+from fidsync.sender.tasks.context import Backup
+
+ResultT = TypeVar("ResultT", bound=TaskResult)
+
+TASKS_PER_SERVER = 3  # One reads, one computes and one uploads.
+
+
+class Executor(Backup, Protocol):
+    def count_slots(self) -> int:
+        """Return how many tasks may run at once on the senders that are available."""
+
+    def run_tasks(
+        self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0
+    ) -> Iterator[tuple[Request[ResultT], ResultT]]:
+        """Yield each task with its result, in any order. Tasks are taken only as they can start.
+
+        None means that no task can start before the next result. The count is for progress only.
+        """
+
+
+def collect_results(executor: Executor, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
+    """Return the results in the order of `tasks`."""
+    results = {id(task): result for task, result in executor.run_tasks(tasks, len(tasks))}
+    return [results[id(task)] for task in tasks]

@@ -1,0 +1,316 @@
+"""The metadata steps of a window. Each partitions its input into tasks and merges their results.
+
+Partitions depend only on the plan and on earlier results, so a new coordinator derives the same
+tasks and finds the saved ones.
+"""
+
+import dataclasses
+import itertools
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import polars as pl
+from msgspec.structs import replace
+from pyroaring import BitMap64
+
+from fidsync.changelog.ancestors import LinkReader
+from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
+from fidsync.changelog.dirty import union_dirty_sets
+from fidsync.changelog.fid import (
+    MAX_FID,
+    slice_fids,
+    take_first_fids,
+    take_spread_fids,
+    union_bitmaps,
+)
+from fidsync.changelog.indexes import IndexRange
+from fidsync.control.segments import split_range
+from fidsync.protocol.frames import decode_frame, encode_frame
+from fidsync.protocol.receiver import (
+    CheckLinkCounts,
+    CheckLinks,
+    FidPage,
+    InodeSelection,
+    LookupAncestors,
+    ReduceResult,
+    ReduceTask,
+    SelectInodes,
+)
+from fidsync.protocol.results import TaskResult, WindowId
+from fidsync.protocol.tasks import (
+    InodeResult,
+    InodeTask,
+    ListResult,
+    ListTask,
+    ScanResult,
+    ScanTask,
+    WeightsResult,
+)
+from fidsync.repository.format.position import Entry, Plan
+from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS
+from fidsync.rpc.protocol import Request
+from fidsync.sender.tasks.inodes import restrict_task
+from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
+from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, collect_results
+
+# The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
+# that a failure loses.
+_DIRECTORIES_PER_TASK = (16, 2048)
+_WEIGHTS_PER_TASK = (16_384, 500_000)
+_INODES_PER_TASK = (2048, 25_000)
+_LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
+_MAX_BUFFERED_SCAN_RESULTS = 256
+_MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
+
+
+class Metadata(NamedTuple):
+    """What a window has stored so far. It may write only one row per key."""
+
+    inodes: InodeResult
+    entries: ReduceResult
+    listed_directories: BitMap64
+    walked_directories: BitMap64  # The subset whose children the walk has received.
+    dangling_fids: BitMap64 = BitMap64()  # Absent, although a listed directory names them.
+    dangling_entries: tuple[Entry, ...] = ()  # Some of those names.
+    dangling_parent_fids: BitMap64 = BitMap64()  # The directories of all such names.
+    reused_fids: BitMap64 = BitMap64()  # They were dangling in the base, and have an inode again.
+    background_directories: BitMap64 = BitMap64()  # Walked while they were not missing.
+    unlistable_fids: BitMap64 = BitMap64()  # Their listing failed, so their entries are outdated.
+
+    def add_inodes(self, result: InodeResult) -> "Metadata":
+        return self._replace(inodes=self.inodes.merge_results([result]))
+
+
+class InodeHints(NamedTuple):
+    template: InodeTask  # Its sets cover the whole window.
+    has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
+
+
+@dataclasses.dataclass(frozen=True)
+class WindowSteps:
+    plan_id: int
+    plan: Plan
+    executor: Executor
+
+    @property
+    def window(self) -> WindowId:
+        cut = self.plan.cut
+        return WindowId(
+            self.plan_id,
+            self.plan.point_id,
+            cut.snapshot_name,
+            cut.unavailable_servers,
+            self.plan.is_adopting,
+        )
+
+    def scan_logs(self) -> ScanResult:
+        """Return a result with exactly one dirty set."""
+        cut = self.plan.cut
+        index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
+        boot_ids = cut.boot_ids or [""] * len(cut.indexes)
+        tasks = [
+            ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id)
+            for shard_name, indexes, recheck_index, boot_id in zip(
+                cut.shard_names, index_ranges, cut.recheck_indexes, boot_ids, strict=True
+            )
+            for segment in split_range(indexes)
+        ]
+        # Read the shards in turn, and the oldest records first, before the cap summarizes them.
+        tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
+        scan = ScanResult()
+        for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
+            batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
+            scan = scan.merge_results(collect_results(self.executor, batch))
+            scan = replace(scan, dirty_sets=[union_dirty_sets(scan.dirty_sets)])
+        return scan
+
+    def select_inodes(self, selection: InodeSelection) -> BitMap64:
+        page = self.executor.call(SelectInodes(self.plan_id, selection, 0))
+        fids = page.fids
+        while page.next_fid is not None:
+            page = self.executor.call(SelectInodes(self.plan_id, selection, page.next_fid))
+            fids |= page.fids
+        return fids
+
+    def select_page(
+        self,
+        selection: InodeSelection,
+        next_fid: int | None,
+        max_count: int,
+        max_seconds: float,
+        filter_fids: Callable[[BitMap64], BitMap64] = lambda fids: fids,
+    ) -> FidPage:
+        fids, deadline = BitMap64(), self.executor.read_clock() + max_seconds
+        while next_fid is not None and len(fids) < max_count:
+            page = self.executor.call(SelectInodes(self.plan_id, selection, next_fid))
+            fids |= filter_fids(page.fids)
+            next_fid = page.next_fid
+            if self.executor.read_clock() > deadline:
+                break
+        if len(fids) > max_count:
+            return FidPage(take_first_fids(fids, max_count), fids[max_count])
+        return FidPage(fids, next_fid)
+
+    def lookup_ancestors(self, fids: BitMap64) -> pl.DataFrame:
+        """Return the base's links to `fids` and to their ancestors."""
+        parts = self._partition_fids(fids, _INODES_PER_TASK)
+        replies = (self.executor.call(LookupAncestors(self.plan_id, part)) for part in parts)
+        return pl.concat([ENTRY_SCHEMA.to_frame(), *map(decode_frame, replies)]).unique()
+
+    def select_miscounted(self, fids: BitMap64, runs: list[Run]) -> BitMap64:
+        """Return the `fids` that have too many names in the point that `runs` create."""
+        runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
+        requests = (
+            CheckLinkCounts(self.window, [run for run in runs if run.overlaps_fids(part)], part)
+            for part in self._partition_fids(fids, _LINK_COUNTS_PER_REQUEST)
+        )
+        return union_bitmaps(map(self.executor.call, requests))
+
+    def select_mislinked(
+        self, fids: BitMap64, runs: list[Run], read_links: LinkReader, ignored_directories: BitMap64
+    ) -> BitMap64:
+        """Return the `fids` with a name in the point that `runs` create that `read_links` omits."""
+        entry_runs = [run for run in runs if run.table == ENTRIES.name]
+        runs = [run for run in runs if run.table == PARENTS.name]
+        requests = (
+            CheckLinks(
+                self.window,
+                [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
+                part,
+                encode_frame(read_links(part)),
+                ignored_directories,
+            )
+            for part in self._partition_fids(fids, _INODES_PER_TASK)
+        )
+        return union_bitmaps(map(self.executor.call, requests))
+
+    def copy_inodes(
+        self,
+        hints: InodeHints,
+        fids: BitMap64,
+        reduce_tasks: Sequence[ReduceTask] = (),
+        run_tasks: Callable[[Sequence[Request[Any]]], list[TaskResult]] | None = None,
+    ) -> tuple[InodeResult, ReduceResult]:
+        """Senders copy `fids` while receivers execute `reduce_tasks`."""
+        template = replace(hints.template, fids=fids)
+        if hints.has_lost_inodes:
+            template = replace(template, damaged_fids=fids - template.created_fids)
+        partitions = self._partition_fids(fids, _INODES_PER_TASK)
+        share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
+        seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
+        template = replace(template, max_data_seconds=seconds)
+        inode_tasks = [restrict_task(template, partition) for partition in partitions]
+        tasks = _interleave_tasks(inode_tasks, reduce_tasks)
+        results = run_tasks(tasks) if run_tasks else collect_results(self.executor, tasks)
+        return (
+            InodeResult().merge_results(r for r in results if isinstance(r, InodeResult)),
+            ReduceResult().merge_results(r for r in results if isinstance(r, ReduceResult)),
+        )
+
+    def compare_inodes(self, hints: InodeHints, metadata: Metadata, fids: BitMap64) -> Metadata:
+        fids = fids - metadata.inodes.fids
+        return metadata.add_inodes(self.copy_inodes(hints, fids)[0]) if fids else metadata
+
+    def compare_directories(
+        self,
+        hints: InodeHints,
+        metadata: Metadata,
+        directories: BitMap64,
+        max_inode_count: int = MAX_FID,
+    ) -> tuple[Metadata, BitMap64]:
+        """Replace the entries of `directories`, and compare the inodes whose entries differ.
+
+        Also return the present and former children of `directories`. An unlistable directory
+        keeps its entries.
+        """
+        entries, listing = self._replace_entries(directories, BitMap64())
+        unlistable_fids = listing.unlistable_fids
+        changed_fids = (entries.linked_fids | entries.unlinked_fids) - metadata.inodes.fids
+        compared_fids = take_spread_fids(changed_fids, max_inode_count)
+        metadata = self.compare_inodes(hints, metadata, compared_fids)
+        # A shard that lost its last transactions can leave names without an inode on the others.
+        if dangling_fids := listing.child_fids & metadata.inodes.absent_fids:
+            entries, listing = self._replace_entries(directories - unlistable_fids, dangling_fids)
+            unlistable_fids = unlistable_fids | listing.unlistable_fids
+        merged_entries = metadata.entries.merge_results([entries])
+        listed = metadata.listed_directories | (directories - unlistable_fids)
+        metadata = metadata._replace(
+            entries=merged_entries,
+            listed_directories=listed,
+            unlistable_fids=metadata.unlistable_fids | unlistable_fids,
+            dangling_fids=metadata.dangling_fids | dangling_fids,
+            dangling_entries=(*metadata.dangling_entries, *listing.dangling_entries),
+            dangling_parent_fids=metadata.dangling_parent_fids | listing.dangling_parent_fids,
+        )
+        return metadata, listing.child_fids | entries.unlinked_fids
+
+    def create_reduce_tasks(
+        self,
+        weights: WeightsResult,
+        ignored_directories: BitMap64,
+        listed_directories: BitMap64,
+    ) -> list[ReduceTask]:
+        if not weights.runs and not listed_directories:
+            return []
+        samples = sorted(weights.sample_keys)
+        task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
+        step = -(-task_rows // ROWS_PER_SAMPLE)
+        tasks = []
+        for start, end in itertools.pairwise([None, *dict.fromkeys(samples[step::step]), None]):
+            bounds = start[0] if start else 0, end[0] if end else MAX_FID
+            tasks.append(
+                ReduceTask(
+                    window=self.window,
+                    start=start,
+                    end=end,
+                    weight_runs=[run for run in weights.runs if run.overlaps_range(start, end)],
+                    ignored_directories=slice_fids(ignored_directories, *bounds),
+                    listed_directories=slice_fids(listed_directories, *bounds),
+                )
+            )
+        return tasks
+
+    def list_directories(self, directories: BitMap64, dangling_fids: BitMap64) -> ListResult:
+        """Return the listing of the listable `directories`. It changes no entry."""
+        unlistable_fids = BitMap64()
+        while True:
+            parts = self._partition_fids(directories - unlistable_fids, _DIRECTORIES_PER_TASK)
+            list_tasks = [ListTask(self.window, part, dangling_fids) for part in parts]
+            listing = ListResult().merge_results(collect_results(self.executor, list_tasks))
+            if not listing.unlistable_fids:
+                break
+            unlistable_fids |= listing.unlistable_fids
+        unlistable_fids -= self.plan.excluded_fids  # These are files, and have no entries.
+        return replace(listing, unlistable_fids=unlistable_fids)
+
+    def _replace_entries(
+        self, directories: BitMap64, dangling_fids: BitMap64
+    ) -> tuple[ReduceResult, ListResult]:
+        listing = self.list_directories(directories, dangling_fids)
+        tasks = self.create_reduce_tasks(listing, BitMap64(), directories - listing.unlistable_fids)
+        entries = ReduceResult(stats=listing.stats)
+        entries = entries.merge_results(collect_results(self.executor, tasks))
+        return entries, listing
+
+    def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
+        values, size = to_series(fids), self._choose_task_size(len(fids), size_limits)
+        parts = [to_bitmap(values[start : start + size]) for start in range(0, len(fids), size)]
+        # Adjacent FIDs belong to one shard, which would have to serve all concurrent tasks.
+        stride = -(-len(parts) // self.plan.task_slot_count)
+        return [part for offset in range(stride) for part in parts[offset::stride]]
+
+    def _choose_task_size(self, total_size: int, size_limits: tuple[int, int]) -> int:
+        min_size, max_size = size_limits
+        return min(max(total_size // self.plan.task_slot_count + 1, min_size), max_size)
+
+
+def _interleave_tasks(
+    inode_tasks: Sequence[InodeTask], reduce_tasks: Sequence[ReduceTask]
+) -> list[Request[Any]]:
+    """Spread `reduce_tasks` over the first quarter of `inode_tasks`, whose spans wait for them."""
+    ranked: list[tuple[float, Request[Any]]] = [
+        *((index / len(inode_tasks), task) for index, task in enumerate(inode_tasks)),
+        *((index / len(reduce_tasks) / 4, task) for index, task in enumerate(reduce_tasks)),
+    ]
+    return [task for _, task in sorted(ranked, key=lambda pair: pair[0])]
