@@ -1,6 +1,6 @@
 """Compare chunk sizes, and fixed against content-defined chunks, on two versions of a file.
 
-Usage: python experiments/chunking.py. The results are in journal/chunking.md.
+Usage: python experiments/chunking.py. The results are in journal/decisions/chunking.md.
 """
 
 import random

@@ -1,4 +1,4 @@
-"""Compare ways of choosing the codec of each frame. The results are in journal/codecs.md.
+"""Compare ways of choosing the codec of each frame. The results are in journal/decisions/codecs.md.
 
 Usage: python -m experiments.codec_choice 'GLOB'... Each glob selects one set of files.
 """

@@ -1,6 +1,6 @@
 """Runs the real compaction policy on arrays of keys, at 1/256 of the size and in simulated time.
 
-Usage: python -m experiments.compaction_levels. The results are in journal/compaction.md.
+Usage: python -m experiments.compaction_levels. The results are in journal/decisions/compaction.md.
 """
 
 import heapq

@@ -1,6 +1,6 @@
 """Measure point age, link bytes and the cost to the primary at several cut intervals.
 
-Usage: python -m experiments.cut_interval. The results are in journal/cut-interval.md.
+Usage: python -m experiments.cut_interval. The results are in journal/decisions/cut-interval.md.
 """
 
 import time

@@ -1,4 +1,4 @@
-"""Compare structures for scattered inode lookups. The results are in journal/lookups.md.
+"""Compare structures for scattered inode lookups. The results are in journal/decisions/lookups.md.
 
 Usage: python -m experiments.lookup_structures. The table has one level, which is as good as perfect
 filters would make several.

@@ -1,7 +1,7 @@
 """Compares barriers under unlinks with and without flushing the MDT's queues in parallel.
 
 Run as root on a node with the MGS, MDT0000 and a client: lustre_barrier.py FILE_SYSTEM.
-See journal/lustre-cuts.md.
+See journal/decisions/lustre-cuts.md.
 """
 
 import os

@@ -1,6 +1,6 @@
 """Compare the order-free merge with three ways to replay records into a POSIX tree.
 
-Usage: python experiments/ordered_replay.py. The results are in journal/ordered-replay.md.
+Usage: python experiments/ordered_replay.py. The results are in journal/decisions/ordered-replay.md.
 Only the namespace is replicated. Every method starts from binary records and ends durable.
 """
 

@@ -4,7 +4,7 @@ Run as root on a test node that has both an OST and a client mount of its file s
 
     python experiments/ost_access_log.py MOUNT FILE_SYSTEM
 
-It restarts OST0000. See journal/lustre-unlogged-writes.md for the results.
+It restarts OST0000. See journal/decisions/lustre-unlogged-writes.md for the results.
 """
 
 import fcntl

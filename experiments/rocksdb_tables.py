@@ -1,6 +1,7 @@
 """Compare the repository's Parquet runs with RocksDB as the store of a versioned inodes table.
 
-Usage: python -m experiments.rocksdb_tables. The results are in journal/parquet-and-rocksdb.md.
+Usage: python -m experiments.rocksdb_tables.
+The results are in journal/decisions/parquet-and-rocksdb.md.
 """
 
 import itertools

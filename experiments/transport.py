@@ -1,6 +1,7 @@
 """Compare fidsync's RPC with Arrow Flight, gRPC and asyncio streams, all over mutual TLS.
 
-Usage: python experiments/transport.py. The results are in journal/transport-comparison.md.
+Usage: python experiments/transport.py.
+The results are in journal/decisions/transport-comparison.md.
 Each server runs in its own process and replies with the length and the last bytes of the payload.
 """
 

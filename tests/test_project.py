@@ -7,6 +7,7 @@ import sys
 import tomllib
 from pathlib import Path
 
+import pytest
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
 
@@ -59,7 +60,9 @@ def test_unexpected_skip_fails(tmp_path):
     assert "3 failed, 1 skipped, 1 xfailed, 1 error" in result.stdout
 
 
-def test_journal_index_lists_every_entry():
-    links = re.findall(r"\]\(([^/)]+\.md)\)", (ROOT / "journal" / "README.md").read_text())
-    names = {path.name for path in (ROOT / "journal").glob("*.md")} - {"README.md"}
-    assert set(links) == names, "update journal/README.md"
+@pytest.mark.parametrize("section", ["decisions", "measurements", "bugs"])
+def test_journal_index_lists_every_entry(section):
+    directory = ROOT / "journal" / section
+    links = re.findall(r"\]\(([^/)]+\.md)\)", (directory / "README.md").read_text())
+    names = {path.name for path in directory.glob("*.md")} - {"README.md"}
+    assert set(links) == names, f"update journal/{section}/README.md"

@@ -17,7 +17,7 @@ from tests.support.waiting import wait_until
 # Without --modify-window=-1, rsync misses a rewrite within the same second.
 RSYNC_COMMAND = ["rsync", "--archive", "--delete", "--whole-file", "--modify-window=-1"]
 # A sync passes all of its queued events to one rsync, and compares each new event with all of
-# them, so each job has its own sync. See journal/peers.md.
+# them, so each job has its own sync. See journal/measurements/peers.md.
 LSYNCD_CONFIG = """
 settings {{nodaemon = true, maxProcesses = 1}}
 for job = {first_job}, {last_job}, {process_count} do

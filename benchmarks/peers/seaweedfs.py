@@ -1,6 +1,6 @@
 """`weed filer.sync` between two SeaweedFS servers on the loopback interface.
 
-Version 4.09 replicates renames, and 4.18 drops them. See journal/peers.md.
+Version 4.09 replicates renames, and 4.18 drops them. See journal/measurements/peers.md.
 """
 
 import base64

@@ -19,7 +19,8 @@ def deployment(lustre_site, tmp_path):
 def unbatched_statahead(lustre_site):
     """Avoid Lustre 2.18's deadlock between link(2) and batched statahead on the live mount.
 
-    Concurrent link and stat calls cause it without fidsync; see journal/lustre-eviction.md.
+    Concurrent link and stat calls cause it without fidsync.
+    See journal/decisions/lustre-eviction.md.
     """
     client = lustre_site.client
     pattern = f"llite.{lustre_site.config.source.file_system}-*.statahead_batch_max"

@@ -1,7 +1,7 @@
 """Decides when each upload of a sender starts, and how large a pack is. No I/O.
 
 A window waits for its admitted uploads, so the bytes in flight bound how long it can overrun its
-budget. See journal/feedback-loops.md.
+budget. See journal/decisions/feedback-loops.md.
 """
 
 import collections

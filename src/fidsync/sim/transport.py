@@ -1,7 +1,8 @@
 """The protocol of `fidsync.rpc` on an event loop.
 
 A simulator server runs Python code for thousands of small messages per second. With a thread per
-connection, most of its CPU time would go into passing the GIL (journal/simulator-event-loop.md).
+connection, most of its CPU time would go into passing the GIL
+(journal/decisions/simulator-event-loop.md).
 """
 
 import abc

@@ -1,7 +1,7 @@
 """Frames: the units in which file data is compressed.
 
 A frame is a zstd frame or, for arrays of numbers, a Blosc2 chunk: zstd after the shuffle and byte
-delta filters. A sample of the data selects the codec. See journal/codecs.md.
+delta filters. A sample of the data selects the codec. See journal/decisions/codecs.md.
 """
 
 import functools

@@ -1,7 +1,7 @@
 """Lookup blocks: the rows of a large run once more, in units that are cheap to read singly.
 
 Parquet decodes thousands of rows to return one. A lookup block takes one read of about 2 KiB, and
-any number of blocks are decoded together. See journal/lookups.md.
+any number of blocks are decoded together. See journal/decisions/lookups.md.
 
 A block is a CRC-32 and a zstd frame. The frame holds `BLOCK_ROWS` fixed-width records, transposed
 byte by byte so that they compress, and then the values of each variable-width column in turn.

@@ -44,7 +44,7 @@ _TRAILER_COLUMN_COUNT = 4
 _MAX_TRAILER_BYTES = 256 << 20
 
 # blake3 releases the GIL for 2 KiB or more. Threads that hash many small chunks at the same time
-# spend longer passing it to each other than hashing (journal/sender-throughput.md).
+# spend longer passing it to each other than hashing (journal/decisions/sender-throughput.md).
 _MIN_CONCURRENTLY_HASHED_BYTES = 16 << 10
 _small_chunk_lock = threading.Lock()
 

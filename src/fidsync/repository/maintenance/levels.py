@@ -22,7 +22,8 @@ RUN_ROWS = 1 << 20
 RUN_BYTES = 64 << 20
 FIRST_SORTED_LEVEL = 2
 FIRST_SORTED_LEVEL_RUNS = 8  # Its capacity, in full runs.
-LEVEL_RATIO = 4  # Between the capacities of consecutive levels; see journal/compaction.md.
+# Between the capacities of consecutive levels; see journal/decisions/compaction.md.
+LEVEL_RATIO = 4
 FANOUT = 8  # Windows per merge in level 0, and runs in level 1.
 MAX_OVERLAPPING_INPUTS = 256  # A merge holds one row group of each in memory.
 MAX_PARTITION_COUNT = 8

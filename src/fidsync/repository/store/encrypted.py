@@ -32,7 +32,10 @@ _MAX_OBJECT_BYTES = 1 << 40
 
 
 def _get_segment_bytes(key: str) -> int:
-    """Large segments cost less per byte, and small ones less per lookup (journal/encryption.md)."""
+    """Large segments cost less per byte, and small ones less per lookup.
+
+    See journal/decisions/encryption.md.
+    """
     return 128 << 10 if key.endswith(".pack") else 16 << 10
 
 

@@ -1,7 +1,7 @@
 """Keeps an MDT's queues of destroys and owner changes from prolonging a barrier.
 
 A barrier drains the queue of each OST in turn, and most need their own commit of the MDT. A queue
-whose OST is down never drains. See journal/lustre-cuts.md.
+whose OST is down never drains. See journal/decisions/lustre-cuts.md.
 """
 
 import logging

@@ -20,7 +20,7 @@ Moving the burst point after a pause was rejected, because it discards a base th
 ## Cost and limit
 
 Up to four comparisons per examination instead of three, which was not measured. The fix fails if that point precedes the files too, or follows much of
-the change. Only a comparison with every point would be exact, which [was too slow](mass-changes.md).
+the change. Only a comparison with every point would be exact, which [was too slow](../decisions/mass-changes.md).
 
 ## Tests
 

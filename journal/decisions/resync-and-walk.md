@@ -39,7 +39,7 @@ Working through lost-record histories on paper gave three further rules:
 - A deleted directory is listed too, as empty, and the children that it loses become pending.
   Otherwise its subtree stays in the tables, unreachable.
 - A second loss of records keeps the first walk's pending set, for the same reason. That was not
-  enough, as the [fault campaign](fault-checker.md) showed: an inode that was copied before its
+  enough, as the [fault campaign](../measurements/fault-checker.md) showed: an inode that was copied before its
   directory was listed is neither pending nor reachable. The new walk now also compares every inode
   written since the last recovery point.
 

@@ -23,7 +23,7 @@ instead of 2 would still have let 600 new files hide the overwrite.
 
 A subtree whose closed files are appended to or patched is now examined, about once for each 2.5% of all
 entries that change in it, and at most once for 150 changes. That is rare in a large tree, but can be
-every detection step in a small, busy one (see [mass-changes.md](mass-changes.md)). It was not measured.
+every detection step in a small, busy one (see [mass-changes.md](../decisions/mass-changes.md)). It was not measured.
 
 ## Test
 

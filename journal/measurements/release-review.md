@@ -31,7 +31,7 @@ system calls and never between two checkpoints.
 | SQLite | Versions before 3.32 allow 999 variables per statement, and restore used 5,000. It now uses 995. |
 | pyroaring | Of 400 mutated bitmaps, 341 raised `CorruptDataError` and 59 decoded to usable bitmaps. None crashed. |
 | Polars | `hash` is not stable across versions. With different versions at the two sites, a comparison resends unchanged inode rows. That is safe, and was left. |
-| ssl | Reads compete for the GIL; see [transport-comparison.md](transport-comparison.md). |
+| ssl | Reads compete for the GIL; see [transport-comparison.md](../decisions/transport-comparison.md). |
 
 ## Maintainability
 

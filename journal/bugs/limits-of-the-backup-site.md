@@ -31,7 +31,7 @@ from before it equals a repository that was never promoted.
 ## MinIO with one drive
 
 A server that ignores `If-None-Match` after a failed read offers no other atomic operation
-([minio-conditional-writes.md](minio-conditional-writes.md)). With a store that always ignores it, a confirmed window
+([minio-conditional-writes.md](../decisions/minio-conditional-writes.md)). With a store that always ignores it, a confirmed window
 now survives a late writer, because [its duplicate](lost-manifest-undid-publication.md) is the newest manifest. The late
 writer's own commit is acknowledged and lost. Treating every successor as a conflict would detect that, but would
 also repeat a commit whenever another follows it quickly, and a repeated `hold` of the newest point then fails.

@@ -6,7 +6,7 @@ only their tests and the campaigns check those.
 
 ## The promises
 
-[Guarantees](../docs/guarantees.md) has 27 promises, each with its check. They cover all that the lab asked for:
+[Guarantees](../../docs/guarantees.md) has 27 promises, each with its check. They cover all that the lab asked for:
 
 | Requirement | Promises |
 |---|---|
@@ -104,7 +104,7 @@ a search records the former ones too. There was no violation. The last 100 seeds
 A first trial of the lab profile, with `--rare-paths` on two overloaded cores (seed 31900), had no recovery point
 within 120 s. Its second window was still storing the results of its 631 tasks at a steady rate.
 
-[Testing](../docs/testing.md#the-campaign) has the three campaigns of trials: 1,104 faults without a violation.
+[Testing](../../docs/testing.md#the-campaign) has the three campaigns of trials: 1,104 faults without a violation.
 
 ## The lab workload under faults
 

@@ -7,7 +7,7 @@ maintenance and read each 2 KiB lookup block from the store: 2,500 and 4,270 req
 
 All figures here are single runs on a 32-core virtual machine, with MinIO behind a delay of 20 ms. Its speed varied: the
 same cut took 74 ms in one hour and 217 ms in the next. Counts are therefore more reliable than times.
-[Performance](../docs/performance.md#the-backup-site) has the results.
+[Performance](../../docs/performance.md#the-backup-site) has the results.
 
 ## Choices
 

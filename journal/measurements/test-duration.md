@@ -25,7 +25,7 @@ faster start exposed a test that assumed a cut before its first write.
 | Finding | Change | Effect |
 |---|---|---|
 | `test_backup_site.py` started last, and one worker idled for about 3 minutes. | It starts early, and the short modules last. | About 1.5 minutes, estimated |
-| One of its tests waited 90 s and failed. | [Status names slow receivers.](backup-site.md#what-failed) | It took 37 and 40 s on a busy machine. |
+| One of its tests waited 90 s and failed. | [Status names slow receivers.](../decisions/backup-site.md#what-failed) | It took 37 and 40 s on a busy machine. |
 | Tests of status and outages wait for timers. | One more worker than cores, after the fault and regression tests | Not measured |
 
 Other jobs saturated the machine, so the new total is unknown. At a load average of 30, two regression tests exceeded the

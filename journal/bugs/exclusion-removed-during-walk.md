@@ -17,7 +17,7 @@ file without a warning.
 1. While any inode is pending, the backup is scanned instead.
 2. The shortcut is gone: each changed inode is looked up, unless all its data is sent.
 3. This was one of four routes to the same state, so the rule is now enforced in one place. The
-   [audit](../docs/architecture.md#path-rules) scans for included files without data before a point can be complete.
+   [audit](../../docs/architecture.md#path-rules) scans for included files without data before a point can be complete.
    A stored position without its cursor counts as not audited, which repairs existing backups.
 
 **Options.** The audit alone would leave the partial points of an initial sync wrong, so each route is fixed too. Keeping

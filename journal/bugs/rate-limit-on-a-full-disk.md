@@ -1,6 +1,6 @@
 # A full repository waited for the next rotation
 
-Seen in the [many-machine runs](many-machines.md), and reproduced by a model with a longer rotation.
+Seen in the [many-machine runs](../measurements/many-machines.md), and reproduced by a model with a longer rotation.
 
 ## Symptom
 

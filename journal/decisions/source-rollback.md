@@ -3,7 +3,7 @@
 ## Problem
 
 The first rule started a full comparison if a shard's index was below the published one. An
-[independent check](fault-checker.md) showed two wrong points: clients could pass that index before the
+[independent check](../measurements/fault-checker.md) showed two wrong points: clients could pass that index before the
 next cut, and the comparison kept the data of lost writes, because data versions repeat.
 
 ## Options

@@ -9,7 +9,7 @@ another without blocking those. Reading each open file on the live mount before 
 can dirty it again at once. Later points contain what one misses.
 
 **A client can be evicted by a deadlock of `link` and batched statahead.** It was [reproduced without
-fidsync](lustre-eviction.md). The setting that avoids it belongs to every client of the site, on most of which no agent runs.
+fidsync](../decisions/lustre-eviction.md). The setting that avoids it belongs to every client of the site, on most of which no agent runs.
 
 **A blocked call can wait longer than one barrier.** A frozen MDT answers `EINPROGRESS`, and the client chooses when to
 resend, with a growing delay. fidsync sees neither the waiting requests nor their timers. It can only space its barriers,
@@ -18,4 +18,4 @@ which it does unless the operator raises `max_frozen_fraction` or calls `sync` r
 **A stopped OST with queued destroys delays cuts, or its own recovery.** A barrier waits in `osp_sync` for each queue unless
 the import is inactive, and `lod_sync` skips only targets that were marked after the same error. The only way to make an
 import inactive invalidates it, so that the OST's recovery waits for its timeout. `failover_timeout_seconds`
-[chooses between the two](lustre-cuts.md#a-stopped-ost).
+[chooses between the two](../decisions/lustre-cuts.md#a-stopped-ost).

@@ -14,7 +14,7 @@ A model's review of release 0.2 listed seven loops in which a delay caused more 
 | A fixed cost above 2 s shrank a job's tasks | Their size follows that of a pack. |
 | Coordinating slows a sender, which then yields the lease | The coordinator gets fewer tasks. |
 
-The link share beside a job and both hedging rules remain. [Many machines](many-machines.md#loops-that-it-found) showed further loops.
+The link share beside a job and both hedging rules remain. [Many machines](../measurements/many-machines.md#loops-that-it-found) showed further loops.
 
 The budget grows with the delay, and not with the cut interval. With cuts 120 s apart, a longer window would only delay the
 partial point, because a job gets the whole link anyway.

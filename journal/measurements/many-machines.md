@@ -24,7 +24,7 @@ one core per store machine, and up to 20% of a machine's CPU time was stolen by 
 | A: 32 shards, 32 storage servers, 16 senders and receivers | 16 | 8 | 8 | 8 | 12 |
 | B: 16 shards, 16 storage servers, 1 million files; one backup with 16 of each, one with 2 | 8 | 4 | 8 | 8 | 12 |
 
-MinIO had erasure sets of 3+1. That build lacks the [quorum fix](minio-conditional-writes.md), so the
+MinIO had erasure sets of 3+1. That build lacks the [quorum fix](../decisions/minio-conditional-writes.md), so the
 check was overridden with `FIDSYNC_MINIO_HAS_QUORUM_FIX=1`, which is acceptable only for disposable data.
 Each client process had its own tree on 8 shards, with its own checkpoint file.
 
@@ -93,7 +93,7 @@ The load rises in steps, and the machines for 400,000 changes/s are added only i
 
 Up to 106 virtual machines with 428 cores, as two deployments: one with 8 shards, and one with 32. The store was SeaweedFS
 4.18, which passes `fidsync check`: one master and filer, 12 to 26 volume servers with two replicas, and a gateway on each
-receiver's host. It did not fsync, and its power loss dropped no writes. [Performance](../docs/performance.md#many-machines)
+receiver's host. It did not fsync, and its power loss dropped no writes. [Performance](../../docs/performance.md#many-machines)
 has the last runs.
 
 The machines were much slower than a real site. Round trips within one took over 2 ms, and up to a quarter of a machine's
@@ -127,7 +127,7 @@ Each was seen in timings or stack samples. The fixes were deployed during the ru
 | A compacted run was cached by its writer, but lookups asked another host, which read the store. | The writer sends it there. |
 | 11% of the receivers' handler samples waited for the lock of the telemetry. | It has none. |
 | Lookups in level 0 fetch row groups from other hosts, run by run. One took 11 s. | Reduced: searches are concurrent, and the FIDs are cached. Routing by key range is not built. |
-| A window beside a job defers files. The next one has twice the data, misses its budget and opens another job. | Reduced [after these runs](streaming.md#the-lab-trial-with-seed-35000-still-fails). The estimate for extending a window includes the slow small spans, and is too low. |
+| A window beside a job defers files. The next one has twice the data, misses its budget and opens another job. | Reduced [after these runs](../decisions/streaming.md#the-lab-trial-with-seed-35000-still-fails). The estimate for extending a window includes the slow small spans, and is too low. |
 | Every node polls every node and shard: 1,700 calls/s with 32 of each. Probes add up to 300. | Open |
 | Each reduce task reads a part of most weight runs, so its cost grows with the backlog: 15 s at 121 million records. | Reduced by caching the footers. It would still dominate at 800 million. |
 

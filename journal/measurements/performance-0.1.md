@@ -3,11 +3,11 @@
 ## Method
 
 Both sites and the load generator run on one virtual machine with 32 AMD EPYC cores. The source is
-the [simulator](../docs/simulator.md), with 8 shards and 4 storage servers; no figure comes from Lustre. The
+the [simulator](../../docs/simulator.md), with 8 shards and 4 storage servers; no figure comes from Lustre. The
 emulated link has 10 Gb/s and a 4 ms round trip. TLS, fsync and compaction are on. Data is on ext4,
 except that `--directory /dev/shm` selects tmpfs.
 
-The [load](../docs/workloads.md) offers 40,000 changes/s, which produce 78,000 records/s. It writes 20 MB/s
+The [load](../../docs/workloads.md) offers 40,000 changes/s, which produce 78,000 records/s. It writes 20 MB/s
 to files of 1 KiB on average, and 175 MB/s to one checkpoint. Point age is sampled every 100 ms.
 
 ```sh

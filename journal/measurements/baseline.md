@@ -24,7 +24,7 @@ python -m benchmarks.replication --files 1000000 --duration 15 --backlog 2000000
 
 At the baseline, the simulator was the limit: it completed 44,000–54,000 of 100,000 offered changes
 per second, and a barrier took 34–43 ms. ce7a062 has event-loop servers, one Polars thread per node,
-and the checkpoint fix in the [load generator](load-generator.md).
+and the checkpoint fix in the [load generator](../decisions/load-generator.md).
 
 Those two commits ran on separate machines of the same type. In two of ce7a062's runs the virtual CPUs
 waited 252 and 335 s for the host; those gave 302,000 and 162,000 records/s.
@@ -65,17 +65,17 @@ Each commit has its own simulator, so part of the gain is the simulator's.
 | Target | Result | Measured cause | Tried |
 |---|---|---|---|
 | Catch-up 6 times as fast with 8 nodes as with 1 | 3.4 times; 4.5 with the load stopped | The four simulated storage servers are 90% busy. Without load, 1 s of 8 passes before the cut, and the senders are 55% busy. | Faster bulk reads in the simulator; then batched lookups, without gain. A backlog of 2 million instead of 10 gave 2.5 times. |
-| 90% of the link for large files | 77–87% | Start-up and listing take 1.3–1.6 s. The link emulator and the senders are 70–80% busy. | The link emulator's rewrite, smaller packs and 8 senders instead of 4, together from 45–63%. See also [sender throughput](sender-throughput.md). |
+| 90% of the link for large files | 77–87% | Start-up and listing take 1.3–1.6 s. The link emulator and the senders are 70–80% busy. | The link emulator's rewrite, smaller packs and 8 senders instead of 4, together from 45–63%. See also [sender throughput](../decisions/sender-throughput.md). |
 | 10 times the fastest peer | 7 times on ext4; 0.7 times on tmpfs | A million files in local memory scan in a second on 22 cores. fidsync's time includes starting `fidsync resume`. | `resume` wakes the coordinator at once; with 8 senders instead of 4, from 1.7–1.9 s to a median of 1.4. |
 | Six hours of backlog in 45 minutes | 43–53, projected | The folded path compares every entry of each changed directory, beside the saturated storage servers. | Nothing. |
 | Frozen under 1% with 400 storage servers or 64 shards | 1.1–1.6% | Barriers take 60–200 ms with more servers than cores. The interval lags them and discounts outliers. | 75 s instead of 15 with 64 shards: from 1.3–1.9%, while p99 age rose from 5.4–6.7 s to 13–26. |
 | 40,000 changes/s with half on one shard | 33,000–38,700 | That simulated shard uses its whole core. | Nothing. |
-| Simulator at 100,000 changes/s | 85,000–89,000 | 84 µs of metadata server CPU per change, on 8 cores. | See [the event loop](simulator-event-loop.md). |
+| Simulator at 100,000 changes/s | 85,000–89,000 | 84 µs of metadata server CPU per change, on 8 cores. | See [the event loop](../decisions/simulator-event-loop.md). |
 
 ## The same targets at fd95277
 
-The changes were [interleaved tasks](sender-throughput.md#task-order), [log writes on the simulator's
-event loop](simulator-event-loop.md), [an exact count of frozen time](cut-interval.md), and control
+The changes were [interleaved tasks](../decisions/sender-throughput.md#task-order), [log writes on the simulator's
+event loop](../decisions/simulator-event-loop.md), [an exact count of frozen time](../decisions/cut-interval.md), and control
 commands that import neither Polars nor NumPy. Those entries give each change's own gain, except for
 the last: `fidsync resume` went from about 0.8 s to 0.3–0.5 s.
 

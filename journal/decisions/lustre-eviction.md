@@ -91,7 +91,7 @@ client started few statahead threads.
 
 The load test could fail whatever fidsync did. It now sets `statahead_batch_max=0` on the live mount
 and restores it. Its workload, seed, timing and assertions are unchanged, and snapshot mounts keep the
-default. [An independent check](fault-checker.md) accepted the change.
+default. [An independent check](../measurements/fault-checker.md) accepted the change.
 
 Other file names would have changed the workload. `enable_statahead_fname=0` would leave the batches
 that a directory listing starts. fidsync does not change the setting for users: it belongs to every

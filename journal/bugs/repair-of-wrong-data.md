@@ -1,6 +1,6 @@
 # No command repaired wrong data with a right version
 
-**Found by** a model's [review of the release](release-review.md), and documented as a limit.
+**Found by** a model's [review of the release](../measurements/release-review.md), and documented as a limit.
 
 **Symptom.** `verify --against-source` named a file, and `resync` left it as it was. The
 [stale tail hash](stale-tail-hash.md) and the [missing lookup](exclusion-removed-during-walk.md) both produce such files.

@@ -125,7 +125,7 @@ on MDT0000, or separate in the rows marked *. Its times say nothing about real h
 | The source contract suite, which CI runs on the simulator | Passes |
 | 2,598 concurrent operations across MDTs with buffered writers, two migrations that each span three cuts, and two killed senders | 12 consecutive points restore equal to their mounted snapshots, and the last equals the live tree. Taking a cut, which includes the barrier: 2.8 to 13 s. Cut to publication: 31 to 74 s, or up to 288 s while other jobs used the host. |
 | A stripe is looked up before its directory, after which Lustre reports times of 0 | The directory is read again, with its correct times |
-| Each of the four cases of [incomplete records](../docs/lustre.md#incomplete-records) | The points restore equal to their snapshots, without a full comparison |
+| Each of the four cases of [incomplete records](../../docs/lustre.md#incomplete-records) | The points restore equal to their snapshots, without a full comparison |
 | An MDT fails to read a stripe of a directory | The listing fails instead of omitting entries |
 | `restore` of a simulator's point onto a client mount, then `failback --no-copy`, `sync` and `verify --against-source` with only the backup site's key | The first point of the new epoch equals the source and the last point of the old one |
 | A write and a hole punch inside a barrier | No record; both files are found |

@@ -1,0 +1,70 @@
+# Decisions
+
+Each entry gives a design problem, the options with their numbers, and what failed.
+
+## Replication
+
+- [One open plan in the manifest, and no pipelining](window-structure.md)
+- [The order-free merge against ordered replay](ordered-replay.md)
+- [The cut interval against link bytes and barrier cost](cut-interval.md)
+- [Resync and initial sync reuse the steady-state steps](resync-and-walk.md)
+- [Partial points and backfill](partial-points.md)
+- [Extents: sending only the changed bytes](extents.md)
+- [Chunk size, and fixed against content-defined chunks](chunking.md)
+- [Choosing a codec for each frame](codecs.md)
+- [The duration of a window on the lab workload](window-latency.md)
+- [Where a sender's time goes](sender-throughput.md)
+- [Blocking TLS sockets against Flight, gRPC and asyncio](transport-comparison.md)
+- [Streaming the window](streaming.md)
+- [Controls that sustained slowness](feedback-loops.md)
+- [Hung servers](hung-servers.md)
+- [Adding and retiring source servers](server-changes.md)
+- [A source that is restored from an older copy](source-rollback.md)
+- [Point age under the fault of one node](failover.md)
+
+## Repository
+
+- [Commits, pins and clocks in the repository](repository-commits.md)
+- [One leader and a cache at the backup site](backup-site.md)
+- [Parquet runs against RocksDB](parquet-and-rocksdb.md)
+- [Lookups of scattered old files](lookups.md)
+- [Compaction and freeing space](compaction.md)
+- [Coalescing appends](coalescing.md)
+- [Garbage collection without a listing](garbage-collection.md)
+- [Redundancy and the scrub](redundancy-and-scrub.md)
+- [Encryption at rest](encryption.md)
+- [MinIO and create-if-absent](minio-conditional-writes.md)
+- [Moving a repository](seeding.md)
+
+## Recovery and monitoring
+
+- [Restore and mirror](restore-and-mirror.md)
+- [Restore, mirror and verify on many hosts](many-hosts.md)
+- [Mounting a point](mount.md)
+- [Failback](failback.md)
+- [Failback by differences](failback-differences.md)
+- [Resuming replication after a failback](adoption.md)
+- [Status without a monitoring server](status-and-alerts.md)
+- [Estimating the time left](sync-estimate.md)
+- [Detecting mass deletion and overwriting](mass-changes.md)
+
+## Lustre
+
+- [The Lustre agent](lustre-agent.md)
+- [Cuts that do not harm Lustre](lustre-cuts.md)
+- [A client eviction in the Lustre load test](lustre-eviction.md)
+- [Replicating migrations](lustre-migration.md)
+- [Layouts, project IDs and flags](lustre-properties.md)
+- [Changed ranges, and files without readable data, on Lustre](lustre-ranges.md)
+- [Striped directories with a modification time of 0](lustre-stripe-attributes.md)
+- [Finding the writes that Lustre does not log](lustre-unlogged-writes.md)
+
+## Simulator and workloads
+
+- [Change lists and failed storage servers in the simulator](simulator-change-lists.md)
+- [Threads or an event loop in the simulator's servers](simulator-event-loop.md)
+- [Storage engine of the simulator](simulator-storage.md)
+- [Cross-shard operations and the barrier in the simulator](simulator-transactions.md)
+- [The load generator and trace replay](load-generator.md)
+- [The lab workload, and the simulator under it](lab-workload.md)
+- [The local cluster and its link](local-cluster.md)

@@ -1,0 +1,23 @@
+# Measurements and checks
+
+Each entry gives a run or a check, its method and what it found.
+
+## Measurements
+
+- [The baseline, and what the benchmarks found](baseline.md)
+- [The measurements of release 0.1](performance-0.1.md)
+- [Configuring the other tools](peers.md)
+- [Two sites on separate hosts](two-site-cluster.md)
+- [Many machines](many-machines.md)
+
+## Checks
+
+- [An independent check of the promises](fault-checker.md)
+- [Checking partial points, backfill and damage](fault-checker-format-2.md)
+- [The independent check of release 0.2](release-check-0.2.md)
+- [Faults found after release 0.2](faults-after-0.2.md)
+- [First use](first-use.md)
+- [Black-box check of the command line](first-use-check.md)
+- [Bad input, compatibility and CI before release 0.2](release-checks.md)
+- [Review before release 0.1](release-review.md)
+- [Duration of the test suite](test-duration.md)
