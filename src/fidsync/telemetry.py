@@ -9,6 +9,8 @@ from collections.abc import Iterator
 
 import msgspec
 
+from fidsync import tracing
+
 MIN_STARVED_DELAY_SECONDS = 0.005  # Of a process that lacks CPU time.
 
 _DELAY_INTERVAL_SECONDS = 0.2
@@ -74,13 +76,15 @@ _peer_loads: dict[str, tuple[float, Load]] = {}  # With the time of the reply.
 def measure(kind: str, name: str = "", server: str = "", count: int = 1) -> Iterator[None]:
     _add_event((kind, name, server), 1, count)
     try:
-        yield
+        with tracing.trace_operation(kind, name, count):
+            yield
     finally:
         _add_event((kind, name, server), -1, 0)
 
 
 def add_count(kind: str, name: str = "", count: int = 1, seconds: float = 0.0) -> None:
     _add_event((kind, name, ""), 0, count, seconds)
+    tracing.add_total(kind, name, count, seconds)
 
 
 def _add_event(key: _Key, active_count: int, count: int, seconds: float = 0.0) -> None:
@@ -152,6 +156,7 @@ def summarize_load() -> Load:
 
 def sample_process() -> None:
     """Never returns. A process that lacks CPU time, or the GIL, wakes up late."""
+    tracing.start_writer()
     cpu_seconds = time.process_time()
     while True:
         _samples.append((time.monotonic(), read_totals()))

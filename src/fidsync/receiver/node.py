@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from fidsync import telemetry
+from fidsync import telemetry, tracing
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.memory import retain_freed_buffers
@@ -173,6 +173,8 @@ class Receiver:
                 telemetry.measure("handler"),
                 watch,
             ):
+                if isinstance(request, messages.ReduceTask):
+                    tracing.annotate_span(window_id=request.window.plan_id)
                 return handler(self.repository, request)
         except (StoreError, CorruptDataError) as error:
             logger.error("request failed", extra={"error": str(error)})

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from typing import Generic, cast
 from weakref import WeakKeyDictionary
 
-from fidsync import telemetry
+from fidsync import telemetry, tracing
 from fidsync.config import TlsConfig, parse_address
 from fidsync.errors import UnreachableError
 from fidsync.rpc.cancellation import check_cancellation, interrupt_on_cancellation
@@ -80,6 +80,7 @@ class Client:
         """Send without waiting, so that one thread can call many servers at once."""
         check_cancellation()
         body = encode_message(request, f"request {type(request).__name__}")
+        send_time = time.monotonic()
         with telemetry.measure("call", type(request).__name__, self.address):
             connection = self._acquire_connection()
             with self._use_connection(connection):
@@ -90,7 +91,7 @@ class Client:
                     history = self._histories.setdefault(connection, MessageHistory())
                     frame = history.compress_frame(*frame)
                 send_frame(connection, *frame)
-        return PendingCall(self, connection, type(request))
+        return PendingCall(self, connection, type(request), send_time)
 
     def close(self) -> None:
         with suppress(IndexError):
@@ -158,12 +159,16 @@ def _abort_connection(connection: socket.socket) -> None:
 
 class PendingCall(Generic[ReplyT]):
     def __init__(
-        self, client: Client, connection: socket.socket, request_type: type[Request[ReplyT]]
+        self,
+        client: Client,
+        connection: socket.socket,
+        request_type: type[Request[ReplyT]],
+        send_time: float,
     ) -> None:
         self._client = client
         self._connection = connection
         self._request_type: type = request_type
-        self._start_time = time.monotonic()
+        self._send_time, self._start_time = send_time, time.monotonic()
         self._deadline_seconds = client._extended_deadlines.get(
             request_type, client._deadline_seconds
         )
@@ -187,6 +192,9 @@ class PendingCall(Generic[ReplyT]):
             if history := client._histories.get(connection):
                 kind, body = history.decompress_frame(kind, body)
         client._idle_connections.append((connection, time.monotonic()))
+        tracing.record_latency(
+            "call", self._request_type.__name__, time.monotonic() - self._send_time
+        )
         reply_type: type[ReplyT] = get_reply_type(self._request_type)
         return decode_reply(kind, body, reply_type, client.address)
 

@@ -10,7 +10,7 @@ from typing import Any, NoReturn
 
 from msgspec.structs import asdict
 
-from fidsync import telemetry
+from fidsync import telemetry, tracing
 from fidsync.config import Config, NodeConfig
 from fidsync.control.limiter import BacklogLimiter
 from fidsync.control.state import LeaseClaim, SourceState
@@ -326,8 +326,10 @@ class Sender:
     def _execute_task(self, task: Any) -> object:
         self._isolation.require_connection()  # The task would report files as unavailable.
         consumer = self._config.replication.consumer
-        context = TaskContext(task.window, self._source, consumer, self._uplink)
-        return TASK_HANDLERS[type(task)](context, task)
+        with telemetry.measure("task", type(task).__name__):
+            tracing.annotate_span(window_id=task.window.plan_id)
+            context = TaskContext(task.window, self._source, consumer, self._uplink)
+            return TASK_HANDLERS[type(task)](context, task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
         def run_loop() -> NoReturn:

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from fidsync import telemetry
+from fidsync import telemetry, tracing
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
 from fidsync.protocol.receiver import LEADER_REQUEST_TYPES, ProbeStorage, PutObject
@@ -60,7 +60,9 @@ class Uplink:
         return time.monotonic()
 
     def submit(self, function: Callable[[], T]) -> Future[T]:
-        return self._threads.submit(contextvars.copy_context().run, function)
+        return self._threads.submit(
+            contextvars.copy_context().run, tracing.trace_subtask()(function)
+        )
 
     def probe_backup(self) -> None:
         self.receivers.call(Ping())
@@ -98,6 +100,7 @@ class Uplink:
                 with telemetry.measure("upload"), cancel_after(seconds):
                     self.call(request)
                     is_stored = True
+                    tracing.add_total("upload", "bytes", len(data), 0.0)
                 if not is_stored:
                     with self._queue_changed:
                         self.queue.reset_limit()
@@ -110,7 +113,7 @@ class Uplink:
     def _wait_for_admission(self, upload: Upload, deadline: float) -> bool:
         is_limited = self.queue.max_bytes_per_second  # Otherwise the store can cause the wait.
         timer = telemetry.measure("bandwidth_limit") if is_limited else contextlib.nullcontext()
-        with timer, self._queue_changed:
+        with timer, telemetry.measure("admission"), self._queue_changed:
             self._admit_uploads()
             while upload.start_time is None and time.monotonic() < deadline:
                 check_cancellation()

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import asdict, replace
 
-from fidsync import telemetry
+from fidsync import telemetry, tracing
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
 from fidsync.control.cut import SourceController
@@ -220,6 +220,10 @@ class Coordinator:
         publication_start_time = time.monotonic()
         with telemetry.measure("step", "publish"):
             state = self._uplink.call(self._bound_request(request))
+        is_complete = state.complete_point_id == request.position.point_id
+        tracing.annotate_span(
+            window_id=base.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete
+        )
         self.jobs.count_window_bytes(request.stats.sent_bytes)
         self._had_job = budget.has_job
         self._needs_job = state.pending_file_count > failed_file_count
@@ -229,7 +233,7 @@ class Coordinator:
                 "point_id": request.position.point_id,
                 "snapshot_name": plan.cut.snapshot_name,
                 "indexes": plan.cut.indexes,
-                "is_recovery_point": state.complete_point_id == request.position.point_id,
+                "is_recovery_point": is_complete,
                 "pending_file_count": state.pending_file_count + len(request.position.unread_fids),
                 "publication_seconds": round(time.monotonic() - publication_start_time, 4),
                 **asdict(request.stats),
