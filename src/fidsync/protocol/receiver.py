@@ -73,22 +73,28 @@ class ProbeStorage(CrossSiteRequest[None]):
 
 
 class GetManifest(CrossSiteRequest[ReplicationState]):
-    plan_id: int | None = None  # Selects the manifest that opened this plan, and not the newest.
+    """The reply is confirmed: the loss of the newest manifest cannot undo it."""
+
+    plan_id: int | None = None  # Selects the base of this plan, and not the newest manifest.
 
 
 class OpenPlan(Request[ReplicationState]):
     """The reply omits `plan` and `position`, which the caller has."""
 
     plan: Plan
+    reserved_id: int | None = None
 
 
 class Publish(Request[ReplicationState]):
+    """The reply is not confirmed. Only the next window may build on it."""
+
     plan_id: int
     position: ResumePosition
     runs: list[Run]
     stats: WindowStats
     pending_changes: PendingChanges
     run_lists: dict[str, str] = {}  # The keys and checksums of objects with further `runs`.
+    reserves_id: bool = False  # For the next plan.
 
 
 class OpenBackfill(Request[ReplicationState]):

@@ -70,8 +70,8 @@ def put_object(repository: Repository, request: messages.PutObject) -> None:
 
 
 def open_plan(repository: Repository, request: messages.OpenPlan) -> ReplicationState:
-    state = summarize_manifest(repository.open_plan(request.plan))
-    if state.plan_id != state.sequence:  # The request was repeated.
+    state = summarize_manifest(repository.open_plan(request.plan, request.reserved_id))
+    if state.plan_id not in (state.sequence, request.reserved_id):  # The request was repeated.
         state = read_state(repository, messages.GetManifest(state.plan_id))
     return replace(state, plan=None, position=None)
 
@@ -83,17 +83,23 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
             _check_key(key)
             verify_checksum(key, data := repository.store.get(key), checksum)
             runs += decode_msgpack(data, list[Run], f"object {key}")
-        _check_outputs(repository, request.plan_id, runs)
+        with ThreadPoolExecutor(1) as executor:  # The commit lists the chain meanwhile.
+            checks = executor.submit(_check_outputs, repository, request.plan_id, runs)
+            manifest = repository.publish_window(
+                request.plan_id,
+                request.position,
+                runs,
+                request.stats,
+                request.pending_changes,
+                request.reserves_id,
+                checks.result,
+            )
     except ObjectMissingError:  # The outputs of a closed plan are compacted or collected.
         manifest = repository.read_manifest()
-        if manifest.position == request.position:  # The request was repeated.
-            return _confirm_state(repository, manifest)
-        get_open_plan(manifest, request.plan_id)
-        raise
-    manifest = repository.publish_window(
-        request.plan_id, request.position, runs, request.stats, request.pending_changes
-    )
-    return _confirm_state(repository, manifest)
+        if manifest.position != request.position:  # Otherwise the request was repeated.
+            get_open_plan(manifest, request.plan_id)
+            raise
+    return summarize_manifest(manifest)
 
 
 def open_backfill(repository: Repository, request: messages.OpenBackfill) -> ReplicationState:

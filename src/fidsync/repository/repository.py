@@ -108,9 +108,13 @@ class Repository:
     def open_preloaded_view(self, manifest: Manifest) -> View:
         return View(self.catalog, self.scanner, manifest, PRELOAD_EPOCH, PRELOAD_POINT_ID)
 
-    def open_plan(self, plan: Plan) -> Manifest:
+    def open_plan(self, plan: Plan, reserved_id: int | None = None) -> Manifest:
         """Make `plan` the only plan that can be published. Idempotent."""
-        return self.chain.commit(lambda manifest: publication.open_plan(manifest, plan), rank=1)
+        return self.chain.commit(
+            lambda manifest: publication.open_plan(manifest, plan, reserved_id),
+            rank=1,
+            is_tentative=reserved_id is not None,  # The publication fails unless the plan is open.
+        )
 
     def publish_window(
         self,
@@ -119,17 +123,22 @@ class Repository:
         runs: Sequence[Run],
         stats: WindowStats,
         pending_changes: PendingChanges | None = None,
+        reserves_id: bool = False,
+        finish_checks: Callable[[], None] = lambda: None,
     ) -> Manifest:
         """Commit the durable `runs` of the open plan together with `position`. Idempotent.
 
-        A `position` that keeps the previous point ID refreshes the time of that point.
+        A `position` that keeps the previous point ID refreshes the time of that point. The commit
+        is tentative, and is not made if `finish_checks` raises an error.
         """
-        outputs = position, runs, stats, pending_changes or PendingChanges()
-        return self.chain.commit(
-            lambda manifest: publication.publish_window(
-                self.catalog, manifest, self.chain.read_clock(), plan_id, *outputs
-            )
-        )
+        outputs = position, runs, stats, pending_changes or PendingChanges(), reserves_id
+
+        def publish_outputs(manifest: Manifest) -> Manifest:
+            finish_checks()
+            clock_ns = self.chain.read_clock()
+            return publication.publish_window(self.catalog, manifest, clock_ns, plan_id, *outputs)
+
+        return self.chain.commit(publish_outputs, is_tentative=True)
 
     def open_backfill(
         self, point_id: int, snapshot_name: str, request_id: str | None = None

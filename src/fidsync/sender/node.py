@@ -127,6 +127,7 @@ class Sender:
         while True:
             if not self._lease.is_held:
                 self._cycle_error, self._cycle_count = None, 0
+                self._coordinator.discard_reservation()
                 self._lease.wait_until_held()
                 self._progress.reset_timeout()
             self._coordinate_once()
@@ -228,6 +229,7 @@ class Sender:
             threading.Thread(target=notify_peer, args=[name], daemon=True).start()
 
     def _recover_from_failure(self) -> None:
+        self._coordinator.discard_reservation()
         self._coordinator.sync_requests.interrupt_wait()  # A job may have to be taken over.
         self._controls_applied.wait(_POLL_INTERVAL_SECONDS)
         self._controls_applied.clear()

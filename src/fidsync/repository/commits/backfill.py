@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fidsync.errors import CorruptDataError
 from fidsync.repository.commits.publication import StalePlanError, add_runs
 from fidsync.repository.format.catalog import Catalog
-from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.manifest import Manifest, Point, cancel_reservation
 from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS, PENDING
@@ -50,7 +50,7 @@ def open_job(
         start_clock_ns=manifest.clock_ns,
         request_id=request_id,
     )
-    return replace(manifest, backfill=job, pending=pending.open_job())
+    return replace(cancel_reservation(manifest), backfill=job, pending=pending.open_job())
 
 
 def commit_batch(

@@ -19,7 +19,7 @@ class _Update:
     function: Callable[[Manifest], Manifest]
     allow_loss: bool
     rank: int
-    result: Future[Manifest] = dataclasses.field(default_factory=Future)
+    result: Future[tuple[Manifest, bool]] = dataclasses.field(default_factory=Future)
 
 
 class BatchingChain(ManifestChain):
@@ -30,9 +30,9 @@ class BatchingChain(ManifestChain):
         self._waiting: list[_Update] = []
         self._commit_lock = threading.Lock()
 
-    def commit(
-        self, update: Callable[[Manifest], Manifest], *, allow_loss: bool = False, rank: int = 0
-    ) -> Manifest:
+    def _write_update(
+        self, update: Callable[[Manifest], Manifest], allow_loss: bool, rank: int
+    ) -> tuple[Manifest, bool]:
         self._waiting.append(entry := _Update(update, allow_loss, rank))
         while not entry.result.done():
             with self._commit_lock:
@@ -55,14 +55,18 @@ class BatchingChain(ManifestChain):
             return manifest
 
         with contextlib.suppress(Exception):
-            if len(updates) > 1 and (manifest := super().commit(apply_updates)) and applied:
+            if (
+                len(updates) > 1
+                and (result := super()._write_update(apply_updates, False, 0))
+                and applied
+            ):
                 for update in applied:
                     self._waiting.remove(update)
-                    update.result.set_result(manifest)
+                    update.result.set_result(result)
                 return
         self._waiting.remove(update := updates[0])
         try:
-            update.result.set_result(super().commit(update.function, allow_loss=update.allow_loss))
+            update.result.set_result(super()._write_update(update.function, update.allow_loss, 0))
         except BaseException as error:
             update.result.set_exception(error)
 

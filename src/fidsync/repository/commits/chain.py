@@ -158,7 +158,12 @@ class ManifestChain:
             raise StoreError(f"manifest {manifest.sequence} was replaced by a concurrent commit")
 
     def commit(
-        self, update: Callable[[Manifest], Manifest], *, allow_loss: bool = False, rank: int = 0
+        self,
+        update: Callable[[Manifest], Manifest],
+        *,
+        allow_loss: bool = False,
+        rank: int = 0,
+        is_tentative: bool = False,
     ) -> Manifest:
         """Apply `update` to the newest manifest atomically, and return the durable result.
 
@@ -166,7 +171,19 @@ class ManifestChain:
         its effect. If it changes nothing, nothing is written. With `allow_loss`, it can receive
         a manifest with `lost_keys`, and must then replace what they held and clear the field.
         If updates share a manifest, those of a lower `rank` come first.
+
+        `is_tentative` saves the last listing, so the result can be obsolete and no part of the
+        chain. The caller must then rely only on what a later listing finds.
         """
+        while True:
+            manifest, is_written = self._write_update(update, allow_loss, rank)
+            if is_tentative or not (is_written and self._is_obsolete(manifest)):
+                return manifest
+
+    def _write_update(
+        self, update: Callable[[Manifest], Manifest], allow_loss: bool, rank: int
+    ) -> tuple[Manifest, bool]:
+        """Return the result of `update`, and whether it is a new manifest."""
 
         def apply_update(base: Manifest) -> Manifest | None:
             if base.next_sequence is not UNSET:
@@ -185,10 +202,10 @@ class ManifestChain:
                 self._complete_skip(base)
                 continue
             if manifest is None:
-                return base
+                return base, False
             manifest = replace(manifest, sequence=base.sequence + 1, clock_ns=self.read_clock())
-            if committed := self._append_manifest(manifest):
-                return committed
+            if written := self._write_manifest(manifest):
+                return written, True
 
     def _adjust_clock(self, newest: Manifest) -> None:
         """Follow the writer of a new manifest, whose clock stopped until it started.
@@ -216,13 +233,19 @@ class ManifestChain:
         )
 
     def confirm_publications(self, manifest: Manifest) -> Manifest:
-        """Return the state of `manifest` once two manifests have its windows and batches."""
+        """Return `manifest` once two manifests have its windows and batches.
+
+        `manifest` must be a part of the chain, and not the result of a tentative commit.
+        """
+
+        def require_successor(base: Manifest) -> Manifest:
+            is_last = base.sequence == manifest.sequence  # Any successor suffices.
+            return replace(base, clock_ns=base.clock_ns + 1) if is_last else base
+
         fields = operator.attrgetter(*_REPLICATION_FIELDS)
-        is_duplicate = fields(manifest) == fields(self.read_previous(manifest))
-        if is_duplicate or self.find_newest_sequence() != manifest.sequence:
-            return manifest
-        duplicate = replace(_upgrade_manifest(manifest), sequence=manifest.sequence + 1)
-        return self._append_manifest(duplicate) or manifest  # Any successor suffices.
+        if fields(manifest) != fields(self.read_previous(manifest)):
+            self.commit(require_successor, is_tentative=True)
+        return manifest
 
     def read_previous(self, manifest: Manifest) -> Manifest:
         """Return the predecessor of `manifest`, or `manifest` if none is intact."""
@@ -407,6 +430,11 @@ class ManifestChain:
         return existing == data
 
     def _append_manifest(self, manifest: Manifest) -> Manifest | None:
+        """Return `manifest` as stored, or None if it has not become a part of the chain."""
+        written = self._write_manifest(manifest)
+        return None if written is None or self._is_obsolete(written) else written
+
+    def _write_manifest(self, manifest: Manifest) -> Manifest | None:
         """Return `manifest` as stored, or None after a conflict."""
         _require_fid_sets(manifest)
         key = get_manifest_key(manifest.sequence)
@@ -415,16 +443,15 @@ class ManifestChain:
             return None
         with self._lock:
             self._decoded[manifest.sequence] = data, manifest
-        self._last_synced = manifest
-        # A process that was paused can recreate a deleted manifest, which commits nothing.
-        is_obsolete = self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT)
-        if is_obsolete:
-            return None
-        with self._lock:
             self._trusted[manifest.sequence] = manifest
+        self._last_synced = manifest
         self._adjust_clock(manifest)
         self._recent = manifest, time.monotonic()
         return manifest
+
+    def _is_obsolete(self, manifest: Manifest) -> bool:
+        """A process that was paused can recreate a deleted manifest, which commits nothing."""
+        return bool(self._list_sequences(manifest.sequence + KEPT_MANIFEST_COUNT))
 
 
 def _upgrade_manifest(manifest: Manifest) -> Manifest:

@@ -1,4 +1,9 @@
-"""How a window changes the manifest: its plan is opened, and then published."""
+"""How a window changes the manifest: its plan is opened, and then published.
+
+A publication can reserve its own sequence number as the ID of the next plan. That window reads its
+base and writes its objects at once, while its plan is being opened. A reservation ends with the
+first plan or backfill job that opens, so it serves one cut, whose base shows every job.
+"""
 
 import time
 from collections.abc import Sequence
@@ -17,6 +22,8 @@ from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.retention.holds import hold_before_mass_deletion
+
+RESERVATION_SECONDS = 60.0  # After this, the leader releases the base of an unused reservation.
 
 _MIN_CLOCK_STEP_NS = 2 * 10**9
 _MAX_ABANDONED_POINT_COUNT = 1 << 28
@@ -67,7 +74,8 @@ def get_open_plan(manifest: Manifest, plan_id: int) -> Plan:
     return manifest.plan
 
 
-def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
+def open_plan(manifest: Manifest, plan: Plan, reserved_id: int | None = None) -> Manifest:
+    """The plan gets `reserved_id` if that is still reserved, and otherwise a new ID."""
     check_source(manifest, plan.source_identity, plan.consumer)
     if manifest.plan == plan:
         return manifest
@@ -85,12 +93,16 @@ def open_plan(manifest: Manifest, plan: Plan) -> Manifest:
             f"the plan of point {plan.point_id} starts at cut {plan.base_snapshot_name}, "
             f"but the repository is at point {manifest.last_point_id} and cut {base_name}"
         )
+    is_reserved = reserved_id is not None and (manifest.plan_id, manifest.plan) == (
+        reserved_id,
+        None,
+    )
     return replace(
         manifest,
         source_identity=plan.source_identity,
         consumer=plan.consumer,
         plan=plan,
-        plan_id=manifest.sequence + 1,
+        plan_id=reserved_id if is_reserved else manifest.sequence + 1,
     )
 
 
@@ -103,6 +115,7 @@ def publish_window(
     runs: Sequence[Run],
     stats: WindowStats,
     pending_changes: PendingChanges,
+    reserves_id: bool,
 ) -> Manifest:
     if manifest.position == position:
         return manifest
@@ -129,7 +142,7 @@ def publish_window(
         manifest,
         position=position,
         plan=None,
-        plan_id=None,
+        plan_id=manifest.sequence + 1 if reserves_id and not manifest.backfill else None,
         accepts_rollback=False,
         last_point_id=position.point_id,
         abandoned_point_ids=manifest.abandoned_point_ids

@@ -142,7 +142,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # The last point that was published without a run of `entries`, until those are counted again.
     miscounted_point_id: int | msgspec.UnsetType = msgspec.UNSET
     plan: Plan | None = None
-    plan_id: int | None = None  # The sequence number of the manifest that opened `plan`.
+    # The sequence number of the manifest that is the base of `plan`. Without a `plan`, the ID is
+    # reserved for the next one.
+    plan_id: int | None = None
 
     last_point_id: UInt63 = 0
     abandoned_point_ids: BitMap64 = msgspec.field(default_factory=BitMap64)  # Lost in a rollback.
@@ -192,7 +194,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     @property
     def open_ids(self) -> set[int]:
-        """The IDs of the open plan, backfill job and compactions."""
+        """The IDs of the open or reserved plan, the backfill job and the compactions."""
         ids = {compaction.compaction_id for compaction in self.compactions}
         if self.backfill:
             ids.add(self.backfill.job_id)
@@ -203,6 +205,11 @@ def close_writers(manifest: Manifest) -> Manifest:
     """Fence the open plan and the backfill job. What they have not committed becomes garbage."""
     pending = manifest.pending.close_job()
     return replace(manifest, plan=None, plan_id=None, backfill=None, pending=pending)
+
+
+def cancel_reservation(manifest: Manifest) -> Manifest:
+    """Release the base that the last publication has reserved, unless a plan uses it."""
+    return manifest if manifest.plan else replace(manifest, plan_id=None)
 
 
 def get_manifest_key(sequence: int) -> str:

@@ -18,7 +18,8 @@ from msgspec.structs import replace
 from fidsync import telemetry
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
-from fidsync.repository.format.manifest import Manifest, close_writers
+from fidsync.repository.commits.publication import RESERVATION_SECONDS
+from fidsync.repository.format.manifest import Manifest, cancel_reservation, close_writers
 from fidsync.repository.liveness import AgeTracker
 from fidsync.repository.maintenance.collector import CollectionStats, Collector
 from fidsync.repository.maintenance.compaction import (
@@ -136,6 +137,8 @@ class Maintenance:
         """Make one pass. While commits continue, `is_idle` is false and saves one more."""
         if is_idle:
             with contextlib.suppress(StoreError):  # A full disk must not prevent collection.
+                if self._node_index is None:  # A command must free the space at once.
+                    self._repository.chain.commit(cancel_reservation)
                 self._repository.chain.duplicate_newest()
         stats = self._data_collector.delete_unreferenced_data(self._stop, lists_all=lists_all)
         if time.monotonic() < self._next_move_time:
@@ -220,7 +223,7 @@ class Maintenance:
         return chain.read_newest().retention or configured
 
     def clean_chain(self) -> None:
-        """Cancel abandoned compactions and delete old manifests."""
+        """Cancel abandoned compactions and reservations, and delete old manifests."""
         store = self._repository.store
 
         def update(manifest: Manifest) -> Manifest:
@@ -233,6 +236,9 @@ class Maintenance:
                 for (claim_id, _), age in ages.items()
                 if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claim_id, claims[claim_id])
             }
+            point, clock_ns = manifest.last_point, self._repository.chain.read_clock()
+            if point and clock_ns - point.clock_ns > RESERVATION_SECONDS * 1e9:
+                manifest = cancel_reservation(manifest)
             return cancel_claims(manifest, abandoned_ids)
 
         self._manifest_collector.delete_old_manifests()

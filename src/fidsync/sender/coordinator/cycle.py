@@ -1,12 +1,19 @@
-"""The replication cycle: cut, replicate the window, publish, clear.
+"""The replication cycle: cut, replicate the window, publish, confirm, clear.
 
-The coordinator can stop after any statement. The manifest commits a window's data together with
-its resume position, records are cleared only afterwards, and every step can be repeated.
+Invariants:
+- The coordinator can stop after any statement, and every step can be repeated.
+- A manifest commits a window's data together with its resume position. That *publishes* it.
+- A publication is *confirmed* once a listing has found it in the chain, and a second manifest has
+  it. Until then it can be lost, so only the next window, whose plan names it, may build on it.
+- The source's record of progress, clears, backfill jobs and `sync` use only confirmed states.
+- A window can start on a reserved plan ID, but is published only if its plan has got that ID.
 """
 
 import logging
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
+from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
@@ -19,16 +26,21 @@ from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, UnreachableError
 from fidsync.protocol.receiver import GetManifest, OpenPlan, Publish, ReplicationState
 from fidsync.protocol.sender import PausedError
-from fidsync.repository.commits.publication import PromotedError, StalePlanError
+from fidsync.repository.commits.publication import (
+    RESERVATION_SECONDS,
+    PromotedError,
+    StalePlanError,
+)
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.position import Plan
 from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
-from fidsync.rpc.cancellation import CancelledError
+from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.sender.backfill.supervisor import JobSupervisor
 from fidsync.sender.coordinator.planning import (
     advance_publication,
     check_repository,
     create_plan,
+    is_settled,
     mark_promotion,
 )
 from fidsync.sender.coordinator.sync_requests import SyncRequests
@@ -56,6 +68,13 @@ _PLAN_ERRORS = (
 _TRANSIENT_ERRORS = (CancelledError, PausedError, StalePlanError, StoreError, UnreachableError)
 _MAX_PLAN_FAILURES = 3
 _MAX_RUNS_PER_MESSAGE = 4096
+_MAX_RESERVATION_AGE_SECONDS = RESERVATION_SECONDS / 2
+
+
+class _Reservation(NamedTuple):
+    state: ReplicationState  # Of the manifest that has published a window and reserved its ID.
+    time: float
+    is_confirmed: bool
 
 
 class Coordinator:
@@ -81,47 +100,33 @@ class Coordinator:
         self._failure_count = 0  # Of the open plan.
         self._needs_job = False  # The last window left ranges that it could have read.
         self._had_job = False  # The last window ran beside a job.
+        self._reservation: _Reservation | None = None
+        self._confirmation_seconds = 0.0  # Of the last one that no window has overlapped.
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
+        reservation, self._reservation = self._reservation, None
+        if reservation and time.monotonic() - reservation.time < _MAX_RESERVATION_AGE_SECONDS:
+            self._run_reserved_window(reservation)
+            return
         state = self.record_progress()
         self._answer_requests(state)
         snapshot_names = self.release_snapshots(state)
         state = self.jobs.supervise_job(state, snapshot_names)
         is_resumed = state.plan is not None and state.plan.cut.snapshot_name in snapshot_names
-        # A job may have committed since the plan was opened.
-        base = (
-            self._uplink.call(GetManifest(state.plan_id)) if is_resumed else self._open_plan(state)
-        )
-        assert base.plan is not None
-        plan = base.plan
-        try:
-            state = self._publish_window(base, plan, is_resumed)
-        except Exception as error:
-            if isinstance(error, MissingRecordsError):
-                # If another coordinator has published those records, the next base differs.
-                self._plan_errors = {plan.base_snapshot_name: error}
-            if isinstance(error, (SnapshotMissingError, StalePlanError)):
-                self.sync_requests.repeat_cut()
-            self._failure_count += not isinstance(error, _TRANSIENT_ERRORS)
-            if isinstance(error, _PLAN_ERRORS) or self._failure_count >= _MAX_PLAN_FAILURES:
-                self._source.destroy_snapshot(plan.cut.snapshot_name)
-            raise
-        state = self.jobs.advance_job(state)
-        # A window that ran beside a job had to defer the job's files. The next one can usually
-        # copy what remains, whereas another job would make it defer them again.
-        # So can the late window that follows an outage, but only if it has the whole link.
-        was_late = self._create_budget(base, plan.cut.time_ns).catch_up_seconds > 0
-        is_next_late = self._create_budget(state, time.time_ns()).catch_up_seconds > 0
-        if self._has_time_for_job() or not (base.backfill or (is_next_late and not was_late)):
-            state = self._start_job(state)
-        self._record_publication(state, plan)
-        if plan.resync_request_ids:
-            self._state.complete_resync_requests(plan.resync_request_ids)
-        self._release_source(state)
+        if is_resumed:  # A job may have committed since the plan was opened.
+            base = replace(self._uplink.call(GetManifest(state.plan_id)), plan=state.plan)
+        else:
+            base = self._open_plan(state, self._create_plan(state))
+        self._finish_window(base, self._publish_window(base, is_resumed))
+
+    def discard_reservation(self) -> None:
+        """Call if the repository or the source may have changed without this coordinator."""
+        self._reservation = None
 
     def continue_work(self) -> bool:
         """Do what needs no new cut, after a failure or a job. Return whether it published."""
+        self.discard_reservation()
         state = self.record_progress()
         self._answer_requests(state)  # Before the job's snapshot is released.
         snapshot_names = self.release_snapshots(state)
@@ -188,7 +193,40 @@ class Coordinator:
         if update(publication) != publication:
             self._state.publication.update_value(update)
 
-    def _open_plan(self, state: ReplicationState) -> ReplicationState:
+    def _run_reserved_window(self, reservation: _Reservation) -> None:
+        """The window's tasks run beside the opening of its plan, and the last confirmation."""
+        state, token = reservation.state, CancellationToken()
+        plan = self._create_plan(state)
+        # A window without records times the loss by the clock of its base, which must be current.
+        is_ordinary = not (plan.walk_reason or plan.lists_changed_inodes or plan.rollback)
+        reserved_id = state.plan_id if is_ordinary else None
+
+        def open_plan() -> ReplicationState:
+            try:
+                opened = self._open_plan(state, plan, reserved_id)
+                if reserved_id not in (None, opened.plan_id):  # The next cycle resumes the plan.
+                    raise StalePlanError(f"the reservation of plan ID {reserved_id} has ended")
+            except Exception:
+                token.cancel()
+                raise
+            return opened
+
+        def confirm_reservation() -> None:
+            opening.result()  # Its manifest is the second one that has the publication.
+            if not reservation.is_confirmed:
+                self._clear_logs(self.record_progress())
+
+        opening = self._uplink.submit(open_plan)
+        confirmation = self._uplink.submit(confirm_reservation)
+        try:
+            base = replace(state, plan=plan) if is_ordinary else opening.result()
+            with cancellation_scope(token):
+                published = self._publish_window(base, False, opening)
+        finally:
+            confirmation.result()  # An error of the opening is the cause of any other.
+        self._finish_window(base, published)
+
+    def _create_plan(self, state: ReplicationState) -> Plan:
         self._failure_count = 0
         snapshot_name = self.controller.generate_snapshot_name()
         self.sync_requests.assign_cut(snapshot_name)
@@ -205,41 +243,109 @@ class Coordinator:
         if plan.walk_reason and previous_cut:
             message = "full comparison required" if plan.starts_full_walk else "records were lost"
             logger.warning(message, extra={"reason": plan.walk_reason})
+        return plan
+
+    def _open_plan(
+        self, state: ReplicationState, plan: Plan, reserved_id: int | None = None
+    ) -> ReplicationState:
         with telemetry.measure("step", "open"):
-            opened = self._request_state(OpenPlan(plan))
+            opened = self._request_state(OpenPlan(plan, reserved_id))
         logger.info("plan opened", extra={"plan_id": opened.plan_id, "point_id": plan.point_id})
         return replace(opened, plan=plan, position=state.position)
 
     def _publish_window(
-        self, base: ReplicationState, plan: Plan, is_resumed: bool
+        self,
+        base: ReplicationState,
+        is_resumed: bool,
+        opening: Future[ReplicationState] | None = None,
     ) -> ReplicationState:
-        assert base.plan_id is not None
-        steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
-        budget = self._create_budget(base, plan.cut.time_ns)._replace(follows_job=self._had_job)
-        request, failed_file_count = replicate_window(steps, base, self._source, budget)
-        publication_start_time = time.monotonic()
-        with telemetry.measure("step", "publish"):
-            state = self._uplink.call(self._bound_request(request))
-        is_complete = state.complete_point_id == request.position.point_id
-        tracing.annotate_span(
-            window_id=base.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete
-        )
-        self.jobs.count_window_bytes(request.stats.sent_bytes)
+        assert base.plan is not None and base.plan_id is not None
+        plan = base.plan
+        try:
+            steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
+            budget = self._create_budget(base, plan.cut.time_ns)._replace(follows_job=self._had_job)
+            try:
+                request, failed_file_count = replicate_window(steps, base, self._source, budget)
+            finally:
+                if opening:  # Without its plan ID, the window's result or error means nothing.
+                    opening.result()
+            state = self._commit_window(request)
+        except Exception as error:
+            self._handle_failure(plan, error)
+            raise
         self._had_job = budget.has_job
         self._needs_job = state.pending_file_count > failed_file_count
+        return state
+
+    def _commit_window(self, request: Publish) -> ReplicationState:
+        reserves_id = self.controller.cut_interval_seconds < _MAX_RESERVATION_AGE_SECONDS
+        position, start_time = request.position, time.monotonic()
+        with telemetry.measure("step", "publish"):
+            state = self._uplink.call(
+                replace(self._bound_request(request), reserves_id=reserves_id)
+            )
+        is_complete = state.complete_point_id == position.point_id
+        tracing.annotate_span(
+            window_id=request.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete
+        )
+        self.jobs.count_window_bytes(request.stats.sent_bytes)
         logger.info(
             "window published",
             extra={
-                "point_id": request.position.point_id,
-                "snapshot_name": plan.cut.snapshot_name,
-                "indexes": plan.cut.indexes,
+                "point_id": position.point_id,
+                "snapshot_name": position.cut.snapshot_name,
+                "indexes": position.cut.indexes,
                 "is_recovery_point": is_complete,
-                "pending_file_count": state.pending_file_count + len(request.position.unread_fids),
-                "publication_seconds": round(time.monotonic() - publication_start_time, 4),
+                "pending_file_count": state.pending_file_count + len(position.unread_fids),
+                "publication_seconds": round(time.monotonic() - start_time, 4),
                 **asdict(request.stats),
             },
         )
         return state
+
+    def _handle_failure(self, plan: Plan, error: Exception) -> None:
+        if isinstance(error, MissingRecordsError):
+            # If another coordinator has published those records, the next base differs.
+            self._plan_errors = {plan.base_snapshot_name: error}
+        if isinstance(error, (SnapshotMissingError, StalePlanError)):
+            self.sync_requests.repeat_cut()
+        self._failure_count += not isinstance(error, _TRANSIENT_ERRORS)
+        if isinstance(error, _PLAN_ERRORS) or self._failure_count >= _MAX_PLAN_FAILURES:
+            self._source.destroy_snapshot(plan.cut.snapshot_name)
+
+    def _finish_window(self, base: ReplicationState, published: ReplicationState) -> None:
+        """Confirm the publication now, or beside the next window if that would be delayed."""
+        assert base.plan is not None
+        plan, start_time = base.plan, time.monotonic()
+        is_reserved = published.plan_id == published.sequence and not published.plan
+        if (
+            is_reserved
+            and is_settled(published, plan)
+            and start_time + self._confirmation_seconds > self.controller.next_cut_time
+            and not self.sync_requests.has_waiting_request()
+        ):
+            self.release_snapshots(published)  # If the publication is lost, a new cut replaces it.
+            self._reservation = _Reservation(published, start_time, is_confirmed=False)
+            return
+        with telemetry.measure("step", "confirm"):
+            state = self._request_state(GetManifest())
+        if not state.position or state.position.cut.snapshot_name != plan.cut.snapshot_name:
+            raise StalePlanError(f"cut {plan.cut.snapshot_name} is not the last published one")
+        state = self.jobs.advance_job(state)
+        # A window that ran beside a job had to defer the job's files. The next one can usually
+        # copy what remains, whereas another job would make it defer them again.
+        # So can the late window that follows an outage, but only if it has the whole link.
+        was_late = self._create_budget(base, plan.cut.time_ns).catch_up_seconds > 0
+        is_next_late = self._create_budget(state, time.time_ns()).catch_up_seconds > 0
+        if self._has_time_for_job() or not (base.backfill or (is_next_late and not was_late)):
+            state = self._start_job(state)
+        self._record_publication(state, plan)
+        if plan.resync_request_ids:
+            self._state.complete_resync_requests(plan.resync_request_ids)
+        self._release_source(state)
+        if is_reserved and (state.plan_id, state.plan) == (published.plan_id, None):
+            self._reservation = _Reservation(published, start_time, is_confirmed=True)
+            self._confirmation_seconds = time.monotonic() - start_time
 
     def _create_budget(self, base: ReplicationState, cut_time_ns: int) -> Budget:
         previous_time_ns = base.position.cut.time_ns if base.position else cut_time_ns
@@ -278,7 +384,10 @@ class Coordinator:
             self.sync_requests.send_replies(state.position, state.complete_point_id, state.backfill)
 
     def _release_source(self, state: ReplicationState) -> None:
-        assert state.position is not None
-        self.controller.clear_logs(state.position.cut, state.clearable_indexes)
+        self._clear_logs(state)
         self._answer_requests(state)
         self.release_snapshots(state)
+
+    def _clear_logs(self, state: ReplicationState) -> None:
+        if state.position:
+            self.controller.clear_logs(state.position.cut, state.clearable_indexes)

@@ -117,6 +117,12 @@ def create_plan(
     )
 
 
+def is_settled(state: ReplicationState, plan: Plan) -> bool:
+    """Return whether the publication of `plan` leaves no job to start and no request to end."""
+    is_complete = state.complete_point_id == state.last_point_id
+    return is_complete and not (plan.walk_reason or plan.resync_request_ids)
+
+
 def advance_publication(
     publication: Publication | None, state: ReplicationState, controls: Controls, plan: Plan | None
 ) -> Publication:

@@ -107,6 +107,10 @@ class SyncRequests:
             self._job, self._cut_name = job, cut_name
             self._condition.notify_all()
 
+    def has_waiting_request(self) -> bool:
+        """Return whether a request waits for the confirmation of a cut that has been taken."""
+        return any(entry.snapshot_name for entry in self._list_unanswered())
+
     def list_kept_snapshots(self) -> set[str]:
         return {
             entry.reply.snapshot_name
