@@ -52,7 +52,7 @@ def test_waiting_updates_share_a_manifest_and_an_invalid_one_fails_alone(reposit
     assert str(invalid.exception()) == "invalid"
 
 
-def test_writers_of_one_batch_get_different_ids(repository, leader):
+def test_one_manifest_admits_a_plan_and_any_number_of_claims(repository, leader):
     history = History(repository)
     history.publish_windows()
     history.publish_windows()
@@ -65,11 +65,21 @@ def test_writers_of_one_batch_get_different_ids(repository, leader):
     )
     manifest = repository.read_manifest()
     ids = [window.plan_id, *(claim.compaction_id for claim in manifest.compactions)]
-    assert ids == list(range(manifest.sequence - 3, manifest.sequence + 1))  # The plan is first.
+    assert ids == [manifest.sequence] * 4
+    jobs.pop().cancel_claim()
     for job in jobs:
+        assert job.input_keys in [
+            item.input_keys for item in repository.read_manifest().compactions
+        ]
         job.execute(lambda rows, _: (rows, 0), threading.Event())
     assert repository.read_manifest().compactions == []
     history.check_points()
+
+
+def test_plans_of_one_batch_get_different_ids(repository, leader):
+    futures = commit_together(leader, lambda: Window(leader), lambda: Window(leader))
+    sequence = repository.read_manifest().sequence
+    assert [future.result().plan_id for future in futures] == [sequence - 1, sequence]
 
 
 def test_leader_sees_the_commit_of_another_process_at_once(repository, leader):

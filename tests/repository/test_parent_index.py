@@ -6,7 +6,7 @@ from pyroaring import BitMap64
 
 from fidsync.repository.format.tables import PARENTS
 from fidsync.repository.maintenance import parent_index
-from fidsync.repository.maintenance.compaction import cancel_claims
+from fidsync.repository.maintenance.claims import cancel_claims, list_claims
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.query.links import read_links
 from fidsync.repository.repository import Repository
@@ -75,7 +75,7 @@ def test_rebuild_resumes_and_covers_every_point(history):
 
 
 @pytest.mark.parametrize(
-    "interrupt", [lose_index, lambda manifest: cancel_claims(manifest, manifest.open_ids)]
+    "interrupt", [lose_index, lambda manifest: cancel_claims(manifest, list_claims(manifest))]
 )
 def test_interrupted_step_commits_nothing(repository, monkeypatch, interrupt):
     History(repository).publish_windows(1)

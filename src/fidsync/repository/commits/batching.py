@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 
-from fidsync.repository.commits.chain import ManifestChain
+from fidsync.repository.commits.chain import CLAIM_RANK, ManifestChain
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.store.base import Store
 
@@ -47,23 +47,21 @@ class BatchingChain(ManifestChain):
         def apply_updates(manifest: Manifest) -> Manifest:
             applied.clear()
             for update in updates:
+                if update.rank != CLAIM_RANK and _has_new_plan_or_job(manifest):
+                    continue
                 with contextlib.suppress(Exception):  # It is repeated alone, and then fails.
                     manifest = update.function(manifest)
                     applied.append(update)
-                if _has_new_writer_id(manifest):
-                    break
             return manifest
 
         with contextlib.suppress(Exception):
-            if (
-                len(updates) > 1
-                and (result := super()._write_update(apply_updates, False, 0))
-                and applied
-            ):
+            if len(updates) > 1:
+                result = super()._write_update(apply_updates, False, 0)
                 for update in applied:
                     self._waiting.remove(update)
                     update.result.set_result(result)
-                return
+                if applied:
+                    return
         self._waiting.remove(update := updates[0])
         try:
             update.result.set_result(super()._write_update(update.function, update.allow_loss, 0))
@@ -71,7 +69,8 @@ class BatchingChain(ManifestChain):
             update.result.set_exception(error)
 
 
-def _has_new_writer_id(manifest: Manifest) -> bool:
-    """An ID is the sequence number of the next manifest, so only one update can take it."""
+def _has_new_plan_or_job(manifest: Manifest) -> bool:
+    """An ID is the sequence number of the next manifest. Only compactions can share one."""
     new_id, job = manifest.sequence + 1, manifest.backfill
-    return new_id in manifest.open_ids or (job is not None and job.batch_id == new_id)
+    has_new_plan = manifest.plan is not None and manifest.plan_id == new_id
+    return has_new_plan or (job is not None and job.batch_id == new_id)

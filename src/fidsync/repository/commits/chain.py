@@ -44,6 +44,7 @@ KEPT_MANIFEST_COUNT = 8
 # A running receiver reads each new manifest within this time.
 MAX_CLOCK_LEAD_NS = 2 * 10**9
 
+CLAIM_RANK = 3  # The highest `rank` of a commit, so that no other update follows a claim.
 REPAIR_COMMAND = "fidsync verify --repair"
 
 _CACHED_MANIFEST_COUNT = 8

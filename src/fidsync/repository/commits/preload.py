@@ -15,10 +15,14 @@ from fidsync.repository.format.manifest import Compaction, Manifest, generate_ke
 from fidsync.repository.format.runs import Run, encode_run
 from fidsync.repository.format.tables import Table
 from fidsync.repository.liveness import renew_periodically
+from fidsync.repository.maintenance.claims import (
+    ClaimKey,
+    cancel_claims,
+    list_claims,
+    renew_claim,
+)
 from fidsync.repository.maintenance.compaction import (
     CLAIM_RENEWAL_SECONDS,
-    cancel_claims,
-    renew_claim,
 )
 from fidsync.repository.maintenance.repack import write_pack
 from fidsync.repository.repository import Repository
@@ -56,8 +60,8 @@ def open_preload_batch(repository: Repository, source_identity: str) -> Iterator
         return replace(manifest, compactions=[*manifest.compactions, claim])
 
     def commit_batch(manifest: Manifest) -> Manifest:
-        is_open = claim_id in manifest.open_ids and manifest.promoted
-        manifest = cancel_claims(manifest, {claim_id})
+        is_open = claim_key in list_claims(manifest) and manifest.promoted
+        manifest = cancel_claims(manifest, {claim_key})
         if not is_open:
             return manifest
         manifest = drop_preloaded_runs(repository.catalog, manifest, source_identity)
@@ -65,10 +69,11 @@ def open_preload_batch(repository: Repository, source_identity: str) -> Iterator
         return repository.catalog.add_runs(manifest, batch.runs, claim_id)
 
     def renew() -> None:
-        renew_claim(repository, claim_id)
+        renew_claim(repository, claim_key)
 
     batch = PreloadBatch(repository.store, repository.chain.commit(add_claim))
     claim_id = batch.base.sequence
+    claim_key = ClaimKey(claim_id, frozenset())
     with renew_periodically(CLAIM_RENEWAL_SECONDS, renew):
         yield batch
     repository.chain.commit(commit_batch)

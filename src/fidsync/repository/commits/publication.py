@@ -93,10 +93,7 @@ def open_plan(manifest: Manifest, plan: Plan, reserved_id: int | None = None) ->
             f"the plan of point {plan.point_id} starts at cut {plan.base_snapshot_name}, "
             f"but the repository is at point {manifest.last_point_id} and cut {base_name}"
         )
-    is_reserved = reserved_id is not None and (manifest.plan_id, manifest.plan) == (
-        reserved_id,
-        None,
-    )
+    is_reserved = reserved_id and not manifest.plan and manifest.plan_id == reserved_id
     return replace(
         manifest,
         source_identity=plan.source_identity,

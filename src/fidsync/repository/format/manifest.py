@@ -90,7 +90,9 @@ class RunPage(Reference, frozen=True, kw_only=True):
 class Compaction(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A claim on input runs. Like an open plan, it protects its outputs from collection."""
 
-    compaction_id: int  # The sequence number of the manifest that added the claim.
+    # The sequence number of the manifest that added the claim. The claims of one manifest share
+    # it, and differ in `input_keys`.
+    compaction_id: int
     node_index: int | None  # None for a command.
     input_keys: frozenset[str]
     renewal_count: int = 0

@@ -5,7 +5,6 @@ import functools
 import itertools
 import logging
 import random
-import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Set
@@ -17,18 +16,20 @@ import polars as pl
 from msgspec.structs import replace
 
 from fidsync.changelog.columns import to_bitmap
+from fidsync.repository.commits.chain import CLAIM_RANK
 from fidsync.repository.format.catalog import Catalog
-from fidsync.repository.format.manifest import Compaction, Manifest, generate_key, get_plan_prefix
+from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
 from fidsync.repository.format.runs import Run, RunWriter
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
+from fidsync.repository.maintenance.claims import ClaimKey, cancel_claims, list_claims, renew_claim
 from fidsync.repository.maintenance.coalesce import Coalescer
 from fidsync.repository.maintenance.levels import Merge, ReclaimGoal
 from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError, Store
+from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import LOSS_ERRORS, put_redundant
 
 CLAIM_RENEWAL_SECONDS = 5.0
@@ -115,6 +116,7 @@ class CompactionJob:
         self._repository = repository
         self._base = base
         self._id = base.sequence
+        self._claim_key = ClaimKey(self._id, self.input_keys)
         self._table, self._epoch = TABLES[merge.inputs[0].table], merge.inputs[0].epoch
         self._view = View(
             repository.catalog, repository.scanner, base, self._epoch, base.last_point_id
@@ -193,7 +195,7 @@ class CompactionJob:
         return outputs
 
     def cancel_claim(self) -> None:
-        self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._id}))
+        self._repository.chain.commit(lambda manifest: cancel_claims(manifest, {self._claim_key}))
 
     def _merge_inputs(
         self, move_chunks: ChunkMover, coalesces: bool, applies_resets: bool
@@ -281,7 +283,7 @@ class CompactionJob:
         return run
 
     def _renew_claim(self) -> None:
-        self._is_claimed = renew_claim(self._repository, self._id)
+        self._is_claimed = renew_claim(self._repository, self._claim_key)
 
     def _assign_level(self, output: Run) -> Run:
         level, clocks_ns = self.merge.output_level, [self._base.clock_ns]
@@ -309,7 +311,7 @@ def _add_claim(
         )
         return replace(manifest, compactions=[*manifest.compactions, claim])
 
-    manifest = repository.chain.commit(add_claim, rank=3)
+    manifest = repository.chain.commit(add_claim, rank=CLAIM_RANK)
     return None if merge is None else Claim(manifest.sequence, merge)
 
 
@@ -318,10 +320,10 @@ def _get_claimed_keys(manifest: Manifest) -> set[str]:
 
 
 def _replace_inputs(catalog: Catalog, result: CompactionResult, manifest: Manifest) -> Manifest:
-    claims = {claim.compaction_id: claim.input_keys for claim in manifest.compactions}
-    if claims.get(result.compaction_id) != (input_keys := result.input_keys):
+    claim_key = ClaimKey(result.compaction_id, input_keys := result.input_keys)
+    if claim_key not in list_claims(manifest):
         return manifest
-    manifest = cancel_claims(manifest, {result.compaction_id})
+    manifest = cancel_claims(manifest, {claim_key})
     if not input_keys <= {run.object_key for run in catalog.list_runs(manifest)}:
         return manifest  # An input was recorded as lost. Windows rely on its rows being absent.
     written_bytes = sum(run.size for run in result.outputs if run.object_key not in input_keys)
@@ -334,27 +336,3 @@ def _replace_inputs(catalog: Catalog, result: CompactionResult, manifest: Manife
     manifest = replace(manifest, totals=totals, unmatched_delete_count=unmatched_count)
     manifest = catalog.remove_runs(manifest, input_keys)
     return catalog.add_runs(manifest, result.outputs, result.compaction_id)
-
-
-def renew_claim(repository: Repository, compaction_id: int) -> bool:
-    """Return whether the claim is open. A commit here would conflict with publications."""
-    if is_open := compaction_id in repository.chain.read_newest().open_ids:
-        repository.store.put(_get_heartbeat_key(compaction_id), secrets.token_bytes(8))
-    return is_open
-
-
-def read_heartbeat(store: Store, compaction_id: int) -> bytes:
-    """Return a value that changes for as long as the compaction is running."""
-    try:
-        return store.get(_get_heartbeat_key(compaction_id))
-    except LOSS_ERRORS:
-        return b""
-
-
-def _get_heartbeat_key(compaction_id: int) -> str:
-    return f"{get_plan_prefix(compaction_id)}heartbeat"
-
-
-def cancel_claims(manifest: Manifest, compaction_ids: Set[int]) -> Manifest:
-    claims = [claim for claim in manifest.compactions if claim.compaction_id not in compaction_ids]
-    return replace(manifest, compactions=claims)

@@ -19,10 +19,13 @@ from fidsync.repository.format.runs import ROW_GROUP_ROWS, Run, RunWriter
 from fidsync.repository.format.tables import ENTRIES, PARENTS, Key
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
-from fidsync.repository.maintenance.compaction import (
-    CLAIM_RENEWAL_SECONDS,
+from fidsync.repository.maintenance.claims import (
+    ClaimKey,
     cancel_claims,
     renew_claim,
+)
+from fidsync.repository.maintenance.compaction import (
+    CLAIM_RENEWAL_SECONDS,
 )
 from fidsync.repository.query.scanner import sort_versions
 from fidsync.repository.query.view import View
@@ -41,15 +44,16 @@ def extend_parent_index(repository: Repository, node_index: int | None) -> bool:
     if (base := _claim_step(repository, node_index)) is None:
         return False
     claim_id = base.sequence
+    claim_key = ClaimKey(claim_id, _CLAIM_KEYS)
 
     def renew() -> None:
-        renew_claim(repository, claim_id)
+        renew_claim(repository, claim_key)
 
     try:
         with renew_periodically(CLAIM_RENEWAL_SECONDS, renew):
             runs, cursor = _convert_range(repository, base)
     except ObjectMissingError:
-        if renew_claim(repository, claim_id):
+        if renew_claim(repository, claim_key):
             raise
         return True  # The inputs were collected after the claim expired.
 
@@ -60,7 +64,7 @@ def extend_parent_index(repository: Repository, node_index: int | None) -> bool:
         )
         if not is_claimed:
             return manifest
-        manifest = cancel_claims(manifest, {claim_id})
+        manifest = cancel_claims(manifest, {claim_key})
         if manifest.parent_index_cursor is None:  # Another loss has restarted the rebuild.
             return manifest
         manifest = replace(manifest, parent_index_cursor=cursor, has_parent_index=cursor is None)

@@ -19,16 +19,25 @@ from fidsync import telemetry
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.repository.commits.publication import RESERVATION_SECONDS
-from fidsync.repository.format.manifest import Manifest, cancel_reservation, close_writers
+from fidsync.repository.format.manifest import (
+    Compaction,
+    Manifest,
+    cancel_reservation,
+    close_writers,
+)
 from fidsync.repository.liveness import AgeTracker
+from fidsync.repository.maintenance.claims import (
+    ClaimKey,
+    cancel_claims,
+    list_claims,
+    read_heartbeat,
+)
 from fidsync.repository.maintenance.collector import CollectionStats, Collector
 from fidsync.repository.maintenance.compaction import (
     CLAIM_TIMEOUT_SECONDS,
     CompactionJob,
     LocalCommitter,
     MergeRequest,
-    cancel_claims,
-    read_heartbeat,
 )
 from fidsync.repository.maintenance.deletions import DeletedFiles
 from fidsync.repository.maintenance.entry_count import correct_entry_count
@@ -80,7 +89,7 @@ class Maintenance:
         self._deletion_run_keys: tuple[str, ...] = ()
         self._manifest_collector = Collector(repository)
         self._data_collector = Collector(repository)
-        self._claim_ages = AgeTracker[tuple[int, bytes]]()
+        self._claim_ages = AgeTracker[tuple[ClaimKey, bytes]]()
         self._collected_sequence: int | None = None
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
@@ -227,19 +236,19 @@ class Maintenance:
         store = self._repository.store
 
         def update(manifest: Manifest) -> Manifest:
-            claims = {claim.compaction_id: claim.node_index for claim in manifest.compactions}
+            claims = list_claims(manifest)
             ages = self._claim_ages.measure_ages(
-                (claim_id, read_heartbeat(store, claim_id)) for claim_id in claims
+                (key, read_heartbeat(store, key)) for key in claims
             )
-            abandoned_ids = {
-                claim_id
-                for (claim_id, _), age in ages.items()
-                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claim_id, claims[claim_id])
+            abandoned_keys = {
+                key
+                for (key, _), age in ages.items()
+                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claims[key])
             }
             point, clock_ns = manifest.last_point, self._repository.chain.read_clock()
             if point and clock_ns - point.clock_ns > RESERVATION_SECONDS * 1e9:
                 manifest = cancel_reservation(manifest)
-            return cancel_claims(manifest, abandoned_ids)
+            return cancel_claims(manifest, abandoned_keys)
 
         self._manifest_collector.delete_old_manifests()
         self._repository.chain.commit(update)
@@ -292,9 +301,9 @@ class Maintenance:
         self._repository.store.delete(FULL_MARKER_KEY)
         return True
 
-    def _precedes_restart(self, compaction_id: int, node_index: int | None) -> bool:
-        is_own = self._node_index is not None and node_index == self._node_index
-        return is_own and compaction_id <= self._start_sequence
+    def _precedes_restart(self, claim: Compaction) -> bool:
+        is_own = self._node_index is not None and claim.node_index == self._node_index
+        return is_own and claim.compaction_id <= self._start_sequence
 
 
 def run_maintenance(

@@ -281,9 +281,8 @@ class Coordinator:
         reserves_id = self.controller.cut_interval_seconds < _MAX_RESERVATION_AGE_SECONDS
         position, start_time = request.position, time.monotonic()
         with telemetry.measure("step", "publish"):
-            state = self._uplink.call(
-                replace(self._bound_request(request), reserves_id=reserves_id)
-            )
+            request = replace(self._bound_request(request), reserves_id=reserves_id)
+            state = self._uplink.call(request)
         is_complete = state.complete_point_id == position.point_id
         tracing.annotate_span(
             window_id=request.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete

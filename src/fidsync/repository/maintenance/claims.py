@@ -1,0 +1,48 @@
+"""The identity, renewal and cancellation of claims on runs."""
+
+import secrets
+from collections.abc import Set
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fidsync.repository.format.manifest import Compaction, Manifest, get_plan_prefix
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import Store, compute_checksum
+from fidsync.repository.store.redundancy import LOSS_ERRORS
+
+
+class ClaimKey(NamedTuple):
+    """Identifies a claim. Those that share a `compaction_id` have disjoint `input_keys`."""
+
+    compaction_id: int
+    input_keys: frozenset[str]
+
+
+def list_claims(manifest: Manifest) -> dict[ClaimKey, Compaction]:
+    return {ClaimKey(item.compaction_id, item.input_keys): item for item in manifest.compactions}
+
+
+def cancel_claims(manifest: Manifest, claim_keys: Set[ClaimKey]) -> Manifest:
+    claims = [claim for key, claim in list_claims(manifest).items() if key not in claim_keys]
+    return replace(manifest, compactions=claims)
+
+
+def renew_claim(repository: Repository, claim_key: ClaimKey) -> bool:
+    """Return whether the claim is open. A commit here would conflict with publications."""
+    if is_open := claim_key in list_claims(repository.chain.read_newest()):
+        repository.store.put(_get_heartbeat_key(claim_key), secrets.token_bytes(8))
+    return is_open
+
+
+def read_heartbeat(store: Store, claim_key: ClaimKey) -> bytes:
+    """Return a value that changes for as long as the compaction is running."""
+    try:
+        return store.get(_get_heartbeat_key(claim_key))
+    except LOSS_ERRORS:
+        return b""
+
+
+def _get_heartbeat_key(claim_key: ClaimKey) -> str:
+    name = compute_checksum(min(claim_key.input_keys, default="").encode())
+    return f"{get_plan_prefix(claim_key.compaction_id)}{name}.heartbeat"
