@@ -1,5 +1,6 @@
 """Scripts that bound what a job, a rule or a lost record may cost everything else."""
 
+import functools
 import stat
 from unittest import mock
 
@@ -17,7 +18,9 @@ from fidsync.protocol.receiver import (
     OrphanInodes,
     SelectInodes,
 )
+from fidsync.receiver.bases import record_lookup
 from fidsync.receiver.handlers import HANDLERS
+from fidsync.receiver.lookups import list_job_ranges
 from fidsync.receiver.selection import select_inodes
 from fidsync.repository.format.tables import PARENTS
 from fidsync.repository.query.view import View
@@ -128,7 +131,9 @@ def slow_down_inclusion(simulation):
         simulation.clock.advance_time(10)
         return FidPage(fids[:1], fids[1])
 
-    return mock.patch.dict(HANDLERS, {SelectInodes: select_first_inode})
+    return mock.patch.dict(
+        HANDLERS, {SelectInodes: functools.partial(record_lookup, select_first_inode)}
+    )
 
 
 def test_log_that_was_never_cleared_causes_no_repeated_reads():
@@ -161,7 +166,8 @@ def test_lost_records_during_a_walk_cause_no_scan_of_either_site(is_restart):
             simulation.source.shards[0].boot_id += "0"
         else:
             simulation.source.shards[0].deregister_consumer("fidsync")
-        with mock.patch.dict(HANDLERS, {SelectInodes: (handler := mock.Mock(wraps=select_inodes))}):
+        handler = mock.Mock(wraps=HANDLERS[SelectInodes])
+        with mock.patch.dict(HANDLERS, {SelectInodes: handler}):
             simulation.finish_replication()
         expected = set() if is_restart else {OrphanInodes(complete_point_id)}
         assert {call.args[1].selection for call in handler.mock_calls} == expected
@@ -252,9 +258,7 @@ def test_new_job_finds_its_ranges_without_a_scan(simulation):
     repository = simulation.open_repository()
     job = repository.read_manifest().backfill
     with mock.patch.object(View, "scan_table", side_effect=AssertionError):
-        page, data = (
-            HANDLERS[type(request)](repository, request)
-            for request in (ListJobRanges(job.job_id, 0, False), MeasurePendingData(job.point_id))
-        )
+        page = list_job_ranges(repository, ListJobRanges(0, False, plan_id=job.job_id))
+        data = HANDLERS[MeasurePendingData](repository, MeasurePendingData(job.point_id))
     assert list(page.fids) == [get_fid(simulation, "checkpoint")]
     assert data.total_bytes > 0

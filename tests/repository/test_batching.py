@@ -77,7 +77,9 @@ def test_one_manifest_admits_a_plan_and_any_number_of_claims(repository, leader)
 
 
 def test_plans_of_one_batch_get_different_ids(repository, leader):
-    futures = commit_together(leader, lambda: Window(leader), lambda: Window(leader))
+    futures = commit_together(
+        leader, lambda: Window(leader, time_ns=1), lambda: Window(leader, time_ns=2)
+    )
     sequence = repository.read_manifest().sequence
     assert [future.result().plan_id for future in futures] == [sequence - 1, sequence]
 

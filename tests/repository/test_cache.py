@@ -7,8 +7,15 @@ import threading
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.protocol.receiver import Lookup, Publish
+from fidsync.protocol.results import BaseReads
+from fidsync.receiver import commits
+from fidsync.receiver.bases import record_lookup
+from fidsync.repository.format.manifest import WindowStats
+from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store import cache as cache_module
@@ -53,14 +60,9 @@ def list_required_keys(backend):
     return [call.args[0] for call in backend.require_object.call_args_list]
 
 
-def test_written_runs_cost_only_one_existence_request(backend, directory, monkeypatch):
-    monkeypatch.setattr(cache_module, "_CONFIRMATION_SECONDS", 3600)
+def test_written_runs_cost_no_request(backend, directory):
     history = publish_history(CachedStore(backend, directory))
-    store = CachedStore(backend, directory)
-    assert count_run_reads(backend, history, store) == 0
-    run_keys = sorted(run.object_key for run in list_runs(history.repository))
-    assert sorted(list_required_keys(backend)) == run_keys
-    assert count_run_reads(backend, history, store) == 0
+    assert count_run_reads(backend, history, CachedStore(backend, directory)) == 0
     assert list_required_keys(backend) == []
     assert count_run_reads(backend, history, backend) > 0
     assert {stat.S_IMODE(path.stat().st_mode) for path in directory.iterdir()} == {0o600}
@@ -104,15 +106,6 @@ def test_cache_does_not_hide_a_lost_object(backend, directory):
             read_object(key)
 
 
-def test_lookup_fails_if_only_the_cache_has_a_run(backend, directory):
-    history = publish_history(store := CachedStore(backend, directory))
-    backend.delete(key := list_runs(history.repository)[0].object_key)
-    history.check_points(Repository(store))
-    backend.delete(get_copy_key(key))
-    with pytest.raises(ObjectMissingError, match=key):
-        history.check_points(Repository(store))
-
-
 @pytest.mark.parametrize(
     "read_fid",
     [
@@ -122,24 +115,37 @@ def test_lookup_fails_if_only_the_cache_has_a_run(backend, directory):
     ],
     ids=["one key", "batch", "scan"],
 )
-def test_window_uses_no_cached_rows_of_a_lost_run(backend, directory, read_fid):
-    def open_window():
-        return repository.open_plan_view(Window(repository).plan_id)
+@pytest.mark.parametrize("lost_object", ["run", "page"])
+def test_window_that_has_read_a_lost_object_is_not_published(
+    backend, directory, read_fid, lost_object, monkeypatch
+):
+    def publish_after_lookup(delete_copy=lambda: None):
+        window, base = Window(repository), repository.read_manifest()
+        lookup = Lookup(plan_id=window.plan_id, base_clock_ns=base.clock_ns)
+        backend.reset_mock()
+        reply = record_lookup(
+            lambda recorder, _: read_fid(recorder.open_plan_view(window.plan_id)),
+            repository,
+            lookup,
+        )
+        assert reply.value == 2 and list_required_keys(backend) == []
+        delete_copy()
+        position = replace(base.position, point_id=window.point_id, cut=window.plan.cut)
+        reads = BaseReads(base.clock_ns, reply.read_runs)
+        outputs = [], WindowStats(), PendingChanges()
+        commits.publish_window(repository, Publish(window.plan_id, position, *outputs, reads=reads))
 
+    monkeypatch.setattr("fidsync.repository.format.catalog.RUNS_PER_PAGE", 1)
     repository = Repository(CachedStore(backend, directory))
     repository.chain.initialize()
     (window := Window(repository)).set_entry(1, b"file", 2)
-    [run] = window.publish().inline_runs
-    assert read_fid(view := open_window()) == 2
-    backend.reset_mock()
-    assert read_fid(repository.open_plan_view(view.manifest.plan_id)) == 2
-    assert list_required_keys(backend) == []
-
-    backend.delete(run.object_key)
-    assert read_fid(open_window()) == 2
-    backend.delete(get_copy_key(run.object_key))
-    with pytest.raises(ObjectMissingError, match=run.object_key):
-        read_fid(open_window())
+    [page], [run] = window.publish().run_pages, window.runs
+    key = run.object_key if lost_object == "run" else page.key
+    publish_after_lookup()
+    publish_after_lookup(lambda: backend.delete(key))
+    with pytest.raises(ObjectMissingError, match=key):
+        publish_after_lookup(lambda: backend.delete(get_copy_key(key)))
+    assert repository.read_manifest().last_point_id == 3
 
 
 def test_hung_disk_delays_one_read(backend, directory, monkeypatch):

@@ -92,7 +92,8 @@ def test_only_a_new_request_fences_the_backfill_job(repository):
 
 
 def confirm_window(repository):
-    return commits.publish_window(repository, create_publication(repository, Window(repository)))
+    commits.publish_window(repository, create_publication(repository, Window(repository)))
+    return commits.read_state(repository, messages.GetManifest())
 
 
 def confirm_window_of_a_killed_receiver(repository):

@@ -26,5 +26,5 @@ def test_overlapping_extents_have_no_hash_in_any_range_that_they_span(repository
     ranges = create_ranges([0, 100, 200, 300], [100] * 4).with_columns(is_damaged=True)
     with mock.patch.object(repository, "open_plan_view") as open_view:
         open_view().read_chunks.return_value = rows
-        hashed = decode_frame(hash_ranges(repository, HashRanges(1, encode_frame(ranges), None)))
+        hashed = decode_frame(hash_ranges(repository, HashRanges(encode_frame(ranges), None)))
     assert hashed["offset"].to_list() == [0, 300]

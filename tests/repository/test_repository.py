@@ -45,21 +45,36 @@ def test_new_plan_fences_the_open_one(repository):
         repository.open_plan(replace(old_window.plan, point_id=2))
 
 
-def test_paused_writer_that_recreates_a_deleted_manifest_publishes_nothing(repository, monkeypatch):
-    paused_window = Window(repository)
+def pause_before_manifest(repository, monkeypatch):
+    """The next commit recreates a manifest that other writers have meanwhile passed and deleted."""
     other, create = Repository.open(repository.store.url), repository.store.create
 
     def create_after_pause(key, data):
-        if key.startswith("manifests/"):
-            History(other).publish_windows(KEPT_MANIFEST_COUNT)
-            create_maintenance(other).clean_chain()
-        assert create(key, data)
+        monkeypatch.undo()
+        History(other).publish_windows(KEPT_MANIFEST_COUNT)
+        create_maintenance(other).clean_chain()
+        assert key.startswith("manifests/") and create(key, data)
         return True
 
     monkeypatch.setattr(repository.store, "create", create_after_pause)
+
+
+def test_paused_writer_that_recreates_a_deleted_manifest_publishes_nothing(repository, monkeypatch):
+    paused_window = Window(repository, time_ns=12345)
+    pause_before_manifest(repository, monkeypatch)
+    obsolete = paused_window.publish()
+    confirmed = repository.chain.confirm_publications(repository.read_manifest())
+    assert confirmed.last_point_id == KEPT_MANIFEST_COUNT
+    assert obsolete.last_point not in repository.list_points()
     with pytest.raises(StalePlanError):
         paused_window.publish()
-    assert repository.read_manifest().last_point_id == KEPT_MANIFEST_COUNT
+
+
+def test_commit_that_recreates_a_deleted_manifest_is_repeated(repository, monkeypatch):
+    pause_before_manifest(repository, monkeypatch)
+    repository.chain.commit(lambda manifest: replace(manifest, prune_point_id=1))
+    manifest = repository.read_manifest()
+    assert (manifest.prune_point_id, manifest.last_point_id) == (1, KEPT_MANIFEST_COUNT)
 
 
 def test_concurrent_commits_are_all_kept(store_url):

@@ -12,7 +12,6 @@ from fidsync.rpc.protocol import Request
 from fidsync.scheduler import runner
 from fidsync.sender.admission import AdmissionQueue
 from fidsync.sender.coordinator import dispatcher
-from fidsync.sender.window.executor import collect_results
 from tests.support.waiting import wait_until
 
 
@@ -37,7 +36,8 @@ def run_tasks(objects, execute_task, put_object=None):
         call=call_sender, count_available_servers=lambda: 2, has_idle_server=lambda: True
     )
     executor = dispatcher.Dispatcher(senders, uplink, dispatcher.Progress(), 1, is_resumed=True)
-    return [result.stats.record_count for result in collect_results(executor, TASKS)]
+    results = {task.count: result for task, result in executor.run_tasks(TASKS, len(TASKS))}
+    return [results[task.count].stats.record_count for task in TASKS]
 
 
 def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):

@@ -1,23 +1,24 @@
 """The requests that cross the link. All are idempotent, and any receiver can execute them.
 
-A `plan_id` names an open plan or backfill job, and a lookup reads its base. A field of type `bytes`
-without another description is a frame from `encode_frame`.
+A `plan_id` names an open plan or backfill job, and a `Lookup` reads its base. A field of type
+`bytes` without another description is a frame from `encode_frame`.
 """
 
 import secrets
+from typing import Generic
 
 import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import default_to_empty
-from fidsync.protocol.results import TaskResult, WindowId
+from fidsync.protocol.results import BaseReads, TaskResult, WindowId
 from fidsync.repository.commits.backfill import BackfillBatch
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import Manifest, WindowStats
 from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
-from fidsync.rpc.protocol import CrossSiteRequest, Request
+from fidsync.rpc.protocol import CrossSiteRequest, ReplyT, Request
 from fidsync.telemetry import Load
 
 EntryKey = tuple[int, bytes]  # Parent FID and name.
@@ -95,9 +96,12 @@ class Publish(Request[ReplicationState]):
     pending_changes: PendingChanges
     run_lists: dict[str, str] = {}  # The keys and checksums of objects with further `runs`.
     reserves_id: bool = False  # For the next plan.
+    reads: BaseReads | None = None
 
 
 class OpenBackfill(Request[ReplicationState]):
+    """The reply is the job's base."""
+
     point_id: int
     snapshot_name: str
     request_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
@@ -105,6 +109,7 @@ class OpenBackfill(Request[ReplicationState]):
 
 class CommitBackfill(Request[ReplicationState]):
     batch: BackfillBatch
+    reads: BaseReads | None = None
 
 
 class AddHold(CrossSiteRequest[int]):
@@ -142,73 +147,80 @@ class ListKeys(Request[list[str]]):
     prefix: str
 
 
+class LookupReply(msgspec.Struct, Generic[ReplyT], frozen=True):
+    value: ReplyT
+    read_runs: BitMap64  # See `BaseReads`.
+
+
+class Lookup(Request[LookupReply[ReplyT]], Generic[ReplyT], kw_only=True):
+    """A request that reads a base. `send_lookup` sets these fields."""
+
+    plan_id: int = 0
+    base_clock_ns: int = 0
+
+
 class BaseInodes(msgspec.Struct, frozen=True):
     rows: bytes  # Of the table `inodes`, after `hash_xattrs`.
     pending_fids: BitMap64  # They have pending ranges,
     job_fids: BitMap64  # some of which belong to the open backfill job.
 
 
-class LookupInodes(Request[BaseInodes]):
+class LookupInodes(Lookup[BaseInodes]):
     """Return the inodes of `fids`, and of those of `optional_fids` that have pending ranges."""
 
-    plan_id: int
     fids: BitMap64
     optional_fids: BitMap64
 
 
-class LookupAncestors(Request[bytes]):
+class LookupAncestors(Lookup[bytes]):
     """Return the links to `fids` and to their ancestors."""
 
-    plan_id: int
     fids: BitMap64
 
 
-class CheckLinkCounts(Request[BitMap64]):
+class CheckLinkCounts(Lookup[BitMap64]):
     """Return the `fids` that have too many names once the window's `runs` are added to the base."""
 
-    window: WindowId
+    point_id: int
     runs: list[Run]
     fids: BitMap64
 
 
-class CheckLinks(Request[BitMap64]):
+class CheckLinks(Lookup[BitMap64]):
     """Like `CheckLinkCounts`, but return the `fids` that have a name which `links` lacks."""
 
-    window: WindowId
+    point_id: int
     runs: list[Run]
     fids: BitMap64
     links: bytes
     ignored_directories: BitMap64  # Their entries are outdated until a walk lists them.
 
 
-class HashRanges(Request[bytes]):
+class HashRanges(Lookup[bytes]):
     """Return `fid`, `offset`, `length` and `hash` of the stored start of each of the `ranges`.
 
     They are sorted, disjoint and within one block each. The reply omits a range that has no data,
     or that is cheaper to send than to compare. One with `is_damaged` is read from its packs.
     """
 
-    plan_id: int
     ranges: bytes
     point_id: int | None = None  # An earlier point than the base.
 
 
-class LookupIntactChunks(Request[bytes]):
+class LookupIntactChunks(Lookup[bytes]):
     """Return the `chunks` rows, clipped, of those `ranges` whose data is intact in its packs."""
 
-    plan_id: int
     ranges: bytes
     point_id: int | None
 
 
-class ListEmptyRanges(Request[bytes]):
+class ListEmptyRanges(Lookup[bytes]):
     """Return the parts of `ranges` in which the base has no data. A dense file is omitted."""
 
-    plan_id: int
     ranges: bytes
 
 
-class ReplaceChunks(Request[TaskResult]):
+class ReplaceChunks(Lookup[TaskResult]):
     """Store a run that removes the base's data in the `cleared` ranges and adds `chunks`."""
 
     window: WindowId
@@ -216,17 +228,15 @@ class ReplaceChunks(Request[TaskResult]):
     chunks: bytes
 
 
-class FindPredecessors(Request[dict[int, Predecessor]]):
+class FindPredecessors(Lookup[dict[int, Predecessor]]):
     """For each FID, find the present or deleted file whose name is closest to its entry."""
 
-    plan_id: int
     entries: dict[int, EntryKey]
 
 
-class FindOriginals(Request[dict[int, Predecessor]]):
+class FindOriginals(Lookup[dict[int, Predecessor]]):
     """For each row of `fid`, `fingerprint` and `size`, find a file of which it may be a copy."""
 
-    plan_id: int
     files: bytes
     links: bytes | None = None  # These lead from the root to more files, which are paired by path.
 
@@ -238,17 +248,15 @@ class PendingPage(msgspec.Struct, frozen=True):
     next_fid: int | None = None  # The start of a job's next page.
 
 
-class ListWindowRanges(Request[PendingPage]):
+class ListWindowRanges(Lookup[PendingPage]):
     """Return a page of the pending files that the open backfill job does not own."""
 
-    plan_id: int
     changed_fids: BitMap64  # After the priority files, these are preferred.
 
 
-class ListJobRanges(Request[PendingPage]):
+class ListJobRanges(Lookup[PendingPage]):
     """Return a page of the files that are pending in the job's point."""
 
-    plan_id: int
     start_fid: int
     is_priority: bool
 
@@ -310,8 +318,7 @@ class FidPage(msgspec.Struct, frozen=True):
     next_fid: int | None
 
 
-class SelectInodes(Request[FidPage]):
-    plan_id: int
+class SelectInodes(Lookup[FidPage]):
     selection: InodeSelection
     start_fid: int
 

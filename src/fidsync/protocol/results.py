@@ -14,7 +14,7 @@ import polars as pl
 from msgspec.structs import astuple
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.fid import default_to_empty, union_bitmaps
 from fidsync.repository.format.manifest import WindowStats, generate_key
 from fidsync.repository.format.runs import Run, encode_run
 from fidsync.repository.format.tables import Table
@@ -28,16 +28,29 @@ class WindowId(msgspec.Struct, frozen=True):
     snapshot_name: str
     unavailable_servers: list[str] = []
     is_adopting: bool = False
+    base_clock_ns: int = 0  # With `plan_id`, it identifies the base.
 
 
-class TaskResult(msgspec.Struct, frozen=True, omit_defaults=True):
+class BaseReads(msgspec.Struct, frozen=True):
+    """The runs of a base that lookups have read. A commit requires that they still exist."""
+
+    base_clock_ns: int
+    run_indexes: BitMap64 = default_to_empty()
+
+
+class _ReadingResult(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    read_runs: BitMap64 = default_to_empty()  # See `BaseReads`.
+
+
+class TaskResult(_ReadingResult, frozen=True):
     runs: list[Run] = []
     stats: WindowStats = WindowStats()
 
     def merge_results(self, others: Iterable[Self]) -> Self:
         """Add the statistics, join the lists and unite the sets of FIDs."""
         fields = zip(astuple(self), *map(astuple, others), strict=True)
-        return type(self)(*map(_merge_values, fields))
+        values = zip(self.__struct_fields__, map(_merge_values, fields), strict=True)
+        return type(self)(**dict(values))
 
 
 class TaskOutput:

@@ -13,6 +13,7 @@ from fidsync.encoding import decode_msgpack
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.protocol import receiver as messages
 from fidsync.protocol.receiver import ReplicationState, summarize_manifest
+from fidsync.receiver.bases import check_reads
 from fidsync.repository.commits.publication import StalePlanError, get_open_plan
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
@@ -26,7 +27,7 @@ from fidsync.repository.format.tables import PENDING, WEIGHTS
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.locks import get_lock_end
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
-from fidsync.repository.store.redundancy import get_copy_key
+from fidsync.repository.store.redundancy import get_copy_key, require_redundant
 
 _CONCURRENT_READ_COUNT = 16
 _MAX_HOLD_COUNT = 1000
@@ -83,8 +84,11 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
             _check_key(key)
             verify_checksum(key, data := repository.store.get(key), checksum)
             runs += decode_msgpack(data, list[Run], f"object {key}")
-        with ThreadPoolExecutor(1) as executor:  # The commit lists the chain meanwhile.
-            checks = executor.submit(_check_outputs, repository, request.plan_id, runs)
+        with ThreadPoolExecutor(2) as executor:  # The commit lists the chain meanwhile.
+            checks = [
+                executor.submit(_check_outputs, repository, request.plan_id, runs),
+                executor.submit(check_reads, repository, request.plan_id, request.reads),
+            ]
             manifest = repository.publish_window(
                 request.plan_id,
                 request.position,
@@ -92,7 +96,7 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
                 request.stats,
                 request.pending_changes,
                 request.reserves_id,
-                checks.result,
+                lambda: [check.result() for check in checks],
             )
     except ObjectMissingError:  # The outputs of a closed plan are compacted or collected.
         manifest = repository.read_manifest()
@@ -104,7 +108,10 @@ def publish_window(repository: Repository, request: messages.Publish) -> Replica
 
 def open_backfill(repository: Repository, request: messages.OpenBackfill) -> ReplicationState:
     manifest = repository.open_backfill(request.point_id, request.snapshot_name, request.request_id)
-    return _confirm_state(repository, manifest)
+    state = _confirm_state(repository, manifest)
+    if state.backfill and state.backfill.job_id != state.sequence:  # The request was repeated.
+        return read_state(repository, messages.GetManifest(state.backfill.job_id))
+    return state
 
 
 def commit_backfill(repository: Repository, request: messages.CommitBackfill) -> ReplicationState:
@@ -124,11 +131,19 @@ def commit_backfill(repository: Repository, request: messages.CommitBackfill) ->
         frames = executor.map(functools.partial(read_run, repository.store), batch.runs)
         fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in frames)
     # The primary site must not be able to alter what a published point has as exact.
-    pending = repository.open_plan_view(batch.job.job_id).read_rows(PENDING, fids)
+    base, read_keys = repository.open_plan_view(batch.job.job_id).manifest, set[str]()
+    view = repository.create_plan_view(
+        base, lambda runs: read_keys.update(run.object_key for run in runs)
+    )
+    pending = view.read_rows(PENDING, fids)
     if exact_fids := fids - to_bitmap(pending["fid"]):
         raise CorruptDataError(
             f"FID {format_fid(exact_fids.min())} is not pending in point {batch.job.point_id}"
         )
+    repository.store.call_concurrently(
+        lambda: require_redundant(repository.store, read_keys),
+        lambda: check_reads(repository, batch.job.job_id, request.reads),
+    )
     return _confirm_state(repository, repository.commit_backfill(batch))
 
 

@@ -1,16 +1,18 @@
 """The function that executes each request on a repository."""
 
+import functools
 from collections.abc import Callable
 from typing import Any
 
 from fidsync.protocol import receiver as messages
 from fidsync.receiver import commits, extents, lookups, predecessors
+from fidsync.receiver.bases import record_lookup, record_task
 from fidsync.receiver.confirmation import find_confirming_point
 from fidsync.receiver.reduce import reduce_weights
 from fidsync.receiver.selection import measure_pending_data, select_inodes
 from fidsync.repository.repository import Repository
 
-HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
+_HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.GetManifest: commits.read_state,
     messages.OpenPlan: commits.open_plan,
     messages.Publish: commits.publish_window,
@@ -35,5 +37,11 @@ HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.ReplaceChunks: extents.replace_chunks,
     messages.FindPredecessors: predecessors.find_predecessors,
     messages.FindOriginals: predecessors.find_originals,
-    messages.ReduceTask: reduce_weights,
+    messages.ReduceTask: functools.partial(record_task, reduce_weights),
+}
+HANDLERS = {
+    request_type: functools.partial(record_lookup, handler)
+    if issubclass(request_type, messages.Lookup)
+    else handler
+    for request_type, handler in _HANDLERS.items()
 }

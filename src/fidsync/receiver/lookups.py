@@ -70,12 +70,10 @@ def check_links(repository: Repository, request: messages.CheckLinks) -> BitMap6
 def _open_window_view(
     repository: Repository, request: messages.CheckLinkCounts | messages.CheckLinks
 ) -> View:
-    base = repository.open_plan_view(request.window.plan_id).manifest
+    base = repository.open_plan_view(request.plan_id).manifest
     runs = [replace(run, epoch=base.epoch) for run in request.runs]
     manifest = replace(base, inline_runs=[*base.inline_runs, *runs])
-    return View(
-        repository.catalog, repository.scanner, manifest, base.epoch, request.window.point_id
-    )
+    return View(repository.catalog, repository.scanner, manifest, base.epoch, request.point_id)
 
 
 def list_window_ranges(repository: Repository, request: messages.ListWindowRanges) -> PendingPage:

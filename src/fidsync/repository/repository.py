@@ -1,12 +1,13 @@
 """A repository: the commits that replication makes, and the views that recovery reads."""
 
 import contextlib
-import functools
 import secrets
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
-from typing import Self
+from typing import NamedTuple, Self
 
+import cachetools
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError, FidsyncError
@@ -26,7 +27,7 @@ from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
 from fidsync.repository.pins import pin_newest_manifest
-from fidsync.repository.query.cache import create_run_check
+from fidsync.repository.query.cache import RunCheck, skip_run_check
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.query.view import View
 from fidsync.repository.retention.automatic_holds import AUTOMATIC_LABEL_PREFIX
@@ -35,7 +36,12 @@ from fidsync.repository.retention.locks import get_partial_label, set_lock
 from fidsync.repository.store.base import ObjectMissingError, Store
 from fidsync.repository.store.factory import open_store
 
-_CACHED_RUN_CHECK_COUNT = 4
+_CACHED_BASE_COUNT = 4
+
+
+class PlanBase(NamedTuple):
+    manifest: Manifest
+    run_indexes: dict[str, int]  # By key. Every receiver lists the runs in the same order.
 
 
 class OutdatedPromotionError(FidsyncError):
@@ -51,10 +57,11 @@ class Repository:
         self.chain = chain_class(store)
         self.catalog = Catalog(store)
         self.scanner = Scanner(store)
-        # One for each writer. Its ID can repeat after a rollback, but not with the same clock.
-        self._get_run_check = functools.lru_cache(_CACHED_RUN_CHECK_COUNT)(
-            lambda _plan_id, _clock_ns: create_run_check(store)
-        )
+        # Concurrent requests wait for the first, which reads the base.
+        self.read_base = cachetools.cached(
+            cachetools.LRUCache[object, PlanBase](_CACHED_BASE_COUNT),
+            condition=threading.Condition(),
+        )(self._read_base)
 
     @classmethod
     def open(cls, url: str, create: bool = False) -> Self:
@@ -90,20 +97,30 @@ class Repository:
             yield self.open_view(manifest, point_id)
 
     def open_plan_view(self, plan_id: int) -> View:
-        """Return the base of a plan or a backfill job. It stays readable while that is open.
+        """Return the base of a plan or a backfill job. It stays readable while that is open."""
+        return self.create_plan_view(self._read_base_manifest(plan_id), skip_run_check)
 
-        Its reads use no cached rows of a run that was lost before the plan or job was opened.
-        """
+    def create_plan_view(self, base: Manifest, check_runs: RunCheck) -> View:
+        job = base.backfill
+        point_id = job.point_id if job and job.job_id == base.sequence else base.last_point_id
+        return View(self.catalog, self.scanner, base, base.epoch, point_id, check_runs)
+
+    def _read_base_manifest(self, plan_id: int) -> Manifest:
         try:
             manifest = self.chain.read_manifest(plan_id)
         except ObjectMissingError:
             _check_open(self.chain.read_newest(), plan_id)
             raise
         _check_open(manifest, plan_id)
-        job = manifest.backfill
-        point_id = job.point_id if job and job.job_id == plan_id else manifest.last_point_id
-        check_runs = self._get_run_check(plan_id, manifest.clock_ns)
-        return View(self.catalog, self.scanner, manifest, manifest.epoch, point_id, check_runs)
+        return manifest
+
+    def _read_base(self, plan_id: int, clock_ns: int) -> PlanBase:
+        """A plan ID can repeat after a rollback, but not with the same `clock_ns`."""
+        manifest = self._read_base_manifest(plan_id)
+        if manifest.clock_ns != clock_ns:
+            raise StalePlanError(f"manifest {plan_id} is no longer the base of the caller's plan")
+        runs = self.catalog.list_runs(manifest)
+        return PlanBase(manifest, {run.object_key: index for index, run in enumerate(runs)})
 
     def open_preloaded_view(self, manifest: Manifest) -> View:
         return View(self.catalog, self.scanner, manifest, PRELOAD_EPOCH, PRELOAD_POINT_ID)
@@ -124,7 +141,7 @@ class Repository:
         stats: WindowStats,
         pending_changes: PendingChanges | None = None,
         reserves_id: bool = False,
-        finish_checks: Callable[[], None] = lambda: None,
+        finish_checks: Callable[[], object] = lambda: None,
     ) -> Manifest:
         """Commit the durable `runs` of the open plan together with `position`. Idempotent.
 

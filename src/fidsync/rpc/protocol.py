@@ -29,7 +29,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, U
 logger = logging.getLogger(__name__)
 
 # Decoders ignore unknown fields, so any change of a message requires a new version.
-PROTOCOL_NAME = "fidsync/4"
+PROTOCOL_NAME = "fidsync/5"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0
@@ -83,7 +83,12 @@ class FrameKind(enum.IntEnum):
 
 @functools.cache
 def get_reply_type(request_type: Any) -> Any:
-    return typing.get_args(request_type.__orig_bases__[0])[0]
+    base = request_type.__orig_bases__[0]
+    [argument] = typing.get_args(base)
+    if (origin := typing.get_origin(base)) is Request:
+        return argument
+    template = get_reply_type(origin)
+    return argument if isinstance(template, TypeVar) else template[argument]
 
 
 def encode_failure(error: Exception) -> bytes:

@@ -31,6 +31,7 @@ from fidsync.sender.errors import log_error
 from fidsync.sender.isolation import IsolationDetector
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
+from fidsync.sender.tasks.handlers import execute_task
 from fidsync.sender.uplink import Uplink
 from fidsync.source.interface import Source
 
@@ -331,7 +332,7 @@ class Sender:
         with telemetry.measure("task", type(task).__name__):
             tracing.annotate_span(window_id=task.window.plan_id)
             context = TaskContext(task.window, self._source, consumer, self._uplink)
-            return TASK_HANDLERS[type(task)](context, task)
+            return execute_task(context, task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
         def run_loop() -> NoReturn:

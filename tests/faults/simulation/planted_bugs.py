@@ -38,7 +38,9 @@ def write_files_of_the_job():  # 1
 
     def lookup_inodes(repository, request):
         reply = original(repository, request)
-        return replace(reply, pending_fids=reply.pending_fids - reply.job_fids, job_fids=BitMap64())
+        pending_fids = reply.value.pending_fids - reply.value.job_fids
+        inodes = replace(reply.value, pending_fids=pending_fids, job_fids=BitMap64())
+        return replace(reply, value=inodes)
 
     return mock.patch.dict(HANDLERS, {messages.LookupInodes: lookup_inodes})
 

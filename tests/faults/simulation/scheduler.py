@@ -11,6 +11,7 @@ from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
 from fidsync.repository.store.base import compute_checksum
 from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.handlers import HANDLERS as SENDER_HANDLERS
+from fidsync.sender.tasks.handlers import execute_task
 
 RUNNING_TASK_COUNT = 3
 SLOW_PACK_SECONDS = 0.5
@@ -134,6 +135,27 @@ class JobExecutor:
             yield task, result
 
 
+class CycleExecutor:
+    """Like `executor`, but a plan opens, and a publication is confirmed, beside the next window."""
+
+    def __init__(self, executor, start_coroutine, generator):
+        self._executor, self._start_coroutine, self._random = executor, start_coroutine, generator
+        self._calls = []
+
+    def __getattr__(self, name):
+        return getattr(self._executor, name)
+
+    def submit(self, function):
+        self._calls.append(BackgroundCall(function, self._start_coroutine, self._random))
+        return self._calls[-1]
+
+    def run_tasks(self, tasks, _metadata_task_count=0):
+        for task, result in self._executor.run_tasks(tasks):
+            self._calls = [call for call in self._calls if not call.done()]
+            self._executor.coverage["tasks beside the opening of a plan"] += bool(self._calls)
+            yield task, result
+
+
 class LocalExecutor:
     """Executes requests and tasks in this process. Other coroutines can run before each."""
 
@@ -196,6 +218,6 @@ class LocalExecutor:
             fill_slots()
 
     def _execute_task(self, task):
-        if handler := SENDER_HANDLERS.get(type(task)):
-            return handler(TaskContext(task.window, self._source, "fidsync", self), task)
+        if type(task) in SENDER_HANDLERS:
+            return execute_task(TaskContext(task.window, self._source, "fidsync", self), task)
         return self.call(task)

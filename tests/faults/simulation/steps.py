@@ -31,6 +31,7 @@ from tests.faults.simulation.client import WORKLOADS, MemoryClient
 from tests.faults.simulation.scheduler import (
     SLOW_PACK_SECONDS,
     Coroutine,
+    CycleExecutor,
     JobExecutor,
     LocalExecutor,
     yield_control,
@@ -382,16 +383,16 @@ class Simulation:
         yield_control()
 
     def _create_coordinator(self):
-        def get_executor(*_):
-            return self._executor
-
         def create_job_executor(*_):
             if not self._has_background_commits:
                 return self._executor
             return JobExecutor(self._executor, self._start_job_coroutine, self._random)
 
+        executor = self._executor
+        if self._has_background_commits:
+            executor = CycleExecutor(executor, self._start_coroutine, self._random)
         return Coordinator(
-            self._config, self.source, self._executor, get_executor, create_job_executor
+            self._config, self.source, executor, lambda *_: executor, create_job_executor
         )
 
     def _start_job_coroutine(self, function):

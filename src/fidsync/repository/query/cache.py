@@ -1,6 +1,5 @@
 """Caches of what has been read from runs."""
 
-import functools
 import threading
 from collections.abc import Callable, Iterable, Set
 from typing import Generic, TypeVar
@@ -8,8 +7,6 @@ from typing import Generic, TypeVar
 import cachetools
 
 from fidsync.repository.format.runs import RowGroup, Run
-from fidsync.repository.store.base import Store
-from fidsync.repository.store.redundancy import read_redundant
 
 T = TypeVar("T")
 
@@ -46,18 +43,3 @@ class RunCache(Generic[T]):
 
 def skip_run_check(_runs: Iterable[Run]) -> None:
     """Cached rows are correct, so a reader that commits nothing may use those of a lost run."""
-
-
-def create_run_check(store: Store) -> RunCheck:
-    """Return a function that raises an error unless `store` has had each run since this call."""
-    found_keys: set[str] = set()
-
-    def require_run(key: str) -> None:
-        read_redundant(store, key, store.require_object)
-        found_keys.add(key)
-
-    def check_runs(runs: Iterable[Run]) -> None:
-        if keys := {run.object_key for run in runs if run.object_key not in found_keys}:
-            store.call_concurrently(*(functools.partial(require_run, key) for key in keys))
-
-    return check_runs

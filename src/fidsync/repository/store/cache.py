@@ -1,20 +1,18 @@
 """A cache of runs, pages and FID sets on a local disk, which the processes of one host share.
 
 It serves only the reads that their callers verify. `get`, `require_object`, listings and second
-copies always come from the store, so the cache never proves that an object exists. It serves an
-object only within `_CONFIRMATION_SECONDS` of finding it in the store.
+copies always come from the store, so the cache never proves that an object exists.
 """
 
 import contextlib
 import errno
-import functools
 import logging
 import os
 import shutil
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, MutableMapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -38,7 +36,6 @@ _MAX_OBJECT_BYTES = 1 << 40
 _MISSES_BEFORE_FILL = 4  # For a larger run, which is fetched in the background.
 _CONCURRENT_FILL_COUNT = 4
 _DISK_TIMEOUT_SECONDS = 1.0
-_CONFIRMATION_SECONDS = 10.0
 # The cache leaves the smaller of these to other programs.
 _MIN_FREE_FRACTION, _MIN_FREE_BYTES = 0.15, 10 << 30
 _MIN_UNUSED_SECONDS = 60.0  # A new run enters the cache before a manifest lists it.
@@ -64,9 +61,6 @@ class CachedStore(Store):
         self._directory = directory
         self._peers = peers
         self._miss_counts = cachetools.LRUCache[str, int](100_000)  # Only of large runs.
-        self._confirmed_keys: MutableMapping[str, None] = cachetools.TTLCache(
-            100_000, _CONFIRMATION_SECONDS
-        )
         self._lock = threading.Lock()
         self._fill_threads = ThreadPoolExecutor(_CONCURRENT_FILL_COUNT)
         self._disk_threads = ThreadPoolExecutor(64)
@@ -110,7 +104,6 @@ class CachedStore(Store):
         if peers and (misses := [item for item in cached_ranges if item not in found]):
             found |= (replies := peers.read_ranges(misses))
             telemetry.add_count("cache_read", "peer", len(replies))
-        self._confirm_objects({key for key, _, _ in found})
         if misses := [item for item in ranges if item not in found]:
             telemetry.add_count("cache_read", "miss", len(misses))
             found |= self._read_store(misses)
@@ -149,14 +142,6 @@ class CachedStore(Store):
                     is_old = abs(time.time() - entry.stat().st_mtime) > _MIN_UNUSED_SECONDS
                     if is_old and not is_used(entry.name.replace("+", "/")):
                         os.unlink(entry)
-
-    def _confirm_objects(self, keys: set[str]) -> None:
-        """Raise an error unless the store has `keys`, so that no window builds on a lost run."""
-        with self._lock:
-            keys = {key for key in keys if key not in self._confirmed_keys}
-        self.call_concurrently(*(functools.partial(self.require_object, key) for key in keys))
-        with self._lock:
-            self._confirmed_keys.update(dict.fromkeys(keys))
 
     def _read_store(self, ranges: list[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_key = _group_ranges(ranges)

@@ -1,7 +1,8 @@
 """The second copy of each manifest, page, FID set and run."""
 
 import collections
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -49,6 +50,12 @@ def read_redundant(store: Store, key: str, read_verified: Callable[[str], T]) ->
             return read_verified(get_copy_key(key))
         except LOSS_ERRORS:
             raise error from None
+
+
+def require_redundant(store: Store, keys: Iterable[str]) -> None:
+    """Raise an error unless the storage itself has a copy of each of `keys`."""
+    checks = (functools.partial(read_redundant, store, key, store.require_object) for key in keys)
+    store.call_concurrently(*checks)
 
 
 def read_verified_object(store: Store, key: str, checksum: str) -> bytes:

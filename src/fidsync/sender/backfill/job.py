@@ -20,14 +20,14 @@ from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.changelog.ranges import subtract_ranges
 from fidsync.protocol.frames import decode_frame
 from fidsync.protocol.receiver import CommitBackfill, ListJobRanges, PendingPage, ReplicationState
-from fidsync.protocol.results import TaskOutput, WindowId
+from fidsync.protocol.results import BaseReads, TaskOutput, WindowId
 from fidsync.protocol.tasks import ChunkResult, ChunkTask, UploadClass
 from fidsync.repository.commits.backfill import BackfillBatch
 from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import BLOCK_BYTES, PENDING
 from fidsync.sender.tasks.actions import MAX_REWRITTEN_FILE_BYTES
-from fidsync.sender.tasks.context import Backup
+from fidsync.sender.tasks.context import Backup, send_lookup
 from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
 from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor
 from fidsync.sender.window.pending import (
@@ -58,8 +58,14 @@ class BackfillJob:
         self._executor = executor
         self._slot_count = sender_count * TASKS_PER_SERVER
         self._window = WindowId(
-            job.job_id, job.point_id, job.snapshot_name, job.unavailable_servers, state.is_adopting
+            job.job_id,
+            job.point_id,
+            job.snapshot_name,
+            job.unavailable_servers,
+            state.is_adopting,
+            state.clock_ns,
         )
+        self._page_runs = BitMap64()  # Those that the lookups of pending ranges have read.
         self._rows = PENDING.schema.to_frame()  # Read, and still live.
         self._running_count = 0
 
@@ -112,7 +118,8 @@ class BackfillJob:
     def _read_pages(self, is_priority: bool) -> Iterator[PendingPage]:
         start_fid: int | None = 0
         while start_fid is not None:
-            page = self._executor.call(ListJobRanges(self._job.job_id, start_fid, is_priority))
+            request = ListJobRanges(start_fid, is_priority)
+            page = send_lookup(self._executor, self._window, self._page_runs, request)
             if page.fids:
                 yield page
             start_fid = page.next_fid
@@ -147,16 +154,22 @@ class BackfillJob:
             else max(self.remaining_bytes, 0),
             is_last=is_last,
         )
+        reads = BaseReads(self._window.base_clock_ns, result.read_runs | self._page_runs)
         return self._executor.submit(
-            functools.partial(self._commit_batch, batch, versions, result.stats.sent_bytes)
+            functools.partial(self._commit_batch, batch, reads, versions, result.stats.sent_bytes)
         )
 
     def _commit_batch(
-        self, batch: BackfillBatch, pending_versions: pl.DataFrame, sent_bytes: int
+        self,
+        batch: BackfillBatch,
+        reads: BaseReads,
+        pending_versions: pl.DataFrame,
+        sent_bytes: int,
     ) -> ReplicationState:
         job, output = batch.job, TaskOutput(self._window, self._executor.put_object)
         output.write_rows(PENDING, pending_versions)
-        state = self._executor.call(CommitBackfill(replace(batch, runs=batch.runs + output.runs)))
+        batch = replace(batch, runs=batch.runs + output.runs)
+        state = self._executor.call(CommitBackfill(batch, reads))
         fields = {"point_id": job.point_id, "sent_bytes": sent_bytes}
         logger.info("backfill ended" if batch.is_last else "backfill committed", extra=fields)
         if not batch.is_last:

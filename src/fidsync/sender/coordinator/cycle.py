@@ -9,6 +9,7 @@ Invariants:
 - A window can start on a reserved plan ID, but is published only if its plan has got that ID.
 """
 
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -29,6 +30,7 @@ from fidsync.protocol.sender import PausedError
 from fidsync.repository.commits.publication import (
     RESERVATION_SECONDS,
     PromotedError,
+    SourceMismatchError,
     StalePlanError,
 )
 from fidsync.repository.format.manifest import generate_key
@@ -71,6 +73,10 @@ _MAX_RUNS_PER_MESSAGE = 4096
 _MAX_RESERVATION_AGE_SECONDS = RESERVATION_SECONDS / 2
 
 
+class _ReservationEndedError(CancelledError):
+    """The repository has changed since the publication, so the cycle must read its state."""
+
+
 class _Reservation(NamedTuple):
     state: ReplicationState  # Of the manifest that has published a window and reserved its ID.
     time: float
@@ -107,8 +113,9 @@ class Coordinator:
         self.controller.register_consumer()
         reservation, self._reservation = self._reservation, None
         if reservation and time.monotonic() - reservation.time < _MAX_RESERVATION_AGE_SECONDS:
-            self._run_reserved_window(reservation)
-            return
+            with contextlib.suppress(_ReservationEndedError):
+                self._run_reserved_window(reservation)
+                return
         state = self.record_progress()
         self._answer_requests(state)
         snapshot_names = self.release_snapshots(state)
@@ -203,13 +210,15 @@ class Coordinator:
 
         def open_plan() -> ReplicationState:
             try:
-                opened = self._open_plan(state, plan, reserved_id)
-                if reserved_id not in (None, opened.plan_id):  # The next cycle resumes the plan.
-                    raise StalePlanError(f"the reservation of plan ID {reserved_id} has ended")
+                with contextlib.suppress(PromotedError, SourceMismatchError, StalePlanError):
+                    opened = self._open_plan(state, plan, reserved_id)
+                    if reserved_id in (None, opened.plan_id):
+                        return opened
+                # A plan that has got a new ID is resumed with it.
+                raise _ReservationEndedError(f"plan ID {state.plan_id} is no longer reserved")
             except Exception:
                 token.cancel()
                 raise
-            return opened
 
         def confirm_reservation() -> None:
             opening.result()  # Its manifest is the second one that has the publication.
@@ -262,7 +271,8 @@ class Coordinator:
         assert base.plan is not None and base.plan_id is not None
         plan = base.plan
         try:
-            steps = WindowSteps(base.plan_id, plan, self._create_executor(base.plan_id, is_resumed))
+            executor = self._create_executor(base.plan_id, is_resumed)
+            steps = WindowSteps(base.plan_id, plan, executor, base.clock_ns)
             budget = self._create_budget(base, plan.cut.time_ns)._replace(follows_job=self._had_job)
             try:
                 request, failed_file_count = replicate_window(steps, base, self._source, budget)

@@ -33,7 +33,7 @@ def find_included_files(
     united_patterns = unite_patterns(old_patterns, patterns)
     deadline = executor.read_clock() + budget.get_walk_seconds(is_background=next_fid > 0)
     while True:
-        page = executor.call(SelectInodes(steps.plan_id, IncludedInodes(patterns), next_fid))
+        page = steps.lookup(SelectInodes(IncludedInodes(patterns), next_fid))
         fids |= page.fids
         if page.next_fid is None:
             return IncludedFiles(fids, patterns, None)

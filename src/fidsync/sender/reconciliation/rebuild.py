@@ -35,7 +35,7 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
     cursors: dict[str, int | None] = {}
     for damage in state.damage:
         selection, start_fid = DamagedInodes(damage.object_key), old_cursors.get(damage.object_key)
-        page = steps.executor.call(SelectInodes(steps.plan_id, selection, start_fid or 0))
+        page = steps.lookup(SelectInodes(selection, start_fid or 0))
         fids[damage.table] |= page.fids
         cursors[damage.object_key] = page.next_fid
 
@@ -57,7 +57,7 @@ def select_rebuild(steps: WindowSteps, state: ReplicationState) -> Rebuild:
         start_fid = orphan_base_point_id = 0
     if start_fid is not None:
         orphans = OrphanInodes(orphan_base_point_id)
-        page = steps.executor.call(SelectInodes(steps.plan_id, orphans, start_fid))
+        page = steps.lookup(SelectInodes(orphans, start_fid))
         fids[INODES.name] |= page.fids
         cursors[_ORPHAN_CURSOR_KEY] = page.next_fid
 

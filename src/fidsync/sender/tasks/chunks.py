@@ -109,8 +109,8 @@ def _hash_stored_ranges(
         if ranges.is_empty():
             return HASHED_RANGE_SCHEMA.to_frame()
         encoded = encode_frame(ranges.select(*RANGE_SCHEMA, "is_damaged").sort("fid", "offset"))
-        request = messages.HashRanges(context.window.plan_id, encoded, point_id)
-        return decode_frame(context.backup.call(request))
+        request = messages.HashRanges(encoded, point_id)
+        return decode_frame(context.lookup(request))
 
     stored_ranges: _StoredRanges = {}
     overlap = pl.min_horizontal(END, "stored_size") - pl.col("offset")
@@ -154,10 +154,8 @@ def _send_chunks(
     shared = chunks.with_columns(length=known_lengths)[list(shared_indexes.values())]
     for point_id, successors in _group_successors(predecessors):
         ranges = _rename_files(shared, {fid: old_fid for old_fid, fid in successors.items()})
-        request = messages.LookupIntactChunks(
-            context.window.plan_id, encode_frame(ranges), point_id
-        )
-        rows = decode_frame(context.backup.call(request))
+        request = messages.LookupIntactChunks(encode_frame(ranges), point_id)
+        rows = decode_frame(context.lookup(request))
         frames.append(_rename_files(rows, successors))
         intact = ranges[rows["range_index"].unique()]
         holes.append(_rename_files(subtract_ranges(intact, rows), successors))
@@ -198,7 +196,7 @@ def _write_chunks(
         context.write_rows(CHUNKS, chunks)
         return
     encoded = encode_frame(merge_ranges(cleared)), encode_frame(chunks)
-    context.runs += context.backup.call(messages.ReplaceChunks(context.window, *encoded)).runs
+    context.runs += context.lookup(messages.ReplaceChunks(context.window, *encoded)).runs
     context.counters["sent_bytes"] += sum(map(len, encoded))
 
 

@@ -9,12 +9,14 @@ from typing import ParamSpec, Protocol, TypeVar
 
 import numpy as np
 import polars as pl
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.protocol.receiver import Lookup
 from fidsync.protocol.results import TaskOutput, WindowId
 from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.manifest import generate_key
@@ -61,6 +63,15 @@ class DataBackup(Backup, Protocol):
         """Return False if the upload cannot start before `deadline`, or ends far beyond it."""
 
 
+def send_lookup(backup: Backup, window: WindowId, read_runs: BitMap64, request: Lookup[T]) -> T:
+    """Send `request` for the base of `window`, and add the runs that it has read to `read_runs`."""
+    reply = backup.call(
+        replace(request, plan_id=window.plan_id, base_clock_ns=window.base_clock_ns)
+    )
+    read_runs.update(reply.read_runs)
+    return reply.value
+
+
 class TaskContext(TaskOutput):
     def __init__(self, window: WindowId, source: Source, consumer: str, backup: DataBackup) -> None:
         super().__init__(window, self._upload_object)
@@ -68,7 +79,11 @@ class TaskContext(TaskOutput):
         self.consumer = consumer
         self.snapshot = source.open_snapshot(window.snapshot_name, window.unavailable_servers)
         self.backup = backup
+        self.read_runs = BitMap64()
         self._counter_lock = threading.Lock()
+
+    def lookup(self, request: Lookup[T]) -> T:
+        return send_lookup(self.backup, self.window, self.read_runs, request)
 
     def start_call(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """A task mostly waits for servers, so it overlaps the calls that are independent."""

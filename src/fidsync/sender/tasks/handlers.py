@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from fidsync.protocol import tasks as messages
 from fidsync.protocol.results import TaskResult
 from fidsync.sender.tasks.chunks import copy_chunks
@@ -16,3 +18,8 @@ HANDLERS: dict[type, Callable[[TaskContext, Any], TaskResult]] = {
     messages.InodeTask: copy_inodes,
     messages.ChunkTask: copy_chunks,
 }
+
+
+def execute_task(context: TaskContext, task: object) -> TaskResult:
+    result = HANDLERS[type(task)](context, task)
+    return replace(result, read_runs=context.read_runs)

@@ -123,7 +123,7 @@ def _store_inodes(
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
-    reply = context.backup.call(LookupInodes(task.window.plan_id, lookup_fids, optional_fids))
+    reply = context.lookup(LookupInodes(lookup_fids, optional_fids))
     suspects = mark_suspects(context, task, inodes, decode_frame(reply.rows), reply.pending_fids)
     task, base = suspects.task, suspects.base
     new_fids = task.created_fids | (lookup_fids - to_bitmap(base["fid"]))

@@ -60,8 +60,8 @@ def _trim_holes(context: TaskContext, spans: pl.DataFrame, ignored_fids: BitMap6
     holes = spans.filter(is_large, ~is_in_bitmap(ignored_fids))[RANGE_SCHEMA.names()]
     if holes.is_empty():
         return spans
-    request = ListEmptyRanges(context.window.plan_id, encode_frame(holes))
-    return subtract_spans(spans, decode_frame(context.backup.call(request)))
+    request = ListEmptyRanges(encode_frame(holes))
+    return subtract_spans(spans, decode_frame(context.lookup(request)))
 
 
 def _index_contents(context: TaskContext, files: pl.DataFrame) -> None:

@@ -23,7 +23,7 @@ def find_predecessors(context: TaskContext, fids: BitMap64) -> dict[int, Predece
         return {}
     links, _ = read_readable_files(fids, context.snapshot.list_links)
     entries = {fid: (parent_fid, name) for parent_fid, name, fid in links.iter_rows()}
-    return context.backup.call(FindPredecessors(context.window.plan_id, entries))
+    return context.lookup(FindPredecessors(entries))
 
 
 def find_originals(context: TaskContext, chunks: pl.DataFrame) -> dict[int, Predecessor]:
@@ -35,7 +35,7 @@ def find_originals(context: TaskContext, chunks: pl.DataFrame) -> dict[int, Pred
         return {}
     files = chunks.filter(is_in_bitmap(fids)).select("fid", size="file_size").unique()
     files = files.join(read_fingerprints(context, files["fid"].sort()), on="fid")
-    return context.backup.call(FindOriginals(context.window.plan_id, encode_frame(files), links))
+    return context.lookup(FindOriginals(encode_frame(files), links))
 
 
 def _read_paths(context: TaskContext, fids: BitMap64) -> pl.DataFrame:

@@ -1,6 +1,6 @@
 """All that a window or a backfill job can do to other nodes."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Protocol, TypeVar
 
 from fidsync.protocol.results import TaskResult
@@ -23,9 +23,3 @@ class Executor(Backup, Protocol):
 
         None means that no task can start before the next result. The count is for progress only.
         """
-
-
-def collect_results(executor: Executor, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
-    """Return the results in the order of `tasks`."""
-    results = {id(task): result for task, result in executor.run_tasks(tasks, len(tasks))}
-    return [results[id(task)] for task in tasks]

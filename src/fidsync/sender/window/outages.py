@@ -54,7 +54,7 @@ def assess_outage(
     unchecked_servers = set(base.unchecked_servers).intersection(servers)
     if names := _list_untracked_servers(steps.plan, base) - unchecked_servers:
         # Finding their files among more than one page of inodes would amount to a rescan.
-        page = steps.executor.call(SelectInodes(steps.plan_id, AllInodes(), 0))
+        page = steps.lookup(SelectInodes(AllInodes(), 0))
         if page.next_fid is None:
             fids = fids | snapshot.select_stored_fids(page.fids, names)
         else:

@@ -16,7 +16,7 @@ from fidsync.protocol.receiver import (
     ReduceTask,
     ReplicationState,
 )
-from fidsync.protocol.results import TaskOutput, TaskResult
+from fidsync.protocol.results import BaseReads, TaskOutput, TaskResult
 from fidsync.protocol.tasks import InodeResult
 from fidsync.repository.format.position import (
     MAX_DANGLING_ENTRY_COUNT,
@@ -60,7 +60,7 @@ def replicate_window(
 ) -> WindowResult:
     """Store the window's rows and data, and return the request that publishes them.
 
-    `state` is that of the manifest that opened the plan.
+    `state` is that of the plan's base.
     """
     plan, base = steps.plan, state.position
     snapshot = source.open_snapshot(plan.cut.snapshot_name, plan.cut.unavailable_servers)
@@ -71,7 +71,7 @@ def replicate_window(
     walk, metadata = _copy_metadata(steps, stream, state, snapshot, changes, budget)
     page = None
     if state.pending_file_count > state.job_file_count:
-        page = steps.executor.call(ListWindowRanges(steps.plan_id, metadata.inodes.pending_fids))
+        page = steps.lookup(ListWindowRanges(metadata.inodes.pending_fids))
         if plan.exclude_patterns:  # A rename may have excluded files that have no entry yet.
             metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
     data = copy_data(steps, stream, metadata, budget, page)
@@ -153,8 +153,11 @@ def replicate_window(
         unseen_writes=changes.unseen_writes,
         unread_start_indexes=unread_start_indexes if keeps_records else None,
     )
+    reads = BaseReads(steps.base_clock_ns, steps.read_runs)
     return WindowResult(
-        Publish(steps.plan_id, position, total.runs, total.stats, data.pending_changes),
+        Publish(
+            steps.plan_id, position, total.runs, total.stats, data.pending_changes, reads=reads
+        ),
         len(data.chunks.unreadable_fids | data.chunks.unavailable_fids | data.skipped_fids),
     )
 

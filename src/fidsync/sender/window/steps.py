@@ -6,7 +6,7 @@ tasks and finds the saved ones.
 
 import dataclasses
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import polars as pl
@@ -31,6 +31,7 @@ from fidsync.protocol.receiver import (
     CheckLinks,
     FidPage,
     InodeSelection,
+    Lookup,
     LookupAncestors,
     ReduceResult,
     ReduceTask,
@@ -49,10 +50,11 @@ from fidsync.protocol.tasks import (
 from fidsync.repository.format.position import Entry, Plan
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS
-from fidsync.rpc.protocol import Request
+from fidsync.rpc.protocol import ReplyT, Request
+from fidsync.sender.tasks.context import send_lookup
 from fidsync.sender.tasks.inodes import restrict_task
 from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
-from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, collect_results
+from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, ResultT
 
 # The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
 # that a failure loses.
@@ -92,6 +94,8 @@ class WindowSteps:
     plan_id: int
     plan: Plan
     executor: Executor
+    base_clock_ns: int
+    read_runs: BitMap64 = dataclasses.field(default_factory=BitMap64)  # See `BaseReads`.
 
     @property
     def window(self) -> WindowId:
@@ -102,7 +106,23 @@ class WindowSteps:
             cut.snapshot_name,
             cut.unavailable_servers,
             self.plan.is_adopting,
+            self.base_clock_ns,
         )
+
+    def lookup(self, request: Lookup[ReplyT]) -> ReplyT:
+        return send_lookup(self.executor, self.window, self.read_runs, request)
+
+    def run_tasks(
+        self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int
+    ) -> Iterator[tuple[Request[ResultT], ResultT]]:
+        for task, result in self.executor.run_tasks(tasks, metadata_task_count):
+            self.read_runs.update(result.read_runs)
+            yield task, result
+
+    def collect_results(self, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
+        """Return the results in the order of `tasks`."""
+        results = {id(task): result for task, result in self.run_tasks(tasks, len(tasks))}
+        return [results[id(task)] for task in tasks]
 
     def scan_logs(self) -> ScanResult:
         """Return a result with exactly one dirty set."""
@@ -121,15 +141,15 @@ class WindowSteps:
         scan = ScanResult()
         for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
             batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
-            scan = scan.merge_results(collect_results(self.executor, batch))
+            scan = scan.merge_results(self.collect_results(batch))
             scan = replace(scan, dirty_sets=[union_dirty_sets(scan.dirty_sets)])
         return scan
 
     def select_inodes(self, selection: InodeSelection) -> BitMap64:
-        page = self.executor.call(SelectInodes(self.plan_id, selection, 0))
+        page = self.lookup(SelectInodes(selection, 0))
         fids = page.fids
         while page.next_fid is not None:
-            page = self.executor.call(SelectInodes(self.plan_id, selection, page.next_fid))
+            page = self.lookup(SelectInodes(selection, page.next_fid))
             fids |= page.fids
         return fids
 
@@ -143,7 +163,7 @@ class WindowSteps:
     ) -> FidPage:
         fids, deadline = BitMap64(), self.executor.read_clock() + max_seconds
         while next_fid is not None and len(fids) < max_count:
-            page = self.executor.call(SelectInodes(self.plan_id, selection, next_fid))
+            page = self.lookup(SelectInodes(selection, next_fid))
             fids |= filter_fids(page.fids)
             next_fid = page.next_fid
             if self.executor.read_clock() > deadline:
@@ -155,17 +175,19 @@ class WindowSteps:
     def lookup_ancestors(self, fids: BitMap64) -> pl.DataFrame:
         """Return the base's links to `fids` and to their ancestors."""
         parts = self._partition_fids(fids, _INODES_PER_TASK)
-        replies = (self.executor.call(LookupAncestors(self.plan_id, part)) for part in parts)
+        replies = (self.lookup(LookupAncestors(part)) for part in parts)
         return pl.concat([ENTRY_SCHEMA.to_frame(), *map(decode_frame, replies)]).unique()
 
     def select_miscounted(self, fids: BitMap64, runs: list[Run]) -> BitMap64:
         """Return the `fids` that have too many names in the point that `runs` create."""
         runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
         requests = (
-            CheckLinkCounts(self.window, [run for run in runs if run.overlaps_fids(part)], part)
+            CheckLinkCounts(
+                self.plan.point_id, [run for run in runs if run.overlaps_fids(part)], part
+            )
             for part in self._partition_fids(fids, _LINK_COUNTS_PER_REQUEST)
         )
-        return union_bitmaps(map(self.executor.call, requests))
+        return union_bitmaps(map(self.lookup, requests))
 
     def select_mislinked(
         self, fids: BitMap64, runs: list[Run], read_links: LinkReader, ignored_directories: BitMap64
@@ -175,7 +197,7 @@ class WindowSteps:
         runs = [run for run in runs if run.table == PARENTS.name]
         requests = (
             CheckLinks(
-                self.window,
+                self.plan.point_id,
                 [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
                 part,
                 encode_frame(read_links(part)),
@@ -183,7 +205,7 @@ class WindowSteps:
             )
             for part in self._partition_fids(fids, _INODES_PER_TASK)
         )
-        return union_bitmaps(map(self.executor.call, requests))
+        return union_bitmaps(map(self.lookup, requests))
 
     def copy_inodes(
         self,
@@ -202,7 +224,7 @@ class WindowSteps:
         template = replace(template, max_data_seconds=seconds)
         inode_tasks = [restrict_task(template, partition) for partition in partitions]
         tasks = _interleave_tasks(inode_tasks, reduce_tasks)
-        results = run_tasks(tasks) if run_tasks else collect_results(self.executor, tasks)
+        results = run_tasks(tasks) if run_tasks else self.collect_results(tasks)
         return (
             InodeResult().merge_results(r for r in results if isinstance(r, InodeResult)),
             ReduceResult().merge_results(r for r in results if isinstance(r, ReduceResult)),
@@ -277,7 +299,7 @@ class WindowSteps:
         while True:
             parts = self._partition_fids(directories - unlistable_fids, _DIRECTORIES_PER_TASK)
             list_tasks = [ListTask(self.window, part, dangling_fids) for part in parts]
-            listing = ListResult().merge_results(collect_results(self.executor, list_tasks))
+            listing = ListResult().merge_results(self.collect_results(list_tasks))
             if not listing.unlistable_fids:
                 break
             unlistable_fids |= listing.unlistable_fids
@@ -290,7 +312,7 @@ class WindowSteps:
         listing = self.list_directories(directories, dangling_fids)
         tasks = self.create_reduce_tasks(listing, BitMap64(), directories - listing.unlistable_fids)
         entries = ReduceResult(stats=listing.stats)
-        entries = entries.merge_results(collect_results(self.executor, tasks))
+        entries = entries.merge_results(self.collect_results(tasks))
         return entries, listing
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:

@@ -103,7 +103,7 @@ class SpanStream:
                 task = self._take_task() if has_slot else None
                 yield task or (waiting.popleft() if waiting else None)
 
-        for task, result in executor.run_tasks(generate_tasks(), len(tasks)):
+        for task, result in self._steps.run_tasks(generate_tasks(), len(tasks)):
             if isinstance(task, ChunkTask) and isinstance(result, ChunkResult):
                 self._finish_task(task, result)
                 continue
