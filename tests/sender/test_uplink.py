@@ -23,7 +23,8 @@ def test_large_pack_is_given_up_soon_after_the_link_slows_down(monkeypatch):
     uplink = Uplink(SimpleNamespace(receivers=[]), lambda: None, lambda: None)
 
     def put_pack():
-        return uplink.put_pack("key", bytes(MAX_PACK_BYTES), UploadClass.WINDOW, time.monotonic())
+        data = bytes(MAX_PACK_BYTES)
+        return uplink.start_pack("key", data, UploadClass.WINDOW, time.monotonic()).result()
 
     wait_until(lambda: put_pack() and uplink.pack_bytes == MAX_PACK_BYTES)
     is_link_slow.set()

@@ -68,8 +68,13 @@ class TaskOutput:
 
     def write_rows(self, table: Table, *frames: pl.DataFrame) -> None:
         """Store the rows of `frames`. Absent flags are false, and other absent columns null."""
+        self.runs.extend(self.store_runs(table, *frames))
+
+    def store_runs(self, table: Table, *frames: pl.DataFrame) -> list[Run]:
+        """Like `write_rows`, but the runs are returned and not added to the task's result."""
+        runs: list[Run] = []
         if not any(map(len, frames)):
-            return
+            return runs
         point_id = pl.lit(self.window.point_id).alias("point_id")
         rows = pl.concat(
             [table.conform_rows(frame.with_columns(point_id)) for frame in frames if len(frame)]
@@ -79,7 +84,8 @@ class TaskOutput:
             key = generate_key(self.window.plan_id, f"{table.name}.parquet")
             run, data = encode_run(table, run_rows, key)
             self._put_object(key, data)
-            self.runs.append(run)
+            runs.append(run)
+        return runs
 
 
 def _merge_values(values: tuple[Any, ...]) -> Any:

@@ -20,6 +20,7 @@ from fidsync.protocol.results import TaskOutput
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import Store
 from fidsync.repository.store.redundancy import put_redundant
 
 _MAX_BUFFERED_ROWS = 500_000
@@ -51,9 +52,9 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
             unlinked_fids |= to_bitmap(changes.filter(has_old_fid)["old_fid"])
         frames.append(changes)
         if sum(map(len, frames)) >= _MAX_BUFFERED_ROWS:
-            _write_changes(output, frames)
+            _write_changes(repository.store, output, frames)
             frames.clear()
-    _write_changes(output, frames)
+    _write_changes(repository.store, output, frames)
     return ReduceResult(
         output.runs,
         output.stats,
@@ -74,17 +75,19 @@ def _select_rebuilt_directories(repository: Repository, task: ReduceTask) -> Bit
     )
 
 
-def _write_changes(output: TaskOutput, frames: list[pl.DataFrame]) -> None:
+def _write_changes(store: Store, output: TaskOutput, frames: list[pl.DataFrame]) -> None:
     if not frames:
         return
     changes, key = pl.concat(frames), ENTRIES.key_columns
     is_removed = pl.col("new_fid") == 0
     fid = pl.when(is_removed).then("old_fid").otherwise("new_fid")
-    output.write_rows(ENTRIES, changes.select(*key, fid=fid, deleted=is_removed))
-    output.write_rows(
-        PARENTS,
+    links = (
         changes.select(*key, fid="new_fid").filter(pl.col("fid") != 0),
         changes.select(*key, fid="old_fid", deleted=True).filter(pl.col("fid") != 0),
+    )
+    store.call_concurrently(
+        lambda: output.write_rows(ENTRIES, changes.select(*key, fid=fid, deleted=is_removed)),
+        lambda: output.write_rows(PARENTS, *links),
     )
 
 

@@ -56,6 +56,10 @@ class Uplink:
         with self._queue_changed:
             return self.queue.get_pack_bytes(time.monotonic())
 
+    @property
+    def has_bandwidth_limit(self) -> bool:
+        return bool(self.queue.max_bytes_per_second)
+
     def read_clock(self) -> float:
         return time.monotonic()
 
@@ -88,27 +92,47 @@ class Uplink:
             time.sleep(_RETRY_INTERVAL_SECONDS)
 
     def put_object(self, key: str, data: bytes) -> None:
-        self.put_pack(key, data, UploadClass.METADATA, math.inf)
+        upload = self._admit_upload(UploadClass.METADATA, len(data), math.inf)
+        assert upload is not None
+        self._send_object(upload, key, data, math.inf)
 
-    def put_pack(self, key: str, data: bytes, upload_class: UploadClass, deadline: float) -> bool:
-        request, is_stored = PutObject(key, compute_checksum(data), memoryview(data)), False
+    def start_pack(
+        self, key: str, data: bytes, upload_class: UploadClass, deadline: float
+    ) -> Future[bool] | None:
+        if not (upload := self._admit_upload(upload_class, len(data), deadline)):
+            return None
+        return self.submit(lambda: self._send_object(upload, key, data, deadline))
+
+    def _admit_upload(
+        self, upload_class: UploadClass, byte_count: int, deadline: float
+    ) -> Upload | None:
         with self._queue_changed:
-            upload = self.queue.add_upload(upload_class, len(data))
+            upload, is_admitted = self.queue.add_upload(upload_class, byte_count), False
         try:
-            if self._wait_for_admission(upload, deadline):
-                seconds = max(deadline - time.monotonic(), 0) + upload.max_overrun_seconds
-                with telemetry.measure("upload"), cancel_after(seconds):
-                    self.call(request)
-                    is_stored = True
-                    tracing.add_total("upload", "bytes", len(data), 0.0)
-                if not is_stored:
-                    with self._queue_changed:
-                        self.queue.reset_limit()
+            is_admitted = self._wait_for_admission(upload, deadline)
         finally:
-            with self._queue_changed:
-                self.queue.remove_upload(upload, time.monotonic(), is_stored)
-                self._admit_uploads()
+            if not is_admitted:
+                self._remove_upload(upload, is_stored=False)
+        return upload if is_admitted else None
+
+    def _send_object(self, upload: Upload, key: str, data: bytes, deadline: float) -> bool:
+        seconds, is_stored = max(deadline - time.monotonic(), 0) + upload.max_overrun_seconds, False
+        try:
+            with telemetry.measure("upload"), cancel_after(seconds):
+                self.call(PutObject(key, compute_checksum(data), memoryview(data)))
+                is_stored = True
+                tracing.add_total("upload", "bytes", len(data), 0.0)
+            if not is_stored:
+                with self._queue_changed:
+                    self.queue.reset_limit()
+        finally:
+            self._remove_upload(upload, is_stored)
         return is_stored
+
+    def _remove_upload(self, upload: Upload, is_stored: bool) -> None:
+        with self._queue_changed:
+            self.queue.remove_upload(upload, time.monotonic(), is_stored)
+            self._admit_uploads()
 
     def _wait_for_admission(self, upload: Upload, deadline: float) -> bool:
         is_limited = self.queue.max_bytes_per_second  # Otherwise the store can cause the wait.

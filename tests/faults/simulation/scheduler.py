@@ -161,6 +161,7 @@ class LocalExecutor:
 
     def __init__(self, source, repository, clock, generator):
         self.pack_bytes = 12 << 20
+        self.has_bandwidth_limit = False
         self.last_request = None
         self.seconds_per_pack = SLOW_PACK_SECONDS
         self.slot_count = RUNNING_TASK_COUNT
@@ -182,13 +183,15 @@ class LocalExecutor:
         self.call(PutObject(key, compute_checksum(data), memoryview(data)))
         self._clock.advance_time(self.seconds_per_pack if key.endswith(".pack") else 0.01)
 
-    def put_pack(self, key, data, _upload_class, deadline):
+    def start_pack(self, key, data, _upload_class, deadline):
         if self.seconds_per_pack > SLOW_PACK_SECONDS and self._random.random() < 0.3:
             self._clock.advance_time(self.seconds_per_pack)  # Other uploads fill the link.
             if self.read_clock() > deadline:
-                return False
+                is_admitted = self._random.random() < 0.5  # It is then given up during the upload.
+                self.coverage["packs given up"] += is_admitted
+                return call_inline(lambda: False) if is_admitted else None
         self.put_object(key, data)
-        return True
+        return call_inline(lambda: True)
 
     def read_clock(self):
         return self._clock.read_seconds()

@@ -24,9 +24,15 @@ from fidsync.protocol.frames import HASHED_RANGE_SCHEMA, decode_frame, encode_fr
 from fidsync.protocol.receiver import Predecessor
 from fidsync.protocol.tasks import ChunkResult, ChunkTask
 from fidsync.repository.format.packs import hash_chunks
+from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.store.base import HASH_BYTES
-from fidsync.sender.tasks.context import NotAdmittedError, TaskContext, read_readable_files
+from fidsync.sender.tasks.context import (
+    NotAdmittedError,
+    PackUpload,
+    TaskContext,
+    read_readable_files,
+)
 from fidsync.sender.tasks.originals import find_originals, find_predecessors
 
 # Below these, sending the data costs less than asking whether the backup has it.
@@ -42,6 +48,14 @@ class _StoredRange(NamedTuple):
     predecessor: Predecessor | None  # None if it is the file's own.
 
 
+class _Batch(NamedTuple):
+    """What copying some `ranges` changes. Their other bytes are unchanged."""
+
+    ranges: pl.DataFrame
+    rows: list[pl.DataFrame]  # New rows of `chunks`.
+    holes: list[pl.DataFrame]  # In ranges that are shared with a predecessor.
+
+
 _StoredRanges = dict[tuple[int, int], list[_StoredRange]]  # By the FID and offset of the chunk.
 
 
@@ -51,11 +65,9 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
     all_chunks = split_ranges(spans.filter("has_data"), BLOCK_BYTES)
     chunks = all_chunks.filter(~is_in_bitmap(unavailable_fids))
     lookup = context.start_call(_find_stored_ranges, context, task, chunks)
-    unreadable_fids, copied, added = BitMap64(), [chunks.clear()], list[pl.DataFrame]()
-    gaps = [spans.filter(~pl.col("has_data"))[RANGE_SCHEMA.names()]]
-
-    write_pack = functools.partial(
-        context.write_pack, upload_class=task.upload_class, deadline=deadline
+    unreadable_fids, batches = BitMap64(), list[tuple[_Batch, PackUpload | None]]()
+    start_pack = functools.partial(
+        context.start_pack, upload_class=task.upload_class, deadline=deadline
     )
 
     def copy_batch(batch: pl.DataFrame) -> None:
@@ -67,17 +79,25 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
         stored_ranges = lookup.result()
         ranges = batch[RANGE_SCHEMA.names()]
         with contextlib.suppress(NotAdmittedError):
-            rows, shared_holes = _send_chunks(context, ranges, data, stored_ranges, write_pack)
-            added.extend(rows)
-            gaps.extend(shared_holes)
-            copied.append(batch)
+            batches.append(_send_chunks(context, ranges, data, stored_ranges, start_pack))
+
+    def list_uncopied_blocks(copied: list[_Batch]) -> pl.DataFrame:
+        ranges = pl.concat([RANGE_SCHEMA.to_frame(), *(batch.ranges for batch in copied)])
+        if len(ranges) == len(all_chunks):
+            return ranges.clear()
+        return align_ranges(subtract_ranges(all_chunks, ranges), BLOCK_BYTES)
+
+    def store_runs(copied: list[_Batch]) -> list[Run]:
+        gaps = spans.filter(~pl.col("has_data"))[RANGE_SCHEMA.names()]
+        holes = pl.concat([gaps, *(holes for batch in copied for holes in batch.holes)])
+        if len(blocks := list_uncopied_blocks(copied)):
+            holes = subtract_ranges(holes, blocks)
+        added = [CHUNKS.conform_rows(rows) for batch in copied for rows in batch.rows]
+        return _store_chunks(context, spans, holes, CHUNKS.concat_rows(added))
 
     context.map_batches(copy_batch, chunks, deadline)
-    remaining, holes = spans.clear(), pl.concat(gaps)
-    if sum(map(len, copied)) < len(all_chunks):
-        blocks = align_ranges(subtract_ranges(all_chunks, pl.concat(copied)), BLOCK_BYTES)
-        remaining, holes = clip_ranges(spans, blocks), subtract_ranges(holes, blocks)
-    _write_chunks(context, spans, holes, CHUNKS.concat_rows(list(map(CHUNKS.conform_rows, added))))
+    blocks = list_uncopied_blocks(context.finish_batches(batches, store_runs))
+    remaining = clip_ranges(spans, blocks) if len(blocks) else spans.clear()
     return ChunkResult(
         context.runs,
         context.stats,
@@ -132,9 +152,8 @@ def _send_chunks(
     chunks: pl.DataFrame,
     data: memoryview,
     stored_ranges: _StoredRanges,
-    write_pack: Callable[[pl.DataFrame, memoryview], pl.DataFrame],
-) -> tuple[list[pl.DataFrame], list[pl.DataFrame]]:
-    """Return the new `chunks` rows and the holes in shared ranges. Other bytes are unchanged."""
+    start_pack: Callable[[pl.DataFrame, memoryview], PackUpload],
+) -> tuple[_Batch, PackUpload | None]:
     lengths, hashes = chunks["length"].to_numpy(), hash_chunks(data, chunks["length"]).to_list()
     ends = lengths.cumsum()
     known_lengths = np.zeros_like(lengths)  # Of the start of each chunk that the backup has.
@@ -170,19 +189,21 @@ def _send_chunks(
             if known_lengths[index]:
                 hashes[index] = blake3(part).digest(HASH_BYTES)
         data = memoryview(b"".join(parts))
+    upload = None
     if len(indexes):
         missing = chunks.with_columns(
             offset=chunks["offset"] + known_lengths,
             length=lengths - known_lengths,
             hash=pl.Series(hashes, dtype=pl.Binary),
         )
-        frames.append(write_pack(missing[indexes], data))
-    return frames, holes
+        upload = start_pack(missing[indexes], data)
+        frames.append(upload.chunks)
+    return _Batch(chunks, frames, holes), upload
 
 
-def _write_chunks(
+def _store_chunks(
     context: TaskContext, spans: pl.DataFrame, holes: pl.DataFrame, chunks: pl.DataFrame
-) -> None:
+) -> list[Run]:
     """Store the new `chunks`. If they or the `holes` overlap stored data, a receiver does that."""
     sized = chunks.join(spans["fid", "stored_size", "file_size"].unique(), on="fid")
     overwritten = sized.filter(pl.col("offset") < pl.col("stored_size"))
@@ -193,11 +214,10 @@ def _write_chunks(
         overwritten, holes = overwritten.remove(is_whole), holes.remove(is_whole)
     cleared = pl.concat([ranges[RANGE_SCHEMA.names()] for ranges in (holes, overwritten)])
     if cleared.is_empty():
-        context.write_rows(CHUNKS, chunks)
-        return
+        return context.store_runs(CHUNKS, chunks)
     encoded = encode_frame(merge_ranges(cleared)), encode_frame(chunks)
-    context.runs += context.lookup(messages.ReplaceChunks(context.window, *encoded)).runs
     context.counters["sent_bytes"] += sum(map(len, encoded))
+    return context.lookup(messages.ReplaceChunks(context.window, *encoded)).runs
 
 
 def _group_successors(

@@ -3,9 +3,9 @@
 import functools
 import math
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
-from typing import ParamSpec, Protocol, TypeVar
+from typing import NamedTuple, ParamSpec, Protocol, TypeVar
 
 import numpy as np
 import polars as pl
@@ -21,6 +21,7 @@ from fidsync.protocol.results import TaskOutput, WindowId
 from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack
+from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.source.interface import Snapshot, Source
@@ -31,7 +32,8 @@ T = TypeVar("T")
 
 # A pack that has been read may wait this long for the uploads in flight, whatever its deadline.
 _MIN_ADMISSION_WAIT_SECONDS = 1.0
-_CONCURRENT_BATCH_COUNT = 2  # One is read while the other is uploaded.
+_CONCURRENT_UPLOAD_COUNT = 4  # Of one task. It bounds the memory of a task on a fast link.
+_CONCURRENT_BATCH_COUNT = 2  # One is read while the other is compressed.
 _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 # Beside a larger task, or one of a backfill job, all slots are busy. More threads would then only
 # contend for the GIL.
@@ -59,8 +61,23 @@ class Backup(Protocol):
 
 
 class DataBackup(Backup, Protocol):
-    def put_pack(self, key: str, data: bytes, upload_class: UploadClass, deadline: float) -> bool:
-        """Return False if the upload cannot start before `deadline`, or ends far beyond it."""
+    @property
+    def has_bandwidth_limit(self) -> bool: ...
+
+    def start_pack(
+        self, key: str, data: bytes, upload_class: UploadClass, deadline: float
+    ) -> Future[bool] | None:
+        """Wait for the upload's admission, and return None if that is not before `deadline`.
+
+        The result is False if the upload is given up far beyond `deadline`.
+        """
+
+
+class PackUpload(NamedTuple):
+    chunks: pl.DataFrame  # With their locations.
+    is_stored: Future[bool]
+    data_bytes: int
+    pack_bytes: int
 
 
 def send_lookup(backup: Backup, window: WindowId, read_runs: BitMap64, request: Lookup[T]) -> T:
@@ -81,6 +98,7 @@ class TaskContext(TaskOutput):
         self.backup = backup
         self.read_runs = BitMap64()
         self._counter_lock = threading.Lock()
+        self._uploads: list[Future[bool]] = []
 
     def lookup(self, request: Lookup[T]) -> T:
         return send_lookup(self.backup, self.window, self.read_runs, request)
@@ -139,18 +157,40 @@ class TaskContext(TaskOutput):
             yield chunks[index:end_index]
             index = end_index
 
-    def write_pack(
+    def start_pack(
         self, chunks: pl.DataFrame, data: Buffer, upload_class: UploadClass, deadline: float
-    ) -> pl.DataFrame:
-        """Store the concatenated `data` of `chunks`, and return them with their locations."""
+    ) -> PackUpload:
+        """Start storing the concatenated `data` of `chunks`. `finish_batches` must follow."""
         key = generate_key(self.window.plan_id, "pack")
         locations, pack = encode_pack(key, data, chunks)
+        if len(self._uploads) >= _CONCURRENT_UPLOAD_COUNT:
+            self._uploads[-_CONCURRENT_UPLOAD_COUNT].result()
         deadline = max(deadline, self.backup.read_clock() + _MIN_ADMISSION_WAIT_SECONDS)
-        if not self.backup.put_pack(key, pack, upload_class, deadline):
-            raise NotAdmittedError(f"pack {key} was not stored before its deadline")
-        with self._counter_lock:
-            self.counters.update(data_bytes=len(data), sent_bytes=len(pack))
-        return chunks.hstack(locations)
+        if not (upload := self.backup.start_pack(key, pack, upload_class, deadline)):
+            raise NotAdmittedError(f"pack {key} was not admitted before its deadline")
+        self._uploads.append(upload)
+        return PackUpload(chunks.hstack(locations), upload, len(data), len(pack))
+
+    def finish_batches(
+        self,
+        batches: Sequence[tuple[T, PackUpload | None]],
+        store_runs: Callable[[list[T]], list[Run]],
+    ) -> list[T]:
+        """Store the runs of `batches` beside their packs. Return the batches that the result has.
+
+        A run must name only acknowledged packs, so it is stored again if an upload is given up.
+        """
+        runs, stored_batches = store_runs([batch for batch, _ in batches]), []
+        for batch, upload in batches:
+            if not upload or upload.is_stored.result():
+                stored_batches.append(batch)
+            if upload and upload.is_stored.result():
+                with self._counter_lock:
+                    self.counters.update(data_bytes=upload.data_bytes, sent_bytes=upload.pack_bytes)
+        self.runs.extend(
+            runs if len(stored_batches) == len(batches) else store_runs(stored_batches)
+        )
+        return stored_batches
 
     def _upload_object(self, key: str, data: bytes) -> None:
         self.backup.put_object(key, data)

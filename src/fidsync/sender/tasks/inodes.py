@@ -17,6 +17,7 @@ from fidsync.changelog.columns import (
     to_bitmap,
     to_series,
 )
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.matching import LinkedPaths
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import LookupInodes
@@ -152,7 +153,7 @@ def _store_inodes(
     context.write_rows(INODES, others, large.files, _create_tombstones(deleted_fids))
     context.counters["inode_count"] += len(changed) + len(deleted_fids)
     spans = large.spans.result()
-    if len(deferred_files := small_files[replacement.result() :]):
+    if len(deferred_files := small_files.remove(is_in_bitmap(replacement.result()))):
         # They have not been looked up, so their old sizes are unknown.
         unsized_fids = to_bitmap(deferred_files["fid"]) - new_fids
         task = replace(task, damaged_fids=task.damaged_fids | unsized_fids)
@@ -194,19 +195,23 @@ def _apply_path_rules(
 
 def _replace_files(
     context: TaskContext, files: pl.DataFrame, emptied_fids: BitMap64, max_seconds: float
-) -> int:
-    """Write one row per file that hides all its older chunks. Return how many `files` have one."""
+) -> BitMap64:
+    """Write one row per file that hides all its older chunks. Return the `files` that have one."""
     reset = {"offset": pl.lit(0, pl.Int64), "resets_file": pl.lit(True)}
-    chunks, stored = files.select("fid", length="size").with_columns(**reset), []
+    chunks, uploads = files.select("fid", length="size").with_columns(**reset), []
     deadline = context.backup.read_clock() + max_seconds
     # Chunk tasks copy the remaining files, and find an unreadable one.
     with contextlib.suppress(UnreadableFileError, NotAdmittedError):
         for batch in context.split_batches(chunks, deadline, min_pack_count=_MIN_PACK_COUNT):
             data = context.read_data(batch)
             batch = batch.with_columns(hash_chunks(data, batch["length"]))
-            stored.append(context.write_pack(batch, data, UploadClass.SMALL_FILES, deadline))
-    context.write_rows(CHUNKS, *stored, _create_tombstones(emptied_fids).with_columns(**reset))
-    return sum(map(len, stored))
+            uploads.append(context.start_pack(batch, data, UploadClass.SMALL_FILES, deadline))
+    tombstones = _create_tombstones(emptied_fids).with_columns(**reset)
+    stored = context.finish_batches(
+        [(upload.chunks, upload) for upload in uploads],
+        lambda frames: context.store_runs(CHUNKS, *frames, tombstones),
+    )
+    return union_bitmaps(to_bitmap(rows["fid"]) for rows in stored)
 
 
 def _create_tombstones(fids: BitMap64) -> pl.DataFrame:
