@@ -72,6 +72,7 @@ def call_in_thread(function):
 RARE_PATH_THRESHOLDS = [
     ("fidsync.sender.window.steps", "_DIRECTORIES_PER_TASK", (1, 3)),
     ("fidsync.sender.window.steps", "_INODES_PER_TASK", (1, 6)),
+    ("fidsync.sender.window.steps", "_MAX_FORWARDED_RECORD_COUNT", 20),
     ("fidsync.sender.uplink.Uplink", "submit", staticmethod(call_in_thread)),
     ("fidsync.sender.tasks.context", "_MIN_PIPELINED_BATCH_BYTES", 1),
     ("fidsync.sim.segments", "_MAX_INLINE_SYNC_SECONDS", math.inf),

@@ -342,6 +342,7 @@ class ReduceTask(Request[ReduceResult]):
     # Substituted in the weights; see `MigrationEffects`.
     original_fids: dict[int, int] = {}
     stripes: dict[int, int] = {}
+    weights: bytes | None = None  # In addition to `weight_runs`, and within the range.
 
 
 def summarize_manifest(manifest: Manifest) -> ReplicationState:

@@ -29,6 +29,7 @@ class WeightsResult(TaskResult, frozen=True):
     """Its runs are partial sums for the reduce step, and are not published."""
 
     sample_keys: list[EntryKey] = []
+    weights: list[bytes] = []  # Sorted frames of further sums, which were not stored.
 
 
 class ScanResult(WeightsResult, frozen=True):
@@ -46,6 +47,7 @@ class ScanTask(Request[ScanResult]):
     window_range: IndexRange
     recheck_index: int
     boot_id: str = ""  # Of the shard at the cut, if known.
+    may_return_weights: bool = False  # The coordinator can hold those of the whole window.
 
 
 class ListResult(WeightsResult, frozen=True):

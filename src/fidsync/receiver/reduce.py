@@ -29,6 +29,7 @@ _CONCURRENT_READ_COUNT = 8  # A catch-up has a run per log segment.
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
     output = TaskOutput(task.window, functools.partial(put_redundant, repository.store))
+    output.counters["sent_bytes"] += len(task.weights or b"")
     replacements = []
     linked_fids, unlinked_fids = BitMap64(), BitMap64()
     frames: list[pl.DataFrame] = []
@@ -105,7 +106,10 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
         return decode_frame(stream.getvalue())
 
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        weights = WEIGHTS.concat_rows(list(executor.map(read_weights, task.weight_runs)))
+        frames = list(executor.map(read_weights, task.weight_runs))
+    if task.weights:
+        frames.append(WEIGHTS.conform_rows(decode_frame(task.weights)))
+    weights = WEIGHTS.concat_rows(frames)
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
     weights = substitute_fids(weights, task.original_fids)
     if task.stripes:

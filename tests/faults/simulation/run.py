@@ -53,6 +53,7 @@ def choose_small_tasks(seed):
         "window.stream._MAX_TASK_BYTES": generator.choice([1 << 20, 128 << 20]),
         "window.pending._EAGERLY_SORTED_SPAN_COUNT": generator.choice([0, 50_000]),
         "backfill.job._COMMIT_INTERVAL_SECONDS": generator.choice([0, 0, 1]),
+        "window.steps._MAX_FORWARDED_RECORD_COUNT": [0, 10, 1000][seed % 3],
     }
     burst = {"actions": BURST_ACTIONS, "pack_bytes": 1, "walk_inodes_per_window": 1000}
     return generator.choice([{}, burst, burst]) | {

@@ -13,7 +13,7 @@ from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import GetObject, ListKeys, ReduceTask
 from fidsync.protocol.results import TaskResult
-from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanTask
+from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.pool import ServerPool
@@ -144,7 +144,8 @@ class Dispatcher:
                 reply_type: type[ResultT] = get_reply_type(task.__class__)
                 return decode_msgpack(data, reply_type, f"object {key}")
         result = self._execute_task(task)
-        self._save_result(task_hash, result)
+        if not (isinstance(result, ScanResult) and result.weights):  # They would be sent twice.
+            self._save_result(task_hash, result)
         return result
 
     def _execute_task(self, task: Request[ResultT]) -> ResultT:

@@ -10,6 +10,7 @@ from fidsync.changelog.indexes import IndexRange
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.control.flags import SummaryStore, find_covered_end
 from fidsync.control.segments import read_segment
+from fidsync.protocol.frames import encode_frame
 from fidsync.protocol.receiver import EntryKey
 from fidsync.protocol.tasks import ListResult, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
@@ -44,9 +45,20 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
     if task.boot_id and shard.get_log_state(context.consumer).boot_id != task.boot_id:
         raise SnapshotMissingError(f"{shard.name} has restarted since the cut")
     dirty = union_dirty_sets(dirty_sets)
-    sample_keys = _write_weights(context, compute_weights(records))
+    weights, frames = compute_weights(records), []
+    # Only stored objects pass the admission queue, which enforces the limit.
+    if task.may_return_weights and not context.backup.has_bandwidth_limit:
+        frames = [encode_frame(weights)] if len(weights) else []
+    else:
+        context.write_rows(WEIGHTS, weights)
     return ScanResult(
-        context.runs, context.stats, sample_keys, [dirty], flagged_directories, recheck_fids
+        runs=context.runs,
+        stats=context.stats,
+        sample_keys=_sample_keys(weights),
+        weights=frames,
+        dirty_sets=[dirty],
+        flagged_directories=flagged_directories,
+        recheck_fids=recheck_fids,
     )
 
 
@@ -81,7 +93,12 @@ def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
             pages.clear()
     sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
     return ListResult(
-        context.runs, context.stats, sample_keys, child_fids, dangling_entries, dangling_parent_fids
+        runs=context.runs,
+        stats=context.stats,
+        sample_keys=sample_keys,
+        child_fids=child_fids,
+        dangling_entries=dangling_entries,
+        dangling_parent_fids=dangling_parent_fids,
     )
 
 
@@ -115,6 +132,10 @@ def _read_flags(
 
 
 def _write_weights(context: TaskContext, weights: pl.DataFrame) -> list[EntryKey]:
-    """Store `weights`, and return a sample of their keys for partitioning the reduce step."""
     context.write_rows(WEIGHTS, weights)
+    return _sample_keys(weights)
+
+
+def _sample_keys(weights: pl.DataFrame) -> list[EntryKey]:
+    """Return the keys by which the reduce step is partitioned."""
     return weights[ROWS_PER_SAMPLE // 2 :: ROWS_PER_SAMPLE, WEIGHTS.key_columns].rows()

@@ -26,7 +26,7 @@ class UnknownChangesError(MissingRecordsError):
 
 
 class Changes(NamedTuple):
-    scan: ScanResult  # Without runs if the records are incomplete.
+    scan: ScanResult  # Without weights if the records are incomplete.
     dirty: DirtySet
     migration: MigrationEffects
     rebuild: Rebuild

@@ -49,7 +49,7 @@ from fidsync.protocol.tasks import (
 )
 from fidsync.repository.format.position import Entry, Plan
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS
+from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, WEIGHTS
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sender.tasks.context import send_lookup
 from fidsync.sender.tasks.inodes import restrict_task
@@ -63,6 +63,8 @@ _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (2048, 25_000)
 _LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
 _MAX_BUFFERED_SCAN_RESULTS = 256
+# The weights of a smaller window pass through the coordinator, which saves a round of the store.
+_MAX_FORWARDED_RECORD_COUNT = 1_000_000
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
 
@@ -129,8 +131,9 @@ class WindowSteps:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
+        is_small = sum(cut.indexes) - sum(self.plan.start_indexes) <= _MAX_FORWARDED_RECORD_COUNT
         tasks = [
-            ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id)
+            ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id, is_small)
             for shard_name, indexes, recheck_index, boot_id in zip(
                 cut.shard_names, index_ranges, cut.recheck_indexes, boot_ids, strict=True
             )
@@ -273,14 +276,15 @@ class WindowSteps:
         ignored_directories: BitMap64,
         listed_directories: BitMap64,
     ) -> list[ReduceTask]:
-        if not weights.runs and not listed_directories:
+        if not (weights.runs or weights.weights or listed_directories):
             return []
         samples = sorted(weights.sample_keys)
         task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
         step = -(-task_rows // ROWS_PER_SAMPLE)
-        tasks = []
+        frames, tasks = list(map(decode_frame, weights.weights)), []
         for start, end in itertools.pairwise([None, *dict.fromkeys(samples[step::step]), None]):
             bounds = start[0] if start else 0, end[0] if end else MAX_FID
+            parts = [WEIGHTS.slice_range(frame, start, end) for frame in frames]
             tasks.append(
                 ReduceTask(
                     window=self.window,
@@ -289,6 +293,7 @@ class WindowSteps:
                     weight_runs=[run for run in weights.runs if run.overlaps_range(start, end)],
                     ignored_directories=slice_fids(ignored_directories, *bounds),
                     listed_directories=slice_fids(listed_directories, *bounds),
+                    weights=encode_frame(pl.concat(parts)) if parts else None,
                 )
             )
         return tasks
