@@ -21,7 +21,8 @@ from tests.support.waiting import wait_until
 LOG_SAMPLE_INTERVAL_SECONDS = 0.5
 
 
-def record_samples(deployment, path, duration_seconds):
+@contextlib.contextmanager
+def record_samples(deployment, path):
     """Also record a violation if a point is lost or a record is cleared too early.
 
     The age keeps rising while the store cannot be read. Sampling starts with the first point.
@@ -72,13 +73,17 @@ def record_samples(deployment, path, duration_seconds):
         call_periodically(sample_logs, LOG_SAMPLE_INTERVAL_SECONDS),
         call_periodically(sample_age, SAMPLE_INTERVAL_SECONDS),
     ):
-        time.sleep(duration_seconds)
+        yield
+
+
+def read_samples(path, start_time=0, end_time=math.inf, time_key="time"):
+    lines = path.read_text().split("\n")[:-1]  # The last line can be incomplete.
+    return [each for each in map(json.loads, lines) if start_time <= each[time_key] <= end_time]
 
 
 def summarize_samples(path, start_time, end_time):
     """`first_point_s` is the time from `start_time` to a complete point that was cut after it."""
-    lines = path.read_text().split("\n")[:-1]  # The last line can be incomplete.
-    samples = [each for each in map(json.loads, lines) if start_time <= each["time"] <= end_time]
+    samples = read_samples(path, start_time, end_time)
     points, logs, errors, violations = (
         [sample for sample in samples if key in sample]
         for key in ("cut_time", "record_count", "error", "violation")

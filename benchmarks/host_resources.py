@@ -16,8 +16,10 @@ from benchmarks.testbed import call_periodically, print_summary, sum_cpu_seconds
 
 ROLE_PATTERN = re.compile(
     r"\S*python\S* (?:-P )?-m (?:fidsync (sender|receiver|verify)|benchmarks.sites (load|populate)"
-    r"|fidsync sim server .*--name (mds|oss)\d+)(?: |$)|\S*(minio|weed) "
+    r"|fidsync sim server .*--name (mds|oss)\d+)(?: |$)"
+    r"|\S*(minio) |\S*weed (master|filer|volume|s3) "
 )
+MEMORY_INTERVAL_SECONDS = 5
 
 
 def find_process_roles():
@@ -47,9 +49,9 @@ def sum_file_bytes(directory):
     return byte_count
 
 
-def measure_resources(directory, duration_seconds):
+def measure_resources(directory, duration_seconds, roles):
     """A process that starts or exits during the interval is not counted."""
-    roles, peak_bytes, cores = find_process_roles(), Counter(), Counter()
+    peak_bytes, cores = Counter(), Counter()
 
     def sample_memory():
         nonlocal peak_bytes
@@ -61,13 +63,15 @@ def measure_resources(directory, duration_seconds):
         peak_bytes |= resident_bytes
 
     start_time, start_counters = time.time(), read_cpu_seconds(roles)
-    with call_periodically(sample_memory, 1):
+    with call_periodically(sample_memory, MEMORY_INTERVAL_SECONDS):
         time.sleep(duration_seconds)
     seconds = time.time() - start_time
     for key, cpu_seconds in (read_cpu_seconds(roles) - start_counters).items():
         cores[roles.get(key, key)] += cpu_seconds / seconds
     return {
-        "start": round(start_time),
+        "core_count": psutil.cpu_count(),
+        "start": round(start_time, 1),
+        "seconds": seconds,
         "processes": Counter(roles.values()),
         "cores": cores,
         "peak_MiB": {role: size >> 20 for role, size in peak_bytes.items()},
@@ -85,7 +89,7 @@ def report_resources(
     sys.stdout.reconfigure(line_buffering=True)
     for _ in range(count):
         with print_summary() as summary:
-            summary |= measure_resources(directory, duration)
+            summary |= measure_resources(directory, duration, find_process_roles())
 
 
 if __name__ == "__main__":

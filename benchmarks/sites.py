@@ -1,9 +1,10 @@
 """Measures replication with the source, senders, receivers and S3 store on separate hosts.
 
-Run `configure` once, and copy its directory to every host. Then run `store` and `start` on the
-hosts, `populate` and `load` on the clients, and the measurements on a host that reaches both sites
-even during an outage. End with `verify`. `benchmarks.host_resources` reports on each host.
-The hosts' clocks must agree. Each host needs the AWS_* variables of the store.
+Run `configure` once, and copy its directory to every host. Then run `store`, `capacity` and
+`start` on the hosts, `populate` and `load` on the clients, and the measurements on a host that
+reaches both sites even during an outage. End with `verify`. `benchmarks.host_resources` reports on
+each host, and `benchmarks.time_table` shows where the time went. The hosts' clocks must agree.
+Each host that uses the store needs its AWS_* variables.
 """
 
 import contextlib
@@ -22,8 +23,10 @@ import msgspec
 import tomli_w
 import typer
 
+from benchmarks import capacity, seaweedfs_store
 from benchmarks.age_log import record_samples, summarize_samples
 from benchmarks.lab import summarize_load
+from benchmarks.seaweedfs_store import BUCKET
 from benchmarks.testbed import REPLICATOR_ROLES, Testbed, print_summary
 from fidsync.cluster.certificates import SITES, create_certificates, get_tls_config
 from fidsync.cluster.process import stop_nodes
@@ -36,7 +39,6 @@ from fidsync.sim.load.workload import Profile, WorkloadSettings
 from fidsync.sim.stats import read_stats
 from fidsync.source.factory import open_source
 
-BUCKET = "fidsync"
 SHARDS_PER_TREE = 8
 TREE_RATE = 5000
 LOAD_REPORT_SECONDS = 10
@@ -48,6 +50,8 @@ Lab = Annotated[bool, typer.Option(help="The lab profile, scaled by --rate.")]
 Skew = Annotated[float, typer.Option(help="A tree's shard of rank N has the weight 1 / N^SKEW.")]
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
+app.add_typer(seaweedfs_store.app, name="store")
+app.add_typer(capacity.app, name="capacity")
 
 
 class Deployment(Testbed):
@@ -88,11 +92,13 @@ class Deployment(Testbed):
 @app.command("configure")
 def write_configurations(
     directory: Path,
-    source: Hosts,
+    metadata: Hosts,
+    storage: Hosts,
     senders: Hosts,
     receivers: Hosts,
     nodes: Annotated[list[int], typer.Option(help="Senders, and receivers. Repeatable.")],
-    shards: Annotated[int, typer.Option(help="Metadata servers, and storage servers.")] = 32,
+    shards: Annotated[int, typer.Option(help="Metadata servers, on the --metadata hosts.")] = 8,
+    storage_nodes: Annotated[int, typer.Option(help="Servers on the --storage hosts.")] = 400,
     retention: Annotated[float, typer.Option(help="Seconds for which points are kept.")] = 60,
     backlog_cap: int = ReplicationConfig().backlog_cap_records,
     first_port: int = 10_000,
@@ -109,9 +115,12 @@ def write_configurations(
     servers = {
         key: [
             node | {"data_directory": f"nodes/{node['name']}"}
-            for node in list_nodes(role, source, shards, ["address"])
+            for node in list_nodes(role, hosts, count, ["address"])
         ]
-        for key, role in {"metadata_servers": "mds", "storage_servers": "oss"}.items()
+        for key, role, hosts, count in [
+            ("metadata_servers", "mds", metadata, shards),
+            ("storage_servers", "oss", storage, storage_nodes),
+        ]
     }
     common_settings = {
         "source": {"type": "simulator", "identity": str(uuid.uuid4()), **servers},
@@ -128,29 +137,6 @@ def write_configurations(
         }
         (path := directory / f"{count}.toml").write_text(tomli_w.dumps(settings))
         Deployment(path).set_retention(retention)
-
-
-@app.command("store")
-def run_store(
-    index: Annotated[int, typer.Argument(help="Of a drive of this host.")],
-    drives: Annotated[list[str], typer.Argument(help="HOST:PORT/DIRECTORY, a multiple of 4.")],
-):
-    """Run one MinIO server. Each object has three data shards and one parity shard."""
-    address = drives[index].partition("/")[0]
-    paths = [drive.removeprefix(address) for drive in drives if drive.startswith(f"{address}/")]
-    for path in paths:
-        Path(path, BUCKET).mkdir(parents=True, exist_ok=True)
-    environment = os.environ | {
-        "MINIO_ROOT_USER": os.environ["AWS_ACCESS_KEY_ID"],
-        "MINIO_ROOT_PASSWORD": os.environ["AWS_SECRET_ACCESS_KEY"],
-        "MINIO_ERASURE_SET_DRIVE_COUNT": "4",
-        "MINIO_STORAGE_CLASS_STANDARD": "EC:1",
-        "MINIO_CI_CD": "1",  # Permits a drive on the root file system.
-        "MINIO_BROWSER": "off",
-        "MINIO_UPDATE": "off",
-    }
-    locations = paths if len(paths) == len(drives) else [f"http://{drive}" for drive in drives]
-    os.execvpe("minio", ["minio", "server", "--address", address, *locations], environment)
 
 
 @app.command("start")
@@ -282,7 +268,8 @@ def measure_first_point(config: Path, unix_time: Annotated[float, typer.Argument
 def measure_ages(config: Path, samples: Path, duration: float = 600):
     """Append the point age, the backlog and any violation to SAMPLES, and summarize them."""
     start_time = time.time()
-    record_samples(Deployment(config).open_repository(), samples, duration)
+    with record_samples(Deployment(config).open_repository(), samples):
+        time.sleep(duration)
     print_samples(samples, start_time)
 
 

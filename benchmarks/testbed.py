@@ -228,7 +228,7 @@ def summarize_ages(ages, name="age"):
 
 
 @contextlib.contextmanager
-def print_summary():
+def print_summary(digit_count=3):
     """Yield a dictionary, and print it last as one line of JSON, even after a failure."""
     summary = {}
     try:
@@ -238,7 +238,9 @@ def print_summary():
         summary["failed"] = True
         raise SystemExit(1) from None
     finally:
-        rounded = json.loads(json.dumps(summary), parse_float=lambda text: round(float(text), 3))
+        rounded = json.loads(
+            json.dumps(summary), parse_float=lambda text: round(float(text), digit_count)
+        )
         print(json.dumps(rounded, separators=(",", ":")))
 
 

@@ -37,7 +37,6 @@ _HISTOGRAM_KINDS = {"store_request", "request", "admission"}
 
 
 class Header(msgspec.Struct, tag=True):
-    host: str
     pid: int
     arguments: list[str]
 
@@ -52,7 +51,7 @@ class Span(msgspec.Struct, tag=True, omit_defaults=True):
     end_time: float = 0.0
     cpu_seconds: float = 0.0  # Of its thread. A `subtask` total has that of further threads.
     has_failed: bool = False
-    attributes: dict[str, int] = {}
+    attributes: dict[str, int | bool] = {}
     totals: dict[str, tuple[int, float]] = {}  # The count and the seconds, summed over threads.
 
 
@@ -174,7 +173,7 @@ def _take_histograms() -> Histograms:
 
 
 def _generate_records() -> Iterator[list[Record]]:
-    yield [Header(socket.gethostname(), os.getpid(), sys.argv)]
+    yield [Header(os.getpid(), sys.argv)]
     cpu_seconds = time.process_time()
     for sample_count in itertools.count(1):
         time.sleep(_SAMPLE_INTERVAL_SECONDS)

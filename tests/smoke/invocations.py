@@ -38,6 +38,11 @@ INVOCATIONS = [
         "steady idle restore --scale 0.002 --files 100000 --duration 1 --receivers 2 "
         "--shards 2 --senders 1",
     ),
+    Invocation(
+        "benchmarks/rehearsal.py",
+        "--files 200 --rate 50 --link-gbit 1 --duration 3 --delay 0.001 --outage 0.5",
+        "STORE_TEST_SECONDS = 0.1; STORE_TEST_PROCESS_COUNT = 1; STORE_TEST_THREAD_COUNT = 1",
+    ),
     Invocation("benchmarks/lab.py", "steady --files 200 --rate 50 --duration 1 --outage 1"),
     Invocation(
         "benchmarks/replication.py",
@@ -109,8 +114,10 @@ INVOCATIONS = [
     ),
     Invocation(  # Its other commands act on a running deployment.
         "benchmarks/sites.py",
-        "configure {}/sites --source 127.0.0.1 --senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
+        "configure {}/sites --metadata 127.0.0.1 --storage 127.0.0.1 "
+        "--senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
     ),
+    Invocation("benchmarks/time_table.py", "--help"),  # The rehearsal prints its tables.
     Invocation("benchmarks/host_resources.py", "{} --duration 0.1"),
     Invocation("benchmarks/link.py", "--repeats 1", "DURATION_SECONDS = 0.01"),
     Invocation(

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import multiprocessing
 import os
+import random
 import re
 import socket
 import threading
@@ -16,22 +17,27 @@ OPERATIONS = ["get", "put", "list", "delete"]
 SUBJECTS = ["manifests", ".parquet", ".pack", "probes", "other"]
 KINDS = [f"{operation} {subject}" for operation in OPERATIONS for subject in SUBJECTS]
 PIPE_BYTES = 1 << 20
+TAIL_SECONDS = (1, 3)
 
 
 class S3Proxy(contextlib.ExitStack):
-    """`environment` selects the proxy. Its processes splice the bodies, so it passes 10 Gb/s."""
+    """`environment` selects the proxy. Its processes splice the bodies, so it passes 10 Gb/s.
+
+    The share `tail_fraction` of the requests takes `TAIL_SECONDS` instead of `delay_seconds`.
+    """
 
     def __init__(self, environment, delay_seconds=0.02, process_count=1):
         super().__init__()
         context = multiprocessing.get_context("spawn")
         self.delay_seconds = context.Value("d", delay_seconds, lock=False)
+        self.tail_fraction = context.Value("d", 0.0, lock=False)
         self._counts = context.Array("q", len(KINDS))
         listener = self.enter_context(socket.create_server(("127.0.0.1", 0), backlog=4096))
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         self.environment = environment | {"AWS_ENDPOINT_URL": url}
         upstream = parse_address(environment["AWS_ENDPOINT_URL"].removeprefix("http://"))
         for _ in range(process_count):
-            arguments = listener, upstream, self.delay_seconds, self._counts
+            arguments = listener, upstream, self.delay_seconds, self.tail_fraction, self._counts
             process = context.Process(target=accept_connections, args=arguments, daemon=True)
             process.start()
             self.callback(process.kill)
@@ -51,13 +57,13 @@ def classify_request(line):
     return f"{'list' if 'list-type' in line else operation} {subject}"
 
 
-def accept_connections(listener, upstream, delay_seconds, counts):
+def accept_connections(listener, *settings):
     while True:
-        arguments = listener.accept()[0], upstream, delay_seconds, counts
+        arguments = listener.accept()[0], *settings
         threading.Thread(target=forward_requests, args=arguments, daemon=True).start()
 
 
-def forward_requests(client, upstream, delay_seconds, counts):
+def forward_requests(client, upstream, delay_seconds, tail_fraction, counts):
     with contextlib.suppress(OSError), client, socket.create_connection(upstream) as server:
         for connection in (client, server):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -66,7 +72,8 @@ def forward_requests(client, upstream, delay_seconds, counts):
             while header := receive_header(client):
                 with counts:
                     counts[KINDS.index(classify_request(header.split(b"\r")[0].decode()))] += 1
-                time.sleep(delay_seconds.value)
+                is_slow = random.random() < tail_fraction.value
+                time.sleep(random.uniform(*TAIL_SECONDS) if is_slow else delay_seconds.value)
                 server.sendall(header)
                 if length := re.search(rb"(?i)\ncontent-length: *([0-9]+)", header):
                     splice_bytes(client, server, int(length[1]))
