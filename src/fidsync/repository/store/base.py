@@ -69,6 +69,16 @@ class Store(abc.ABC):
         """Raise an error unless the storage itself has a non-empty object with this `key`."""
         self.get_range(key, 0, 1)
 
+    def check_objects(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
+        """Like `require_object` for many keys, at a lower cost for each. Return errors by key."""
+        errors: dict[str, FidsyncError] = {}
+        for key in keys:
+            try:
+                self.require_object(key)
+            except (CorruptDataError, StoreError) as error:
+                errors[key] = error
+        return errors
+
     def get_range(self, key: str, offset: int, length: int) -> bytes:
         """Return exactly `length` bytes. Raises `CorruptDataError` if the object is too short."""
         return self.get_ranges([(key, offset, length)])[0]

@@ -90,6 +90,9 @@ class CachedStore(Store):
     def require_object(self, key: str) -> None:
         self._store.require_object(key)
 
+    def check_objects(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
+        return self._store.check_objects(keys)
+
     def get(self, key: str) -> bytes:
         return self._store.get(key)
 

@@ -19,7 +19,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fidsync.encoding import Buffer
-from fidsync.errors import CorruptDataError
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectRange, Store, T, validate_range
 from fidsync.repository.store.keyring import Keyring
 from fidsync.repository.store.redundancy import COPY_PREFIX
@@ -90,6 +90,9 @@ class EncryptedStore(Store):
 
     def require_object(self, key: str) -> None:
         self._store.require_object(key)
+
+    def check_objects(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
+        return self._store.check_objects(keys)
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         stored_ranges = [_locate_segments(*object_range) for object_range in ranges]
