@@ -1,14 +1,27 @@
-"""A store in an S3 bucket, configured by the AWS environment variables."""
+"""A store in an S3 bucket, configured by the AWS environment variables.
 
+A slow request is duplicated only if a late duplicate can do no harm:
+
+- Any read.
+- A write below `data/`. Such a key always has the same content, and the collector's later listings
+  find an object that reappears after its deletion.
+- The creation of a manifest. A late duplicate can only recreate a deleted manifest, as a paused
+  writer can, and that commits nothing.
+
+Any other write or deletion could undo a newer one, so it is repeated only after it has failed.
+"""
+
+import asyncio
 import collections
 import contextlib
 import functools
 import random
 import re
+import resource
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import TypeVar
@@ -18,6 +31,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError, GenericError
 
 from fidsync import telemetry
 from fidsync.encoding import Buffer
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.store.base import (
     PROBE_KEY,
     ObjectMissingError,
@@ -27,10 +41,15 @@ from fidsync.repository.store.base import (
     validate_key,
     validate_range,
 )
+from fidsync.repository.store.event_loop import run_coroutines
+from fidsync.repository.store.hedging import SMALL_REQUEST_BYTES, Hedger
 from fidsync.repository.store.minio import refuse_erasure_coded_server
+from fidsync.repository.store.redundancy import COPY_PREFIX
 
 _WRITE_ID_ATTRIBUTE = "fidsync-write-id"
-_CONCURRENT_READ_COUNT = 32
+_IMMUTABLE_PREFIX, _MANIFEST_PREFIX = "data/", "manifests/"
+_CONCURRENT_CALL_COUNT = 32  # Bounds the memory of the functions of `call_concurrently`.
+_CONCURRENT_LARGE_READ_COUNT, _CONCURRENT_SMALL_READ_COUNT = 32, 512
 _THREAD_NAME = "s3-request"
 _MAX_GAP_BYTES = 128 << 10
 _MAX_MERGED_BYTES = 8 << 20
@@ -51,6 +70,9 @@ _TRANSIENT_CODE_PATTERN = re.compile(
 
 T = TypeVar("T")
 
+_Request = Callable[[], Awaitable[T]]
+_Listing = AsyncIterator[Sequence["obstore.ObjectMeta"]]
+
 
 class S3Store(Store):
     # A server locks the key for each write, so the readers' writes would stall each other.
@@ -58,7 +80,13 @@ class S3Store(Store):
 
     def __init__(self, url: str) -> None:
         self.url = url
-        self._executor = ThreadPoolExecutor(_CONCURRENT_READ_COUNT, _THREAD_NAME)
+        self._executor = ThreadPoolExecutor(_CONCURRENT_CALL_COUNT, _THREAD_NAME)
+        self._hedger = Hedger(_is_transient)
+        max_socket_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
+        self._small_read_slots = asyncio.Semaphore(
+            min(_CONCURRENT_SMALL_READ_COUNT, max_socket_count)
+        )
+        self._large_read_slots = asyncio.Semaphore(_CONCURRENT_LARGE_READ_COUNT)
         self._get_client = functools.cache(self._create_client)
         self._client = self._get_client(_IDLE_TIMEOUT_SECONDS)
 
@@ -74,36 +102,68 @@ class S3Store(Store):
 
     def put(self, key: str, data: Buffer) -> None:
         client, body = self._get_upload_client(data), bytes(data)
-        # A crash during a multipart upload would leave parts that no listing shows.
-        self._send("write", validate_key(key), lambda: client.put(key, body, use_multipart=False))
+
+        async def put_object() -> None:
+            # A crash during a multipart upload would leave parts that no listing shows.
+            await client.put_async(key, body, use_multipart=False)
+
+        self._write_object(key, len(body), put_object, (_IMMUTABLE_PREFIX,))
 
     def create(self, key: str, data: Buffer) -> bool:
-        client, write_id = self._get_upload_client(data), secrets.token_hex(16)
+        client, body, write_id = self._get_upload_client(data), bytes(data), secrets.token_hex(16)
 
-        def create_object() -> bool:
+        async def create_object() -> bool:
             with contextlib.suppress(AlreadyExistsError):
-                client.put(
-                    key, bytes(data), mode="create", attributes={_WRITE_ID_ATTRIBUTE: write_id}
+                await client.put_async(
+                    key, body, mode="create", attributes={_WRITE_ID_ATTRIBUTE: write_id}
                 )
                 return True
-            try:  # An attempt whose reply was lost may have created the object.
-                existing = client.get(key, options={"head": True})
+            try:  # Another attempt, whose reply is late or lost, may have created the object.
+                existing = await client.get_async(key, options={"head": True})
             except FileNotFoundError:
                 raise GenericError("a conflicting write has left no object") from None
             return existing.attributes.get(_WRITE_ID_ATTRIBUTE) == write_id
 
-        return self._send("write", validate_key(key), create_object)
+        hedged_prefixes = _IMMUTABLE_PREFIX, _MANIFEST_PREFIX
+        return self._write_object(key, len(body), create_object, hedged_prefixes)
+
+    def _write_object(
+        self, key: str, byte_count: int, request: _Request[T], hedged_prefixes: tuple[str, ...]
+    ) -> T:
+        if validate_key(key).removeprefix(COPY_PREFIX).startswith(hedged_prefixes):
+            request = functools.partial(self._hedger.send_request, "write", byte_count, request)
+        return self._send("write", key, request)
 
     def fsync_object(self, key: str) -> None:
         """An S3 object is durable before it is visible."""
 
     def get(self, key: str) -> bytes:
-        return bytes(self._send("read", validate_key(key), lambda: self._client.get(key).bytes()))
+        return bytes(self._send("read", validate_key(key), lambda: self._download_object(key, {})))
 
     def read_upload_time_ns(self, key: str) -> int:
         """Return the `Last-Modified` time, which the server sets, in whole seconds."""
-        reply = self._send("read", validate_key(key), lambda: self._client.get(key))
+        reply = self._send("read", validate_key(key), lambda: self._open_object(key, {}))
         return int(reply.meta["last_modified"].timestamp()) * 10**9
+
+    async def _open_object(self, key: str, options: "obstore.GetOptions") -> "obstore.GetResult":
+        return await self._hedger.send_request(
+            "read", 0, lambda: self._client.get_async(key, options=options)
+        )
+
+    async def _download_object(self, key: str, options: "obstore.GetOptions") -> obstore.Bytes:
+        """Only the wait for the headers is hedged, so a body of any size is transferred once."""
+        return await (await self._open_object(key, options)).bytes_async()
+
+    def check_objects(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
+        async def check_object(key: str) -> FidsyncError | None:
+            try:
+                await self._read_queued_range((key, 0, 1))
+            except (CorruptDataError, StoreError) as error:
+                return error
+            return None
+
+        errors = run_coroutines([functools.partial(check_object, key) for key in keys])
+        return {key: error for key, error in zip(keys, errors, strict=True) if error}
 
     def get_clipped_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         """Ranges that are close to each other share a request."""
@@ -118,13 +178,14 @@ class S3Store(Store):
             else:
                 requests.append(item)
             request_indexes[item] = len(requests) - 1
-        calls = (functools.partial(self._get_clipped_range, request) for request in requests)
-        replies, results = self.call_concurrently(*calls), []
+        read_range = self._read_queued_range if len(requests) > 1 else self._read_range
+        replies = run_coroutines([functools.partial(read_range, request) for request in requests])
+        results = []
         for item in ranges:
             (key, offset, length), index = item, request_indexes[item]
-            start, data = requests[index][1], replies[index]
+            start, data = requests[index][1], memoryview(replies[index])
             validate_range(key, offset, 1, start + len(data))
-            results.append(data[offset - start : offset - start + length])
+            results.append(bytes(data[offset - start : offset - start + length]))
         return results
 
     def call_concurrently(self, *functions: Callable[[], T]) -> list[T]:
@@ -136,41 +197,55 @@ class S3Store(Store):
         last_results = [function() for function in functions[-1:]]
         return [future.result() for future in futures] + last_results
 
-    def _get_clipped_range(self, object_range: ObjectRange) -> bytes:
+    async def _read_queued_range(self, object_range: ObjectRange) -> obstore.Bytes:
+        is_small = object_range[2] <= SMALL_REQUEST_BYTES
+        async with self._small_read_slots if is_small else self._large_read_slots:
+            return await self._read_range(object_range)
+
+    async def _read_range(self, object_range: ObjectRange) -> obstore.Bytes:
         key, offset, length = object_range
 
-        def read_range() -> bytes:
+        async def read_small_range() -> obstore.Bytes:
+            return await self._client.get_range_async(key, start=offset, length=length)
+
+        async def read_range() -> obstore.Bytes:
             try:
-                return bytes(self._client.get_range(key, start=offset, length=length))
+                if length > SMALL_REQUEST_BYTES:
+                    return await self._download_object(key, {"range": (offset, offset + length)})
+                return await self._hedger.send_request("read", length, read_small_range)
             except (GenericError, OverflowError, ValueError):
                 try:
-                    size = self._client.head(key)["size"]
+                    size = (await self._open_object(key, {"head": True})).meta["size"]
                 except FileNotFoundError:  # Only the reply to a GET has a body with `NoSuchKey`.
-                    size = self._client.get(key).meta["size"]
+                    size = (await self._open_object(key, {})).meta["size"]
                 validate_range(key, offset, min(length, 1), size)
                 raise
 
-        return self._send("read", validate_key(key), read_range)
+        return await self._send_async("read", validate_key(key), read_range)
 
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
         directory = prefix.rpartition("/")[0]  # The client lists whole path segments only.
-        open_listings: list[Iterator[Sequence[obstore.ObjectMeta]]] = []
+        open_listings: list[_Listing] = []
 
-        def read_page() -> list[str]:
-            """A listing that has failed is discarded, and the next starts after the last key."""
+        async def read_page() -> tuple[_Listing, Sequence["obstore.ObjectMeta"]]:
+            """The first attempt takes the open listing. Any other starts after the last key."""
             if open_listings:
                 pages = open_listings.pop()
             else:
                 pages = self._client.list(
                     directory, offset=start_after or None, chunk_size=_PAGE_KEY_COUNT
                 )
-            keys = [item["path"] for item in next(pages, [])]
-            open_listings.append(pages)
-            return keys
+            return pages, await anext(pages, [])
 
-        while keys := self._send("list", prefix, read_page):
-            start_after = keys[-1]
-            yield from (key for key in keys if key.startswith(prefix))
+        while True:
+            pages, items = self._send(
+                "list", prefix, lambda: self._hedger.send_request("list", 0, read_page)
+            )
+            yield from (item["path"] for item in items if item["path"].startswith(prefix))
+            if len(items) < _PAGE_KEY_COUNT:  # The client fills each chunk except the last.
+                return
+            start_after = items[-1]["path"]
+            open_listings.append(pages)
 
     def scan_prefixes(self, prefixes: Sequence[str]) -> Iterator[str]:
         """One listing covers neighboring prefixes. It restarts after a page of other keys."""
@@ -192,11 +267,11 @@ class S3Store(Store):
 
     def delete(self, key: str) -> None:
         with contextlib.suppress(ObjectMissingError):
-            self._send("delete", validate_key(key), lambda: self._client.delete(key))
+            self._send("delete", validate_key(key), lambda: self._client.delete_async(key))
 
     def delete_objects(self, keys: Sequence[str]) -> None:
         keys = list(map(validate_key, keys))
-        self._send("delete", f"{len(keys)} objects", lambda: self._client.delete(keys))
+        self._send("delete", f"{len(keys)} objects", lambda: self._client.delete_async(keys))
 
     def _create_client(self, read_timeout_seconds: int) -> obstore.store.S3Store:
         with self._translate_errors("open", "the bucket"):
@@ -219,20 +294,22 @@ class S3Store(Store):
             timeout_seconds *= 2
         return self._get_client(timeout_seconds)
 
-    def _send(self, operation: str, key: str, request: Callable[[], T]) -> T:
+    def _send(self, operation: str, key: str, request: _Request[T]) -> T:
+        return run_coroutines([functools.partial(self._send_async, operation, key, request)])[0]
+
+    async def _send_async(self, operation: str, key: str, request: _Request[T]) -> T:
         """Return the result of the idempotent `request`, and repeat it after a transient error."""
         deadline, backoff_seconds = None, _MIN_BACKOFF_SECONDS
         with self._translate_errors(operation, key):
             while True:
                 try:
                     with telemetry.measure("store_request", operation), telemetry.measure("store"):
-                        return request()
-                # The first is status 409, and the last 404.
-                except (AlreadyExistsError, GenericError, FileNotFoundError) as error:
+                        return await request()
+                except (BaseError, OSError) as error:
                     deadline = deadline or time.monotonic() + _RETRY_SECONDS
-                    if time.monotonic() >= deadline or not _is_transient(str(error)):
+                    if time.monotonic() >= deadline or not _is_transient(error):
                         raise
-                time.sleep(random.uniform(0.5, 1) * backoff_seconds)
+                await asyncio.sleep(random.uniform(0.5, 1) * backoff_seconds)
                 backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     @contextlib.contextmanager
@@ -248,9 +325,12 @@ class S3Store(Store):
             ) from error
 
 
-def _is_transient(message: str) -> bool:
+def _is_transient(error: BaseException) -> bool:
     """The client has no error class for a status. An error without one is a broken transfer."""
-    if _TRANSIENT_CODE_PATTERN.search(message):
+    # The first is status 409, and the last 404.
+    if not isinstance(error, AlreadyExistsError | GenericError | FileNotFoundError):
+        return False
+    if _TRANSIENT_CODE_PATTERN.search(message := str(error)):
         return True
     if status := _STATUS_PATTERN.search(message):
         if status[1] == "404":  # Without a code of S3, it can come from a gateway without a route.
