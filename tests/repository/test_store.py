@@ -1,12 +1,9 @@
 """The contract of a store, on both backends, and what is particular to each."""
 
 import contextlib
-import http.client
-import http.server
 import itertools
 import os
 import stat
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,6 +14,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError
 from fidsync.repository.store import s3
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.factory import open_store
+from tests.repository.faulty_proxy import run_faulty_proxy
 
 
 @pytest.fixture
@@ -119,46 +117,10 @@ def test_missing_root_is_not_recreated(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-class FaultyProxy(http.server.BaseHTTPRequestHandler):
-    """Forwards requests to the test's S3 server, with the faults that `server` selects."""
-
-    def forward_request(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.requests.append(self)
-        if reply := self.server.override_reply(self):
-            status, headers, *reply_body = reply
-            self.send_response_only(status)
-            for name, value in headers.items():
-                self.send_header(name, value)
-            self.end_headers()
-            return self.wfile.write(b"".join(reply_body))
-        connection = http.client.HTTPConnection(self.server.upstream)
-        connection.request(self.command, self.path, body, dict(self.headers))
-        reply = connection.getresponse()
-        if self.command == "PUT" and self.server.lost_reply_count:
-            self.server.lost_reply_count -= 1
-            return self.send_error(503)
-        is_ignored = reply.status == 412 and self.server.ignores_conditions
-        self.send_response_only(200 if is_ignored else reply.status)
-        for name, value in ({"ETag": '"0"'} | dict(reply.headers)).items():
-            self.send_header(name, value)
-        self.end_headers()
-        return self.server.send_body(self, reply.read())
-
-    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
-
-
 @pytest.fixture
 def proxy(s3_url, monkeypatch):
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FaultyProxy) as server:
-        server.upstream = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
-        server.lost_reply_count, server.ignores_conditions = 0, False
-        server.requests, server.override_reply = [], lambda _request: None
-        server.send_body = lambda request, body: request.wfile.write(body)
-        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
-        threading.Thread(target=server.serve_forever, args=[0.02]).start()
+    with run_faulty_proxy(monkeypatch) as server:
         yield server
-        server.shutdown()
 
 
 def test_s3_create_recognizes_its_own_write_after_a_lost_reply(s3_url, proxy):

@@ -141,6 +141,7 @@ INVOCATIONS = [
         "--windows 4",
         "ROWS_PER_WINDOW = 1000; SINGLE_LOOKUP_COUNT = 5; BATCH_LOOKUP_COUNT = 100",
     ),
+    Invocation("experiments/store_concurrency.py", "--requests 4"),
     Invocation(
         "experiments/transport.py",
         constants="DURATION_SECONDS = 0.1; LARGE_PAYLOAD_BYTES = 1 << 16; REPEAT_COUNT = 1",

@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from fidsync import telemetry
+from fidsync.repository.store.event_loop import cancel_futures
 
 SMALL_REQUEST_BYTES = 256 << 10  # Up to this size, the latency hardly depends on the size.
 
@@ -165,5 +166,4 @@ class Hedger:
                 if reason := schedule.take_duplicate(loop.time()):
                     attempts.add(asyncio.ensure_future(send_duplicate(reason)))
         finally:
-            for attempt in attempts:
-                attempt.cancel()  # For a finished task, this marks its error as retrieved.
+            cancel_futures(attempts)
