@@ -57,7 +57,8 @@ def count_run_reads(backend, history, store):
 
 
 def list_required_keys(backend):
-    return [call.args[0] for call in backend.require_object.call_args_list]
+    keys = [key for call in backend.check_objects.call_args_list for key in call.args[0]]
+    return keys + [call.args[0] for call in backend.require_object.call_args_list]
 
 
 def test_written_runs_cost_no_request(backend, directory):

@@ -127,9 +127,11 @@ def commit_backfill(repository: Repository, request: messages.CommitBackfill) ->
     # A listing would include the outputs of all earlier batches.
     keys = _list_output_keys(repository, batch.job.job_id, batch.runs)
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        list(executor.map(repository.store.require_object, keys))
+        output_errors = executor.submit(repository.store.check_objects, list(keys))
         frames = executor.map(functools.partial(read_run, repository.store), batch.runs)
         fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in frames)
+    if errors := output_errors.result():
+        raise errors[min(errors)]
     # The primary site must not be able to alter what a published point has as exact.
     base, read_keys = repository.open_plan_view(batch.job.job_id).manifest, set[str]()
     view = repository.create_plan_view(

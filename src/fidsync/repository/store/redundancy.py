@@ -1,7 +1,6 @@
 """The second copy of each manifest, page, FID set and run."""
 
 import collections
-import functools
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -54,8 +53,12 @@ def read_redundant(store: Store, key: str, read_verified: Callable[[str], T]) ->
 
 def require_redundant(store: Store, keys: Iterable[str]) -> None:
     """Raise an error unless the storage itself has a copy of each of `keys`."""
-    checks = (functools.partial(read_redundant, store, key, store.require_object) for key in keys)
-    store.call_concurrently(*checks)
+    errors = store.check_objects(list(keys))
+    failed_keys.extend(errors)
+    copy_errors = store.check_objects(list(map(get_copy_key, errors)))
+    for key, error in errors.items():
+        if copy_error := copy_errors.get(get_copy_key(key)):
+            raise error if isinstance(copy_error, LOSS_ERRORS) else copy_error
 
 
 def read_verified_object(store: Store, key: str, checksum: str) -> bytes:
