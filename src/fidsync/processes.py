@@ -7,20 +7,19 @@ import logging
 import multiprocessing
 import os
 import signal
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from multiprocessing.connection import Connection
 
+from fidsync.background import Backoff, ErrorReporter, start_thread
 from fidsync.errors import FidsyncError
 
 _BACKGROUND_NICENESS = 5
 _RESTART_DELAY_SECONDS = 1.0
+_MAX_RESTART_DELAY_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
-
-ErrorReporter = Callable[[str | None], None]
 
 
 class BackgroundProcess:
@@ -36,7 +35,9 @@ class BackgroundProcess:
 
     def supervise_process(self, report_error: ErrorReporter) -> None:
         """Forward the errors of the process, and restart it whenever it ends. Never returns."""
+        backoff = Backoff(_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS)
         while True:
+            start_time = time.monotonic()
             with contextlib.suppress(EOFError, OSError), self._connection:
                 while True:
                     report_error(self._connection.recv())
@@ -44,7 +45,9 @@ class BackgroundProcess:
             message = f"the {self._name} process ended with exit code {self._process.exitcode}"
             logger.error("restarting a process", extra={"error": message})
             report_error(message)
-            time.sleep(_RESTART_DELAY_SECONDS)
+            if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
+                backoff.record_success()
+            time.sleep(backoff.record_failure())
             self._start_process(multiprocessing.get_context("spawn").Process)
 
     def _start_process(self, process_class: type[multiprocessing.process.BaseProcess]) -> None:
@@ -80,7 +83,7 @@ def _run_in_background(target: Callable[[ErrorReporter], None], connection: Conn
 def _initialize_worker(initialize: Callable[[], object]) -> None:
     gc.freeze()  # The imported modules are not searched again, as at exit.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    start_thread(_exit_with_parent)
     initialize()
 
 

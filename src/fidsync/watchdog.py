@@ -9,9 +9,10 @@ import functools
 import os
 import signal
 import sys
-import threading
 import time
 from multiprocessing.sharedctypes import RawValue
+
+from fidsync.background import start_restarting_thread
 
 # A worker copies its parent's deadline periodically, so it may be killed this much later.
 WORKER_DELAY_SECONDS = 3.0
@@ -68,7 +69,7 @@ class Watchdog:
                 copy_deadline()
 
         copy_deadline()
-        threading.Thread(target=copy_periodically, daemon=True).start()
+        start_restarting_thread("deadline copy", copy_periodically)
 
 
 _watchdog: Watchdog | None = None

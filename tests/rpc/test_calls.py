@@ -29,6 +29,7 @@ from fidsync.rpc.protocol import (
     send_frame,
 )
 from fidsync.rpc.server import Server
+from tests.support.threads import fail_thread_starts
 from tests.support.waiting import wait_until
 
 
@@ -70,6 +71,27 @@ def create_client(port, tls, **options):
 
 def open_connection(server, context):
     return context.wrap_socket(socket.create_connection(("127.0.0.1", server.port), timeout=30))
+
+
+def test_server_accepts_connections_after_a_failed_thread_start(server, tls, monkeypatch):
+    client = create_client(server.port, tls)
+    remaining_errors = fail_thread_starts(monkeypatch, 1)
+    with suppress(UnreachableError):
+        client.call(Echo(b"first"))
+
+    assert not remaining_errors
+    assert client.call(Echo(b"second")) == b"second"
+
+
+def test_pool_readmits_a_server_after_a_failed_thread_start(server, tls, monkeypatch):
+    client = create_client(server.port, tls)
+    client.call(Ping())  # The server now has the thread of this connection.
+    pool = ServerPool([client], Ping(), server_errors=(CorruptDataError,))
+    fail_thread_starts(monkeypatch, 1)
+    with pytest.raises(CorruptDataError):
+        pool.call(Fail())
+
+    wait_until(pool.count_available_servers)
 
 
 @pytest.mark.parametrize("length", [0, 16_360, 16_384, 3_000_000])

@@ -5,13 +5,14 @@ import functools
 import threading
 import time
 
+from fidsync.background import ErrorReporter
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, NodeConfig, find_node, load_config
 from fidsync.errors import FidsyncError
 from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
-from fidsync.processes import BackgroundProcess, ErrorReporter
+from fidsync.processes import BackgroundProcess
 from fidsync.receiver.caching import open_cached_store
 from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver

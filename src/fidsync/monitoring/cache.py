@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
+from fidsync.background import start_thread
 from fidsync.errors import FidsyncError
 
 logger = logging.getLogger(__name__)
@@ -42,7 +43,7 @@ class CachedQuery(Generic[T]):
                     self._result = None
                 self._version, self._start_time = version, now
                 self._is_idle.clear()
-                threading.Thread(target=self._run_query, daemon=True).start()
+                start_thread(self._run_query)
         if deadline:
             self._is_idle.wait(deadline - time.monotonic())
         return self._result

@@ -11,6 +11,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fidsync.background import start_thread
 from fidsync.changelog.indexes import IndexRange
 from fidsync.config import Config, NodeConfig, TlsConfig
 from fidsync.control.flags import SummaryStore
@@ -105,7 +106,7 @@ class Probe(Generic[T]):
             self._future = concurrent.futures.Future()
             self._future.set_running_or_notify_cancel()
             self._deadline = time.monotonic() + _PROBE_TIMEOUT_SECONDS
-            threading.Thread(target=self._execute_query, daemon=True).start()
+            start_thread(self._execute_query)
 
     def wait_for_result(self) -> T | FidsyncError:
         try:

@@ -1,14 +1,13 @@
 """The monitoring inside every sender and receiver: metrics, log events and the webhook."""
 
 import logging
-import threading
-import time
 from collections.abc import Callable
 
 import msgspec
 from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
 
 from fidsync import telemetry
+from fidsync.background import start_loop, start_restarting_thread
 from fidsync.config import Config, NodeConfig, parse_address
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.metrics import StatusCollector, TelemetryCollector
@@ -67,24 +66,13 @@ def start_monitoring(
             message = f"cannot listen on metrics_address {node.metrics_address}: {error}"
             raise ConfigurationError(message) from error
     observer = Observer(config, point_count=1, local_node=node)
-    arguments = config, node, observer, collector
-    threading.Thread(target=telemetry.sample_process, daemon=True).start()
-    threading.Thread(target=_poll_status, args=arguments, daemon=True).start()
-
-
-def _poll_status(
-    config: Config, node: NodeConfig, observer: Observer, collector: StatusCollector
-) -> None:
+    start_restarting_thread("process sampling", telemetry.sample_process)
     url, interval_seconds = config.monitoring.webhook_url, config.monitoring.poll_interval_seconds
     webhook = Webhook(url, interval_seconds) if url else None
     detector = ChangeDetector(node.name, "sender" if node in config.senders else "receiver")
-    while True:
-        time.sleep(interval_seconds)
-        try:
-            status = evaluate_status(observer.observe_sites(), config)
-        except Exception:
-            logger.exception("status poll failed")  # Monitoring must outlive a defect.
-            continue
+
+    def poll_status() -> None:
+        status = evaluate_status(observer.observe_sites(), config)
         collector.set_status(status)
         if event := detector.detect_change(status):
             level = logging.WARNING if event.alerts else logging.INFO
@@ -92,3 +80,5 @@ def _poll_status(
             logger.log(level, "status changed", extra=extra)
             if webhook:
                 webhook.enqueue_event(event)
+
+    start_loop("status poll", poll_status, interval_seconds, initial_delay_seconds=interval_seconds)

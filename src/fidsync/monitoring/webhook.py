@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from fidsync.background import start_restarting_thread
 from fidsync.monitoring.model import Alert, State, Status
 
 logger = logging.getLogger(__name__)
@@ -54,7 +55,7 @@ class Webhook:
         self._retry_interval_seconds = retry_interval_seconds
         self._events: deque[Event] = deque(maxlen=_MAX_QUEUED_EVENT_COUNT)
         self._condition = threading.Condition()
-        threading.Thread(target=self._deliver_events, daemon=True).start()
+        start_restarting_thread("webhook", self._deliver_events)
 
     def enqueue_event(self, event: Event) -> None:
         with self._condition:

@@ -1,14 +1,11 @@
 """A receiver's cache of runs: where it is, and what it serves to other hosts."""
 
-import contextlib
 import os
-import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import NoReturn
 
+from fidsync.background import start_loop
 from fidsync.config import Config
-from fidsync.errors import FidsyncError
 from fidsync.receiver.peers import (
     AddCachedObject,
     DiscardCachedObject,
@@ -48,11 +45,15 @@ def create_cache_handlers(cache: CachedStore) -> Handlers:
     }
 
 
-def clean_cache(cache: CachedStore, peers: Peers, get_leader_index: Callable[[], int]) -> NoReturn:
+def start_cache_cleanup(
+    cache: CachedStore, peers: Peers, get_leader_index: Callable[[], int]
+) -> None:
     """Keep only the live runs for which this host is preferred."""
-    while True:
-        time.sleep(_CLEANUP_INTERVAL_SECONDS)
-        with contextlib.suppress(FidsyncError):
-            keys = peers.call(get_leader_index(), ListLiveObjects(), _CLEANUP_INTERVAL_SECONDS)
-            own_keys = {key for key in keys if peers.select_host(key) == peers.host}
-            cache.delete_unused_objects(own_keys.__contains__)
+    seconds = _CLEANUP_INTERVAL_SECONDS
+
+    def clean_cache() -> None:
+        keys = peers.call(get_leader_index(), ListLiveObjects(), seconds)
+        own_keys = {key for key in keys if peers.select_host(key) == peers.host}
+        cache.delete_unused_objects(own_keys.__contains__)
+
+    start_loop("cache cleanup", clean_cache, seconds, initial_delay_seconds=seconds)

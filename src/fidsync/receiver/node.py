@@ -10,12 +10,12 @@ from collections.abc import Callable
 from typing import Any
 
 from fidsync import telemetry
+from fidsync.background import Backoff, ErrorReporter, start_restarting_thread
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.memory import retain_freed_buffers
-from fidsync.processes import ErrorReporter
 from fidsync.protocol import receiver as messages
-from fidsync.receiver.caching import clean_cache, create_cache_handlers, open_cached_store
+from fidsync.receiver.caching import create_cache_handlers, open_cached_store, start_cache_cleanup
 from fidsync.receiver.commits import count_committed_runs
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
@@ -86,16 +86,16 @@ class Receiver:
         handlers |= {**extra_handlers, **self.leadership.handlers}
         if self._cache:
             handlers.update(create_cache_handlers(self._cache))
-            arguments = self._cache, self._peers, lambda: self.leadership.leader_index
-            threading.Thread(target=clean_cache, args=arguments, daemon=True).start()
+            start_cache_cleanup(self._cache, self._peers, lambda: self.leadership.leader_index)
         # Serve even if the repository is unusable, so that `status` can report the cause.
         is_initialized = self._initialize_repository()
         Server(node.listen_address or node.address, config.backup_tls, handlers)
-        threading.Thread(target=self.leadership.follow_leader, daemon=True).start()
+        start_restarting_thread("leader election", self.leadership.follow_leader)
+        backoff = Backoff(1.0)
         while not is_initialized:
-            time.sleep(1)
+            time.sleep(backoff.record_failure())
             is_initialized = self._initialize_repository()
-        threading.Thread(target=self._watch_unused_repository, daemon=True).start()
+        start_restarting_thread("repository comparison", self._watch_unused_repository)
         supervise_maintenance(self._set_maintenance_error)
 
     def _initialize_repository(self) -> bool:

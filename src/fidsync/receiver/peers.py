@@ -130,7 +130,11 @@ class Peers:
         host = self.select_host(key)
         if host != self.host and self._transfer_slots.acquire(blocking=False):
             request = AddCachedObject(key, memoryview(data))
-            transfer = self._threads.submit(self._call_host, host, request)
+            try:
+                transfer = self._threads.submit(self._call_host, host, request)
+            except RuntimeError:  # The task limit. The preferred host reads from the store instead.
+                self._transfer_slots.release()
+                return
             transfer.add_done_callback(lambda _: self._transfer_slots.release())
 
     def discard_object(self, key: str) -> None:

@@ -1,16 +1,13 @@
 """Heartbeats for pins and compaction claims. Expiry never compares the clocks of two hosts."""
 
 import contextlib
-import logging
 import math
 import threading
 import time
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Generic, TypeVar
 
-from fidsync.errors import FidsyncError
-
-logger = logging.getLogger(__name__)
+from fidsync.background import start_loop
 
 T = TypeVar("T", bound=Hashable)
 
@@ -19,16 +16,15 @@ T = TypeVar("T", bound=Hashable)
 def renew_periodically(interval_seconds: float, renew: Callable[[], object]) -> Iterator[None]:
     """Call `renew` in a background thread until the context exits."""
     stop = threading.Event()
-
-    def run_renewals() -> None:
-        while not stop.wait(interval_seconds):
-            try:
-                renew()
-            except FidsyncError as error:
-                logger.warning("renewal failed", extra={"error": str(error)})
-
-    thread = threading.Thread(target=run_renewals, name="renewal", daemon=True)
-    thread.start()
+    # No backoff, because a reader or a claim expires without its renewals.
+    thread = start_loop(
+        "renewal",
+        renew,
+        interval_seconds,
+        stop=stop,
+        initial_delay_seconds=interval_seconds,
+        max_delay_seconds=interval_seconds,
+    )
     try:
         yield
     finally:

@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
 
+from fidsync.background import start_restarting_thread, start_thread
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.cancellation import (
     CancellationToken,
@@ -127,7 +128,7 @@ class ServerPool:
                     self._penalize_client(client)
                 elif client not in self._suspected_clients:
                     self._suspected_clients.add(client)
-                    _start_thread(self._clear_suspicion, client)
+                    start_restarting_thread("probe of a suspect", self._clear_suspicion, client)
 
     def get_outage_error(self) -> FidsyncError | None:
         """Return the cause if no server is available."""
@@ -191,7 +192,7 @@ class ServerPool:
             self._attempts[client].add(attempt := _Attempt(client, request, min_seconds))
             if not self._has_watchdog and len(self._clients) > 1:
                 self._has_watchdog = True
-                _start_thread(self._run_watchdog)
+                start_restarting_thread("call watchdog", self._run_watchdog)
             return attempt
 
     def _count_load(self, client: Client) -> float:
@@ -217,13 +218,13 @@ class ServerPool:
             if not (trial_thread and trial_thread.is_alive()) and (
                 slow := self._find_slow_attempt(attempts)
             ):
-                trial_thread = _start_thread(self._run_trial, slow)
+                trial_thread = start_thread(self._run_trial, slow)
             if probe_thread and probe_thread.is_alive():
                 continue
             start_time = max(probe_time, min(attempt.start_time for attempt in attempts))
             if time.monotonic() - start_time >= _WATCHDOG_INTERVAL_SECONDS and len(clients) > 1:
                 probe_time = time.monotonic()
-                probe_thread = _start_thread(self._suspend_unresponsive_servers, clients)
+                probe_thread = start_thread(self._suspend_unresponsive_servers, clients)
 
     def _find_slow_attempt(self, attempts: set[_Attempt]) -> _Attempt | None:
         due = [
@@ -311,7 +312,7 @@ class ServerPool:
         with self._lock:
             if client not in self._failures:
                 self._failures[client] = error
-                _start_thread(self._readmit_client, client)
+                start_restarting_thread("readmission", self._readmit_client, client)
 
     def _readmit_client(self, client: Client) -> None:
         client.close()  # Its idle connections have probably failed too.
@@ -327,12 +328,6 @@ class ServerPool:
                 self._failures[client] = error
         with self._lock:
             del self._failures[client]
-
-
-def _start_thread(function: Callable[..., None], *arguments: object) -> threading.Thread:
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
-    thread.start()
-    return thread
 
 
 def _select_cause(errors: dict[Client, FidsyncError]) -> FidsyncError:

@@ -1,12 +1,12 @@
 """Distinguishes a hung server from a slow link, by comparing servers with each other."""
 
 import queue
-import threading
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
+from fidsync.background import start_thread
 from fidsync.errors import FidsyncError
 from fidsync.rpc.cancellation import CancellationToken, cancellation_scope
 from fidsync.rpc.client import Client
@@ -46,7 +46,7 @@ def find_unresponsive_servers(
                 unresponsive.remove(replies.get(timeout=max(deadline - time.monotonic(), 0))[0])
 
     for client in clients:
-        threading.Thread(target=repeat_probe, args=[client], daemon=True).start()
+        start_thread(repeat_probe, client)
     unresponsive: set[Client] = set()
     with suppress(queue.Empty):
         fastest_client, latency = replies.get(timeout=MAX_PROBE_DEADLINE_SECONDS)

@@ -6,6 +6,7 @@ import ssl
 import sys
 import threading
 
+from fidsync.background import start_restarting_thread
 from fidsync.config import TlsConfig, parse_address
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.rpc.cancellation import CancellationToken, cancellation_scope
@@ -63,8 +64,8 @@ class Server:
         except OSError as error:
             raise ConfigurationError(f"cannot listen on {address}: {error}") from error
         self.port: int = self._listener.getsockname()[1]
-        threading.Thread(target=self._accept_connections, daemon=True).start()
-        threading.Thread(target=self._send_heartbeats, daemon=True).start()
+        start_restarting_thread("accepting connections", self._accept_connections)
+        start_restarting_thread("heartbeats", self._send_heartbeats)
 
     def close(self) -> None:
         self._closed.set()
@@ -75,12 +76,16 @@ class Server:
         while True:
             try:
                 plain, _ = self._listener.accept()
-            except OSError as error:
-                if self._closed.wait(0.1):
+            except OSError:
+                if self._closed.is_set():
                     return
-                logger.warning("cannot accept a connection: %s", error)
-            else:
+                raise
+            try:
+                # `start_thread` would let any caller end this process by opening connections.
                 threading.Thread(target=self._serve_connection, args=[plain], daemon=True).start()
+            except RuntimeError as error:
+                plain.close()
+                logger.warning("connection closed", extra={"error": str(error)})
 
     def _serve_connection(self, plain: socket.socket) -> None:
         try:
@@ -101,7 +106,7 @@ class Server:
                     send_frame(connection, *reply)
                     del body, reply  # An idle connection must not retain large buffers.
         except FidsyncError as error:
-            logger.warning("connection closed: %s", error)
+            logger.warning("connection closed", extra={"error": str(error)})
         except OSError as error:
             logger.debug("connection closed: %s", error)
 

@@ -11,6 +11,7 @@ from typing import Any, NoReturn
 from msgspec.structs import asdict
 
 from fidsync import telemetry
+from fidsync.background import Backoff, log_error, start_loop, start_thread
 from fidsync.config import Config, NodeConfig
 from fidsync.control.limiter import BacklogLimiter
 from fidsync.control.state import LeaseClaim, SourceState
@@ -27,7 +28,6 @@ from fidsync.rpc.server import Server
 from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
-from fidsync.sender.errors import log_error
 from fidsync.sender.isolation import IsolationDetector
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
@@ -92,7 +92,8 @@ class Sender:
         self._cut_error: str | None = None  # The work between two cuts can fail because of it.
         self._controls_error: str | None = None
         self._has_network_error = False
-        self._background_errors: dict[str, str] = {}
+        self._background_errors: dict[str, str | None] = {}
+        self._cycle_backoff = Backoff(_POLL_INTERVAL_SECONDS)
 
     def run(self) -> NoReturn:
         config, node = self._config, self._node
@@ -128,12 +129,13 @@ class Sender:
             if not self._lease.is_held:
                 self._cycle_error, self._cycle_count = None, 0
                 self._lease.wait_until_held()
+                self._cycle_backoff.record_success()
                 self._progress.reset_timeout()
             self._coordinate_once()
 
     def get_status(self) -> messages.SenderStatus:
         progress = self._progress
-        errors = set(self._background_errors.values())
+        errors = set(filter(None, self._background_errors.copy().values()))
         is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
         if self._cycle_error and is_recent:
             errors.update(filter(None, [self._cycle_error, self._cut_error]))
@@ -170,15 +172,16 @@ class Sender:
                     return  # The error of the last cycle remains.
         except (messages.NotCoordinatorError, messages.PausedError, StalePlanError, CancelledError):
             self._cycle_error = None
-            self._recover_from_failure()
+            self._recover_from_failure(_POLL_INTERVAL_SECONDS)
         except Exception as error:
             message = log_error("cycle", error)
             self._cut_error = message if is_cut_due else self._cycle_error and self._cut_error
             self._cycle_error, self._cycle_error_time = message, time.monotonic()
             self._has_network_error = isinstance(error, UnreachableError)
-            self._recover_from_failure()
+            self._recover_from_failure(self._cycle_backoff.record_failure())
         else:
             self._cycle_error, self._stall_seconds = None, _STALLED_SNAPSHOT_SECONDS
+            self._cycle_backoff.record_success()
             self._progress.reset_timeout()
 
     def _watch_coordinator(self) -> None:
@@ -225,11 +228,11 @@ class Sender:
                 self._clients[name].call(messages.SuspectReceiver(receiver_index, is_slow))
 
         for name in self._clients.keys() - {self._node.name}:
-            threading.Thread(target=notify_peer, args=[name], daemon=True).start()
+            start_thread(notify_peer, name)
 
-    def _recover_from_failure(self) -> None:
+    def _recover_from_failure(self, delay_seconds: float) -> None:
         self._coordinator.sync_requests.interrupt_wait()  # A job may have to be taken over.
-        self._controls_applied.wait(_POLL_INTERVAL_SECONDS)
+        self._controls_applied.wait(delay_seconds)
         self._controls_applied.clear()
 
     def _is_connected(self) -> bool:
@@ -330,14 +333,14 @@ class Sender:
         return TASK_HANDLERS[type(task)](context, task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
-        def run_loop() -> NoReturn:
-            while True:
-                try:
-                    action()
-                    self._background_errors.pop(name, None)
-                except Exception as error:
-                    if name not in self._background_errors:
-                        self._background_errors[name] = log_error(name, error)
-                time.sleep(interval_seconds)
+        def report_error(message: str | None) -> None:
+            self._background_errors[name] = message
 
-        threading.Thread(target=run_loop, name=name, daemon=True).start()
+        # No backoff: a failed poll costs no more than another, and the lease must not expire.
+        start_loop(
+            name,
+            action,
+            interval_seconds,
+            max_delay_seconds=interval_seconds,
+            report_error=report_error,
+        )

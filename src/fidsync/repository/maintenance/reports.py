@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, MutableMapping
 
 import cachetools
 
+from fidsync.background import start_thread
 from fidsync.encoding import decode_json, encode_json
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store, StoreError, compute_checksum
@@ -38,7 +39,7 @@ def report_damage(
     if blocks:
         write_report()
     else:
-        threading.Thread(target=write_report, name="damage-report", daemon=True).start()
+        start_thread(write_report, name="damage-report")
 
 
 def take_failed_keys() -> Iterator[str]:

@@ -16,6 +16,7 @@ import polars as pl
 from msgspec.structs import replace
 
 from fidsync import telemetry
+from fidsync.background import start_loop
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.repository.format.manifest import Manifest, close_writers
@@ -53,7 +54,8 @@ POLL_INTERVAL_SECONDS = 1.0
 # A task of the leader waits until it has used only this share of the time, up to a limit.
 TASK_TIME_FRACTION = 0.03
 MAX_TASK_INTERVALS = 10  # In poll intervals,
-FULL_DISK_INTERVALS = 30  # as is the time for which a full disk stops the moving of data.
+MAX_RETRY_INTERVALS = 60  # as is the longest delay of a task that keeps failing,
+FULL_DISK_INTERVALS = 30  # and the time for which a full disk stops the moving of data.
 MAX_DELETION_RUN_COUNT = 256
 MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
 
@@ -306,29 +308,35 @@ def run_maintenance(
     errors: dict[str, str] = {}
     errors_lock, is_leader = threading.Lock(), False
 
-    def run_step(name: str, step: Callable[[], object]) -> None:
-        message = None
-        try:
-            with telemetry.measure("maintenance", name):
-                step()
-        except Exception as error:  # A thread that ended would let the repository grow unnoticed.
-            message = f"{name} failed: {error}"
-            if errors.get(name) != message:
-                is_bug = not isinstance(error, FidsyncError)
-                logger.error("maintenance failed", extra={"error": message}, exc_info=is_bug)
-        with errors_lock:
-            errors.pop(name, None)
-            if message:
-                errors[name] = message
-            report_error(min(errors.values(), default=None))
+    def start_task(
+        name: str, step: Callable[[], object], is_shared: bool, is_paced: bool
+    ) -> threading.Thread:
+        def record_error(message: str | None) -> None:
+            with errors_lock:
+                errors.pop(name, None)
+                if message:
+                    errors[name] = f"{name} failed: {message}"
+                report_error(min(errors.values(), default=None))
 
-    def run_task(name: str, step: Callable[[], object], is_shared: bool, is_paced: bool) -> None:
-        while not stop.wait(POLL_INTERVAL_SECONDS):
+        def run_step() -> None:
             start_time = time.monotonic()
-            run_step(name, step if is_leader or not is_shared else lambda: None)
+            with telemetry.measure("maintenance", name):
+                if is_leader or not is_shared:
+                    step()
+            record_error(None)
             seconds = (time.monotonic() - start_time) / TASK_TIME_FRACTION * is_paced
             seconds = min(seconds, MAX_TASK_INTERVALS * POLL_INTERVAL_SECONDS)
             stop.wait(start_time + seconds - POLL_INTERVAL_SECONDS - time.monotonic())
+
+        return start_loop(
+            name,
+            run_step,
+            POLL_INTERVAL_SECONDS,
+            stop=stop,
+            initial_delay_seconds=POLL_INTERVAL_SECONDS,
+            max_delay_seconds=MAX_RETRY_INTERVALS * POLL_INTERVAL_SECONDS,
+            report_error=record_error,
+        )
 
     def repeat_step(name: str, step: Callable[[], bool]) -> Callable[[], None]:
         def run_steps() -> None:
@@ -360,9 +368,7 @@ def run_maintenance(
         ("integrity check", lambda: maintenance.check_integrity(is_leader), False, True),
     ]
     # Every task is safe to abandon at any time.
-    threads = [threading.Thread(target=run_task, args=task, daemon=True) for task in tasks]
-    for thread in threads:
-        thread.start()
+    threads = [start_task(*task) for task in tasks]
     while True:
         is_leader = poll_leadership()
         if stop.wait(POLL_INTERVAL_SECONDS):

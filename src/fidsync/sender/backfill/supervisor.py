@@ -3,10 +3,10 @@
 import dataclasses
 import logging
 import math
-import threading
 import time
 from collections.abc import Callable
 
+from fidsync.background import Backoff, log_error, start_thread
 from fidsync.config import Config
 from fidsync.errors import CorruptDataError
 from fidsync.protocol.receiver import MeasurePendingData, OpenBackfill, ReplicationState
@@ -16,7 +16,6 @@ from fidsync.repository.format.pending import Backfill
 from fidsync.repository.store.base import ObjectMissingError
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.sender.backfill.job import BackfillJob, abandon_job
-from fidsync.sender.errors import log_error
 from fidsync.sender.uplink import Uplink
 from fidsync.sender.window.budget import compute_link_share
 from fidsync.sender.window.executor import Executor
@@ -66,6 +65,7 @@ class JobSupervisor:
         self._uplink = uplink
         self._create_executor = create_executor
         self._report_end = report_end
+        self._backoff = Backoff(_RETRY_DELAY_SECONDS)
         self._running: _RunningJob | None = None
 
     def start_job(self, point_id: int, snapshot_name: str) -> ReplicationState:
@@ -77,7 +77,7 @@ class JobSupervisor:
         executor = self._create_executor(job_id, False)
         job = BackfillJob(executor, state, len(self._config.senders))
         self._running = _RunningJob(job_id, job, snapshot_name, time.monotonic())
-        threading.Thread(target=self._run_job, args=[self._running], daemon=True).start()
+        start_thread(self._run_job, self._running)
         return state
 
     def cancel_job(self) -> None:
@@ -177,10 +177,11 @@ class JobSupervisor:
             with cancellation_scope(running.token):
                 for _ in running.job.run_batches():
                     self.error = None
+                    self._backoff.record_success()
         except (CancelledError, PausedError, StalePlanError):
             pass
         except Exception as error:
             running.error, self.error = error, log_error("backfill", error)
-            time.sleep(_RETRY_DELAY_SECONDS)
+            time.sleep(self._backoff.record_failure())
         running.is_stopped = True
         self._report_end()

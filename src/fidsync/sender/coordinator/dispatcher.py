@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 
 from fidsync import telemetry
+from fidsync.background import start_restarting_thread
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import GetObject, ListKeys, ReduceTask
@@ -162,7 +163,7 @@ class Dispatcher:
             self._is_saving = True
         # The window does not wait: without a result, a successor merely repeats the task.
         # `submit` would inherit the task's cancellation, which follows its result.
-        threading.Thread(target=self._store_results, daemon=True).start()
+        start_restarting_thread("saving of results", self._store_results)
 
     def _store_results(self) -> None:
         while results := self._take_unsaved_results():

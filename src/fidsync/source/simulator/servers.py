@@ -11,6 +11,7 @@ from typing import Any, cast
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.background import start_thread
 from fidsync.config import Config
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.client import Client
@@ -206,7 +207,7 @@ class Servers(Connections):
                 server.close()  # Its idle connections have probably failed too.
                 if self._probe_thread_count < _MAX_PROBE_THREAD_COUNT:
                     self._probe_thread_count += 1
-                    threading.Thread(target=self._probe_servers, daemon=True).start()
+                    start_thread(self._probe_servers)
 
     def _probe_servers(self) -> None:
         while not self._closed.wait(_PROBE_INTERVAL_SECONDS):

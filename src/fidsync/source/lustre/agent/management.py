@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from fidsync.background import start_restarting_thread
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent.node import (
     CommandError,
@@ -37,7 +38,7 @@ class ManagementService:
         self._barrier_lock = threading.Lock()
         self._generation: int | None = None
         self._deadline = 0.0
-        threading.Thread(target=self._poll_barrier, daemon=True).start()
+        start_restarting_thread("barrier poll", self._poll_barrier)
 
     def list_targets(self, _request: messages.ListRegisteredTargets) -> list[str]:
         return parse_registered_targets(read_parameter(f"mgs/MGS/live/{self._node.file_system}"))
