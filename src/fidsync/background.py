@@ -14,6 +14,7 @@ from typing import TypeVar
 from fidsync.errors import FidsyncError
 
 MAX_RETRY_DELAY_SECONDS = 5.0
+REPEATED_ERROR_SECONDS = 60.0  # The interval at which a lasting error is reported again.
 
 _DELAY_FRACTION = 0.05  # Of the duration of a fault. Backoff prolongs the fault by at most this.
 _RESTART_DELAY_SECONDS = 0.1

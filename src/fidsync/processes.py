@@ -7,6 +7,7 @@ import logging
 import multiprocessing
 import os
 import signal
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
@@ -77,7 +78,13 @@ def reduce_garbage_collection() -> None:
 
 def _run_in_background(target: Callable[[ErrorReporter], None], connection: Connection) -> None:
     _initialize_worker(lambda: os.nice(_BACKGROUND_NICENESS))
-    target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+    try:
+        target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+    except Exception:  # `multiprocessing` would print it, and block on a full pipe.
+        logger.critical("process failed", exc_info=True)
+        sys.exit(1)
+    finally:
+        logging.shutdown()  # A forked process runs no exit handlers.
 
 
 def _initialize_worker(initialize: Callable[[], object]) -> None:
