@@ -1,6 +1,8 @@
 import errno
 import os
 import shutil
+from pathlib import Path
+from subprocess import PIPE
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +16,7 @@ from fidsync.recovery.mirror.procedure import (
     open_mirror,
     read_mirror_status,
 )
+from fidsync.recovery.mirror.shared import release_mirror
 from fidsync.recovery.points.tree import PathNotFoundError
 from fidsync.repository.commits.losses import remove_lost_objects
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
@@ -338,6 +341,27 @@ def test_command_follows_new_points(model, repository_arguments, tmp_path):
             in run_fidsync(*arguments, "--once", expected_exit_code=1).stderr
         )
         assert f"equals point {point_id}" in run_fidsync("mirror", "--status", destination).stdout
+    assert_trees_equal(destination, model.describe_tree())
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_running_mirror_waits_for_an_unmounted_repository(
+    model, repository_arguments, tmp_path, is_promoted
+):
+    root, destination = Path(model.repository.store.url), tmp_path / "mirror"
+    model.add_file("before", b"before")
+    point_id = model.publish()
+    with start_fidsync("mirror", *repository_arguments, destination, stderr=PIPE) as process:
+        wait_until(lambda: read_point_id(destination) == point_id)
+        root.rename(tmp_path / "unmounted")
+        assert "waits for the repository" in process.stderr.readline()
+        (tmp_path / "unmounted").rename(root)
+        model.add_file("after", b"after")
+        point_id = model.publish()
+        if is_promoted:
+            release_mirror(model.repository, destination, get_default_index_path(destination), 1)
+            assert process.wait(60) == 0
+        wait_until(lambda: read_point_id(destination) == point_id)
     assert_trees_equal(destination, model.describe_tree())
 
 

@@ -70,7 +70,7 @@ def run_command(
     """Keep DESTINATION equal to the newest recovery point, by applying only the changes.
 
     Nothing else may write to DESTINATION. After an interruption, repeat the command. Hosts that
-    run the same command share the work.
+    run the same command share the work. Without --once, it waits out errors of the repository.
     """
     index_path = index_path or get_default_index_path(destination)
     if is_status:
@@ -100,7 +100,12 @@ def run_command(
                 return _Outcome.UPDATED
         return _Outcome.RELEASED
 
-    match shared.run_on_hosts("--once" if is_once else "", follow_points, _Outcome):
+    def run_mirror() -> _Outcome:
+        return shared.run_on_hosts("--once" if is_once else "", follow_points, _Outcome)
+
+    match (
+        run_mirror() if is_once else shared.run_despite_store_errors(run_mirror, _Outcome.RELEASED)
+    ):
         case _Outcome.DAMAGED:
             raise typer.Exit(ExitCode.PROBLEM_FOUND)
         case _Outcome.RELEASED if not is_once:

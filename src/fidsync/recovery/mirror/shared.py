@@ -2,17 +2,22 @@
 
 import dataclasses
 import functools
+import math
 import os
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from fidsync.background import REPEATED_ERROR_SECONDS, Backoff
+from fidsync.errors import CorruptDataError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.index import (
     Problem,
     ProblemKind,
     Release,
     open_index,
+    read_saved_state,
 )
 from fidsync.recovery.destination.sharing import update_on_hosts
 from fidsync.recovery.destination.staging import get_descriptor_path, open_private_directory
@@ -35,6 +40,10 @@ from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_prog
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import StoreError
+
+_MIN_RETRY_DELAY_SECONDS, _MAX_RETRY_DELAY_SECONDS = 1.0, 30.0
+_MIN_RECOVERED_SECONDS = 150.0  # Longer than the retries of one request to S3.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -69,6 +78,42 @@ class SharedMirror:
                 return update_on_hosts(
                     destination, mailbox, digest, lead, outcome_type, self.worker_count, self.warn
                 )
+
+    def run_despite_store_errors(
+        self, run_on_hosts: Callable[[], OutcomeT], released_outcome: OutcomeT
+    ) -> OutcomeT:
+        """Repeat `run_on_hosts` after each error of the repository, as after an interruption.
+
+        No worker and no lock remains meanwhile, so `fidsync promote` can release the mirror.
+        """
+        backoff = Backoff(_MIN_RETRY_DELAY_SECONDS, _MAX_RETRY_DELAY_SECONDS)
+        failure_time = warning_time = -math.inf
+        while True:
+            start_time = time.monotonic()
+            try:
+                if failure_time > -math.inf:
+                    self.repository.chain.read_newest()  # Cheaper than starting the workers.
+                    if self._is_released_or_requested():
+                        return released_outcome
+                return run_on_hosts()
+            except OtherCommandError:
+                if failure_time == -math.inf or not self._is_released_or_requested():
+                    raise
+                return released_outcome
+            except (StoreError, CorruptDataError) as error:
+                failure_time = time.monotonic()
+                if failure_time - start_time > _MIN_RECOVERED_SECONDS:
+                    backoff.record_success()
+                if failure_time - warning_time >= REPEATED_ERROR_SECONDS:
+                    warning_time = failure_time
+                    self.warn(f"the mirror waits for the repository: {error}")
+            time.sleep(backoff.record_failure())
+
+    def _is_released_or_requested(self) -> bool:
+        if self.is_release_requested():  # The request is removed only after the release.
+            return True
+        state = read_saved_state(self.index_path)
+        return bool(state and state.is_released)
 
     def is_release_requested(self) -> bool:
         """A failback ends the request of an interrupted promotion."""
