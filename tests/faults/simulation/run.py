@@ -16,7 +16,6 @@ import threading
 import traceback
 import uuid
 from collections import Counter
-from types import SimpleNamespace
 from unittest import mock
 
 from fidsync.repository.maintenance import repair
@@ -116,9 +115,10 @@ def create_simulation(seed, thresholds=None, **options):
         for name, value in replacements.items():
             stack.enter_context(patch_for_new_threads(name, value))
         simulation = Simulation(seed, clock, **options)
-        job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
         stack.enter_context(
-            mock.patch("fidsync.sender.backfill.supervisor.threading", job_threading)
+            mock.patch(
+                "fidsync.sender.backfill.supervisor.start_thread", simulation.start_job_thread
+            )
         )
         stack.enter_context(count_resets(simulation.coverage))
         stack.enter_context(patch_claim_wait(simulation))

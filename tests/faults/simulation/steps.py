@@ -199,14 +199,14 @@ class Simulation:
         for coroutine in self._coroutines:
             coroutine.kill_coroutine()
 
-    def create_job_thread(self, target, args, daemon):
+    def start_job_thread(self, target, running_job):
         def run_job():
-            target(*args)
+            target(running_job)
             self._has_job_ended = True
-            if (error := args[0].error) and not isinstance(error, FidsyncError):
+            if (error := running_job.error) and not isinstance(error, FidsyncError):
                 raise error
 
-        return SimpleNamespace(start=lambda: self._start_job_coroutine(run_job))
+        self._start_job_coroutine(run_job)
 
     def change_files(self):
         for _ in range(self._random.choice([1, 2, 6])):
