@@ -24,6 +24,8 @@ from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.retention.holds import hold_before_mass_deletion
 
 RESERVATION_SECONDS = 60.0  # After this, the leader releases the base of an unused reservation.
+# In the keys of a compaction's runs. A plan can have the same ID, and must not publish them.
+MERGED_RUN_INFIX = "merged."
 
 _MIN_CLOCK_STEP_NS = 2 * 10**9
 _MAX_ABANDONED_POINT_COUNT = 1 << 28
@@ -168,7 +170,8 @@ def add_runs(
     """Add the outputs of a plan or a backfill job. Refuse any that could alter another point."""
     for run in runs:
         has_point_id = run.min_point_id == run.max_point_id == point_id
-        if not has_point_id or not run.object_key.startswith(get_plan_prefix(plan_id)):
+        has_prefix = run.object_key.startswith(get_plan_prefix(plan_id))
+        if not (has_point_id and has_prefix) or MERGED_RUN_INFIX in run.object_key:
             raise CorruptDataError(f"run {run.object_key} is not an output of plan {plan_id}")
     runs = [replace(run, epoch=manifest.epoch, level=0, clock_ns=clock_ns) for run in runs]
     run_bytes = manifest.totals.published_run_bytes + sum(run.size for run in runs)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.repository.commits.chain import CLAIM_RANK
+from fidsync.repository.commits.publication import MERGED_RUN_INFIX
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
 from fidsync.repository.format.runs import Run, RunWriter
@@ -278,7 +279,8 @@ class CompactionJob:
             yield self._store_run(writer)
 
     def _store_run(self, writer: RunWriter) -> Run:
-        run, data = writer.finish_run(generate_key(self._id, f"{self._table.name}.parquet"))
+        suffix = f"{MERGED_RUN_INFIX}{self._table.name}.parquet"
+        run, data = writer.finish_run(generate_key(self._id, suffix))
         put_redundant(self._repository.store, run.object_key, data)
         return run
 
