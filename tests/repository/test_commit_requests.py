@@ -1,21 +1,28 @@
 """A receiver's commits stay correct if a request is repeated or a manifest read is stale."""
 
+import threading
+
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.encoding import encode_msgpack
+from fidsync.errors import CorruptDataError
 from fidsync.protocol import receiver as messages
 from fidsync.receiver import commits
 from fidsync.repository.commits.backfill import BackfillBatch
+from fidsync.repository.commits.batching import BatchingChain
 from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import ResumePosition
+from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import ObjectMissingError, compute_checksum
+from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
-from tests.repository.model import Window, read_state
+from tests.repository.model import History, Window, list_runs, read_state
+from tests.repository.test_batching import commit_together
 
 
 def create_publication(repository, window):
@@ -129,3 +136,42 @@ def test_reading_a_confirmed_state_commits_nothing(repository):
     manifest = repository.read_manifest()
     commits.read_state(repository, messages.GetManifest())
     assert repository.read_manifest() == manifest
+
+
+def delete_manifest(store, sequence):
+    store.delete_objects([key := get_manifest_key(sequence), get_copy_key(key)])
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_manifest_that_is_lost_during_its_confirmation_is_not_confirmed(repository, is_replaced):
+    published = Window(repository).publish()
+    delete_manifest(repository.store, published.sequence)
+    if is_replaced:
+        Window(Repository(repository.store), time_ns=1)
+    with pytest.raises(StoreError, match=f"manifest {published.sequence} was lost"):
+        repository.chain.confirm_publications(published)
+
+
+def test_manifest_without_a_predecessor_is_confirmed_by_a_successor(repository):
+    published = Window(repository).publish()
+    Window(repository)
+    delete_manifest(repository.store, published.sequence)
+    state = commits.read_state(repository, messages.GetManifest())
+    delete_manifest(repository.store, repository.read_manifest().sequence)
+    assert Repository(repository.store).read_manifest().position == state.position
+
+
+def test_window_cannot_publish_the_output_of_a_compaction_with_its_id(repository):
+    """The record of the forged run's loss would remove the compaction's run, which has its key."""
+    (history := History(repository)).publish_windows(2)
+    leader = Repository(repository.store, BatchingChain)
+    merge = Merge([run for run in list_runs(repository) if run.table == "inodes"], 1)
+    futures = commit_together(
+        leader, lambda: Window(leader), lambda: CompactionJob.claim(leader, lambda *_: merge, None)
+    )
+    window, job = (future.result() for future in futures)
+    [output] = job.execute(lambda rows, _: (rows, 0), threading.Event())
+    window.runs = [replace(output, min_point_id=window.point_id, max_point_id=window.point_id)]
+    with pytest.raises(CorruptDataError, match=f"is not an output of plan {window.plan_id}"):
+        window.publish()
+    history.check_points()

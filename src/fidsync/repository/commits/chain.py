@@ -240,11 +240,14 @@ class ManifestChain:
         """
 
         def require_successor(base: Manifest) -> Manifest:
-            is_last = base.sequence == manifest.sequence  # Any successor suffices.
-            return replace(base, clock_ns=base.clock_ns + 1) if is_last else base
+            if base.sequence > manifest.sequence:  # Any successor suffices.
+                return base
+            if (base.sequence, base.clock_ns) != (manifest.sequence, manifest.clock_ns):
+                raise StoreError(f"manifest {manifest.sequence} was lost before its confirmation")
+            return replace(base, clock_ns=base.clock_ns + 1)
 
-        fields = operator.attrgetter(*_REPLICATION_FIELDS)
-        if fields(manifest) != fields(self.read_previous(manifest)):
+        fields, previous = operator.attrgetter(*_REPLICATION_FIELDS), self.read_previous(manifest)
+        if fields(manifest) != fields(previous) or (previous is manifest and manifest.position):
             self.commit(require_successor, is_tentative=True)
         return manifest
 
