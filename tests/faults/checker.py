@@ -96,7 +96,7 @@ def count_healthy_seconds(events, start_ns, end_ns):
 
 
 def check_purge_safety(events, _config):
-    """A record is cleared only after it is published or a stored flag covers it."""
+    """A record is cleared only after its publication is confirmed or a stored flag covers it."""
     published_indexes, released_indexes, flag_ranges = Counter(), Counter(), defaultdict(list)
     for event in merge_events(
         events,
@@ -107,7 +107,7 @@ def check_purge_safety(events, _config):
         history.FlagDeleted,
     ):
         match event:
-            case history.WindowConfirmed():
+            case history.WindowConfirmed(is_tentative=False):
                 published_indexes |= Counter(event.map_indexes())
             case history.RecordsDiscarded(shard, end_index):
                 released_indexes[shard] = max(released_indexes[shard], end_index)
@@ -266,6 +266,7 @@ def check_no_rescan(events, _config):
 def check_sync(events, _config):
     """`sync` returns a point that was cut during the call, is exact, and follows every resync."""
     points, windows = list_points(events), list_windows(events)
+    cut_times = {cut.snapshot_name: cut.start_ns for cut, _ in windows}
     for sync in events[history.SyncReturned]:
         if not any(
             (reply.point_id if sync.path else reply.complete_point_id) == sync.point_id
@@ -274,6 +275,13 @@ def check_sync(events, _config):
             for cut, reply in (windows if sync.path else points)
         ):
             yield f"the point of {sync} was not cut and published during the call"
+        if not any(
+            sync.point_id <= (reply.point_id if sync.path else reply.complete_point_id)
+            for reply in events[history.WindowConfirmed]
+            if not reply.is_tentative and reply.time_ns < sync.time_ns
+            if sync.start_ns < cut_times[reply.snapshot_name]
+        ):
+            yield f"the loss of the newest manifest could undo the point of {sync}"
         for resync in events[history.IdleResyncRequested]:
             read_count = sum(
                 read.inode_count

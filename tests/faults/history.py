@@ -97,6 +97,7 @@ class WindowConfirmed(Event):
     indexes: list[int]
     complete_point_id: int  # The newest complete point at the time of the reply, or 0.
     shard_indexes: list[int] = []  # Of `indexes`. By default they are consecutive.
+    is_tentative: bool = False  # The loss of the newest manifest can still undo it.
 
     def map_indexes(self):
         return dict(zip(self.shard_indexes or itertools.count(), self.indexes, strict=False))

@@ -252,6 +252,7 @@ class Probes:
                         indexes=position.cut.indexes,
                         shard_indexes=[int(name[3:], 16) for name in position.cut.shard_names],
                         complete_point_id=reply.complete_point_id,
+                        is_tentative=get_request_name(request) == "Publish",
                     )
                 )
 
