@@ -7,7 +7,8 @@ from tests.faults.report import create_report
 from tests.faults.simulation import planted_bugs as bugs
 from tests.faults.simulation import scenarios
 from tests.faults.simulation.client import WORKLOADS
-from tests.faults.simulation.run import create_simulation, run_simulation
+from tests.faults.simulation.leader import LeaderSimulation
+from tests.faults.simulation.run import choose_small_tasks, create_simulation, run_simulation
 from tests.faults.simulation.steps import ADDED_FAULTS, DIRECTED_FAULTS, FAULTS
 
 # Each scenario with the bugs that it exposes, and the promises that those violate.
@@ -44,22 +45,44 @@ PLANTED_BUGS = {
         bugs.purge_before_flag: "purge_safety",
         bugs.copy_excluded_files: "path_rules",
     },
+    scenarios.create_directories: {bugs.drop_a_weight_frame: "consistency"},
+    scenarios.give_up_packs: {bugs.name_packs_that_were_given_up: "damage"},
+    scenarios.truncate_a_file_of_a_new_job: {bugs.keep_the_reservation_beside_a_job: "consistency"},
+    scenarios.publish_without_confirmation: {bugs.answer_sync_before_confirmation: "sync"},
+    scenarios.lose_an_unconfirmed_manifest: {bugs.clear_before_confirmation: "purge_safety"},
+    scenarios.publish_through_a_stale_leader: {bugs.clear_before_confirmation: "purge_safety"},
+    scenarios.lose_a_run_behind_the_cache: {
+        bugs.commit_before_the_checks_end: "damage",
+        bugs.omit_runs_that_tasks_have_read: "damage",
+    },
 }
 EXPECTED_MESSAGES = {
     bugs.ignore_unlogged_writes: "has stripe_hashes",
     bugs.ignore_recheck_fids: "has mtime_ns",
     bugs.clear_before_publish: "neither published nor flagged",
     bugs.purge_before_flag: "neither published nor flagged",
+    bugs.clear_before_confirmation: "neither published nor flagged",
+    bugs.answer_sync_before_confirmation: "could undo",
+    bugs.commit_before_the_checks_end: "builds on the lost run",
+    bugs.omit_runs_that_tasks_have_read: "builds on the lost run",
+    bugs.name_packs_that_were_given_up: ".pack, which no fault destroyed",
 }
 SLOW_WALK_SCENARIOS = {
     scenarios.unlink_in_an_unlisted_directory,
     scenarios.rename_out_of_an_unlisted_directory,
     scenarios.request_resync,
 }
+LEADER_SCENARIOS = {
+    scenarios.lose_an_unconfirmed_manifest,
+    scenarios.publish_through_a_stale_leader,
+    scenarios.lose_a_run_behind_the_cache,
+}
 
 
 def run_scenario(scenario):
     options = {"walk_inodes_per_window": 2} if scenario in SLOW_WALK_SCENARIOS else {}
+    if scenario in LEADER_SCENARIOS:
+        options |= {"simulation_class": LeaderSimulation}
     with create_simulation(1, **scenarios.OPTIONS | options) as simulation:
         scenario(simulation)
         if not simulation.find_violations():
@@ -86,6 +109,14 @@ def test_added_faults_keep_the_promises(added_count):
 
 def test_directed_faults_keep_the_promises():
     violations, events = run_simulation(1, 80, fault_names=["change_path_rules", *DIRECTED_FAULTS])
+    assert not violations
+    assert create_report(events).totals["points checked"] > 5
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])  # These have all, some or no stored weights.
+def test_faults_of_the_leader_keep_the_promises(seed):
+    options = choose_small_tasks(seed)
+    violations, events = run_simulation(seed, 120, simulation_class=LeaderSimulation, **options)
     assert not violations
     assert create_report(events).totals["points checked"] > 5
 

@@ -26,8 +26,9 @@ from fidsync.repository.retention import policy as retention
 from fidsync.sender.backfill import job as backfill
 from fidsync.sender.coordinator import cycle, sync_requests
 from fidsync.sender.reconciliation import walk as walk_module
-from fidsync.sender.tasks import chunks, inodes, large_files
+from fidsync.sender.tasks import chunks, context, inodes, large_files
 from fidsync.sender.window import replication as window
+from fidsync.sender.window import steps as window_steps
 from fidsync.sender.window import stream
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.wrapping import patch_function
@@ -262,3 +263,61 @@ def reset_partly_overwritten_files():
         return original(rows, pl.col("offset") == 0)
 
     return patch_function(chunks, "select_fids", select_fids)
+
+
+def clear_before_confirmation():
+    def finish_window(original, coordinator, base, published):
+        coordinator._clear_logs(published)
+        return original(coordinator, base, published)
+
+    return patch_function(cycle.Coordinator, "_finish_window", finish_window)
+
+
+def answer_sync_before_confirmation():
+    def finish_window(original, coordinator, base, published):
+        coordinator._answer_requests(published)
+        with mock.patch.object(coordinator.controller, "next_cut_time", 0):
+            return original(coordinator, base, published)
+
+    return patch_function(cycle.Coordinator, "_finish_window", finish_window)
+
+
+def commit_before_the_checks_end():
+    def publish_window(original, *arguments):
+        *arguments, finish_checks = arguments
+        manifest = original(*arguments)
+        finish_checks()
+        return manifest
+
+    return patch_function(repository_module.Repository, "publish_window", publish_window)
+
+
+def omit_runs_that_tasks_have_read():
+    def run_tasks(_original, steps, *arguments):
+        return steps.executor.run_tasks(*arguments)
+
+    return patch_function(window_steps.WindowSteps, "run_tasks", run_tasks)
+
+
+def keep_the_reservation_beside_a_job():
+    return patch_function(repository_backfill, "cancel_reservation", lambda _, manifest: manifest)
+
+
+def drop_a_weight_frame():
+    def create_reduce_tasks(original, steps, weights, *arguments):
+        return original(steps, replace(weights, weights=weights.weights[1:]), *arguments)
+
+    return patch_function(window_steps.WindowSteps, "create_reduce_tasks", create_reduce_tasks)
+
+
+@contextlib.contextmanager
+def name_packs_that_were_given_up():
+    def finish_batches(_original, task_context, batches, store_runs):
+        task_context.runs.extend(store_runs(batches := [batch for batch, _ in batches]))
+        return batches
+
+    with (
+        patch_function(context.TaskContext, "finish_batches", finish_batches),
+        patch_function(commits, "_list_output_keys", lambda *_: set()),
+    ):
+        yield

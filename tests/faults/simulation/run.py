@@ -24,9 +24,8 @@ from fidsync.sender.window.executor import TASKS_PER_SERVER
 from tests.faults import history
 from tests.faults.report import create_report, print_violations
 from tests.faults.simulation.client import BURST_ACTIONS
-from tests.faults.simulation.scheduler import (
-    VirtualClock,
-)
+from tests.faults.simulation.leader import LeaderSimulation
+from tests.faults.simulation.scheduler import VirtualClock
 from tests.faults.simulation.steps import ADDED_FAULTS, DIRECTED_FAULTS, FAULTS, Simulation
 from tests.faults.wrapping import patch_function
 
@@ -99,7 +98,7 @@ def patch_claim_wait(simulation):
 
 
 @contextlib.contextmanager
-def create_simulation(seed, thresholds=None, **options):
+def create_simulation(seed, thresholds=None, simulation_class=Simulation, **options):
     clock, names = VirtualClock(), random.Random(seed)
     replacements = {
         **THRESHOLDS,
@@ -114,7 +113,7 @@ def create_simulation(seed, thresholds=None, **options):
     with contextlib.ExitStack() as stack:
         for name, value in replacements.items():
             stack.enter_context(patch_for_new_threads(name, value))
-        simulation = Simulation(seed, clock, **options)
+        simulation = simulation_class(seed, clock, **options)
         stack.enter_context(
             mock.patch(
                 "fidsync.sender.backfill.supervisor.start_thread", simulation.start_job_thread
@@ -148,6 +147,9 @@ def main():
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="by default, a random subset")
     parser.add_argument("--directed", action="store_true", help="add the directed faults")
     parser.add_argument("--add", nargs="+", choices=ADDED_FAULTS, default=(), help="these faults")
+    parser.add_argument(
+        "--leader", action="store_true", help="add the group commit, the cache and their faults"
+    )
     arguments = parser.parse_args()
     logging.disable()
     sys.stdout.reconfigure(line_buffering=True)
@@ -156,6 +158,8 @@ def main():
         options = choose_small_tasks(seed) if seed % 4 else {}
         if arguments.directed:  # Walks then last for many windows.
             options |= {"walk_inodes_per_window": 3}
+        if arguments.leader:
+            options |= {"simulation_class": LeaderSimulation}
         options |= {"added_fault_names": arguments.add}
         fault_names = choose_directed_faults(seed) if arguments.directed else arguments.faults
         violations, events = run_simulation(

@@ -1,8 +1,12 @@
 """Short scripts for the simulation, which reach the situations that the backfill rules are for."""
 
+from unittest import mock
+
 from fidsync.protocol.receiver import CommitBackfill
+from fidsync.sender.tasks.context import call_inline
 from tests.faults.model import STRIPE_BYTES
 from tests.faults.simulation.steps import SHARED_DIRECTORIES, UNTIL_END
+from tests.faults.wrapping import patch_function
 
 # With these, a window copies only one block, of the file with the smallest change.
 OPTIONS = {
@@ -122,3 +126,83 @@ def exceed_the_cap_with_excluded_files(simulation):
     write_blocks(simulation, "excluded", data_seed=0)
     write_blocks(simulation, "excluded", data_seed=1)
     simulation.enforce_cap()
+
+
+def create_directories(simulation):
+    """The client's records are on both shards."""
+    simulation.finish_replication()
+    for index in range(6):
+        simulation.client.create_directory(get_path(index, index % 2))
+    simulation.run_cycle()
+
+
+def give_up_packs(simulation):
+    simulation.finish_replication()
+    write_blocks(simulation, "large", data_seed=1)
+    simulation.client.execute_operation("create", get_path("small"))
+    simulation.client.execute_operation("write", length=100, value=1)
+    simulation.client.execute_operation("close")
+    given_up = call_inline(lambda: False)
+    with mock.patch.object(simulation._executor, "start_pack", return_value=given_up) as start_pack:
+        simulation.run_cycle()
+    assert start_pack.call_count >= 2
+
+
+def truncate_a_file_of_a_new_job(simulation):
+    """The publication reserves an ID, and a former coordinator then opens a job on its point."""
+    simulation.finish_replication()
+    with (
+        mock.patch.object(simulation._coordinator, "_start_job", lambda state: state),
+        mock.patch.object(simulation.source, "destroy_snapshot"),
+    ):
+        open_job(simulation, "truncated")
+    manifest = simulation.open_repository().read_manifest()
+    assert manifest.plan_id and not manifest.plan
+    former = simulation._create_coordinator()
+    former.jobs.start_job(manifest.last_point_id, manifest.position.cut.snapshot_name)
+    simulation.run_job_until(CommitBackfill)
+    simulation.client.execute_operation("truncate", get_path("truncated"), length=100_100)
+    simulation._executor.seconds_per_pack = 0.01
+    simulation.run_cycle()
+    simulation.finish_jobs()
+    simulation.client.execute_operation("truncate", get_path("truncated"), length=2 * STRIPE_BYTES)
+    simulation.run_cycle()
+
+
+def publish_without_confirmation(simulation):
+    simulation.finish_replication()
+    write_blocks(simulation, "file", data_seed=1, block_count=1)
+    simulation.run_cycle()
+    assert simulation._store.has_unconfirmed_window()
+
+
+def lose_an_unconfirmed_manifest(simulation):
+    publish_without_confirmation(simulation)
+    simulation.lose_unconfirmed_manifest()
+    write_blocks(simulation, "other", data_seed=2, block_count=1)
+    simulation.run_cycle()
+
+
+def publish_through_a_stale_leader(simulation):
+    def pause_before_publication(original, *arguments):
+        simulation.pause_leader()
+        return original(*arguments)
+
+    simulation.finish_replication()
+    write_blocks(simulation, "file", data_seed=1, block_count=1)
+    with patch_function(simulation._coordinator, "_commit_window", pause_before_publication):
+        simulation.run_cycle()
+    assert simulation.coverage["commits of a stale leader"]
+    simulation.run_cycle()
+
+
+def lose_a_run_behind_the_cache(simulation):
+    write_blocks(simulation, "file", data_seed=1, block_count=1)
+    simulation.finish_replication()
+    repository = simulation.open_repository()
+    for run in repository.catalog.list_runs(repository.read_manifest()):
+        if run.table == "inodes":
+            simulation.deleter.destroy_object(run.object_key, has_idle_files=True)
+    simulation.client.execute_operation("chmod", get_path("file"), value=0o600)
+    simulation.run_cycle()
+    assert simulation.coverage["publications after the read of a lost run"]

@@ -2,7 +2,7 @@
 
 import itertools
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import Future
 
 from fidsync.protocol.receiver import PutObject
@@ -41,7 +41,8 @@ class Coroutine(threading.Thread):
 
     def __init__(self, function):
         super().__init__(daemon=True)
-        self.is_finished = False
+        self.is_finished = self.defers_kill = False
+        self.read_run_keys = defaultdict(set)  # By the clock of their base.
         self._function, self._error, self._is_killed = function, None, False
         self._resumed, self._suspended = threading.Semaphore(0), threading.Semaphore(0)
         self.start()
@@ -72,15 +73,15 @@ class Coroutine(threading.Thread):
 
     def end_step(self):
         self._step_count -= 1
-        if self._is_killed:
+        if self._is_killed and not self.defers_kill:
             raise ProcessKilled
-        if self._step_count <= 0:
+        if self._step_count <= 0 and not self._is_killed:
             self._suspended.release()
             self._wait_for_turn()
 
     def _wait_for_turn(self):
         self._resumed.acquire()
-        if self._is_killed:
+        if self._is_killed and not self.defers_kill:
             raise ProcessKilled
 
 

@@ -73,6 +73,8 @@ ADDED_FAULTS = {
 
 
 class Simulation:
+    executor_class = LocalExecutor
+
     def __init__(
         self,
         seed,
@@ -118,9 +120,11 @@ class Simulation:
             random.Random(seed), self.history.record_event, self._run_clients
         )
         self._store = ObservedStore(self.history.record_event)
-        self._repository = self.open_repository()
+        self._repository = self.open_leader_repository()
         self._repository.chain.initialize()
-        self._executor = LocalExecutor(self.source, self._repository, clock, random.Random(seed))
+        self._executor = self.executor_class(
+            self.source, self._repository, clock, random.Random(seed)
+        )
         self._executor.pack_bytes = pack_bytes or generator.choice([1, 1, 20_000, 12 << 20])
         self.coverage = self._executor.coverage
         self._has_background_commits = self._executor.fills_slots_early = bool(slot_count)
@@ -137,6 +141,9 @@ class Simulation:
 
     def open_repository(self):
         return Repository(self._store)
+
+    def open_leader_repository(self):
+        return self.open_repository()
 
     def run_steps(self, step_count):
         for _ in range(step_count):
