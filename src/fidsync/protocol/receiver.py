@@ -80,7 +80,7 @@ class GetManifest(CrossSiteRequest[ReplicationState]):
 
 
 class OpenPlan(Request[ReplicationState]):
-    """The reply omits `plan` and `position`, which the caller has."""
+    """The reply is the plan's base. It omits `plan` and `position`, which the caller has."""
 
     plan: Plan
     reserved_id: int | None = None

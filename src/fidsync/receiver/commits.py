@@ -72,7 +72,7 @@ def put_object(repository: Repository, request: messages.PutObject) -> None:
 
 def open_plan(repository: Repository, request: messages.OpenPlan) -> ReplicationState:
     state = summarize_manifest(repository.open_plan(request.plan, request.reserved_id))
-    if state.plan_id not in (state.sequence, request.reserved_id):  # The request was repeated.
+    if state.plan_id != state.sequence:  # The ID was reserved, or the request was repeated.
         state = read_state(repository, messages.GetManifest(state.plan_id))
     return replace(state, plan=None, position=None)
 

@@ -6,7 +6,8 @@ Invariants:
 - A publication is *confirmed* once a listing has found it in the chain, and a second manifest has
   it. Until then it can be lost, so only the next window, whose plan names it, may build on it.
 - The source's record of progress, clears, backfill jobs and `sync` use only confirmed states.
-- A window can start on a reserved plan ID, but is published only if its plan has got that ID.
+- A window can start on a reserved plan ID, but is published only if its plan has got that ID, and
+  the same base. A lost publication can be replaced by another one with its cut and its ID.
 """
 
 import contextlib
@@ -107,7 +108,7 @@ class Coordinator:
         self._needs_job = False  # The last window left ranges that it could have read.
         self._had_job = False  # The last window ran beside a job.
         self._reservation: _Reservation | None = None
-        self._confirmation_seconds = 0.0  # Of the last one that no window has overlapped.
+        self._confirmation_seconds = 0.0  # Of the last one.
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
@@ -203,18 +204,16 @@ class Coordinator:
     def _run_reserved_window(self, reservation: _Reservation) -> None:
         """The window's tasks run beside the opening of its plan, and the last confirmation."""
         state, token = reservation.state, CancellationToken()
+        self.jobs.supervise_job(state, set())  # No job is open, so the last one's error ends.
         plan = self._create_plan(state)
-        # A window without records times the loss by the clock of its base, which must be current.
-        is_ordinary = not (plan.walk_reason or plan.lists_changed_inodes or plan.rollback)
-        reserved_id = state.plan_id if is_ordinary else None
 
-        def open_plan() -> ReplicationState:
+        def open_plan(reserved_id: int | None = state.plan_id) -> ReplicationState:
             try:
                 with contextlib.suppress(PromotedError, SourceMismatchError, StalePlanError):
                     opened = self._open_plan(state, plan, reserved_id)
-                    if reserved_id in (None, opened.plan_id):
+                    if (opened.plan_id, opened.clock_ns) == (reserved_id, state.clock_ns):
                         return opened
-                # A plan that has got a new ID is resumed with it.
+                # A plan that has got another base is resumed from it.
                 raise _ReservationEndedError(f"plan ID {state.plan_id} is no longer reserved")
             except Exception:
                 token.cancel()
@@ -224,11 +223,15 @@ class Coordinator:
             opening.result()  # Its manifest is the second one that has the publication.
             if not reservation.is_confirmed:
                 self._clear_logs(self.record_progress())
+                self._confirmation_seconds = time.monotonic() - start_time
 
+        # A window without records times the loss by the clock of its base, which must be current.
+        if plan.walk_reason or plan.lists_changed_inodes or plan.rollback:
+            open_plan(reserved_id=None)  # Raises `_ReservationEndedError`.
+        base, start_time = replace(state, plan=plan), time.monotonic()
         opening = self._uplink.submit(open_plan)
         confirmation = self._uplink.submit(confirm_reservation)
         try:
-            base = replace(state, plan=plan) if is_ordinary else opening.result()
             with cancellation_scope(token):
                 published = self._publish_window(base, False, opening)
         finally:
