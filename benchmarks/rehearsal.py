@@ -120,6 +120,7 @@ def run_benchmark(
     storage_nodes: int = 6,
     senders: int = 6,
     receivers: int = 5,
+    workers: Annotated[int, typer.Option(help="Of each sender and receiver.")] = 0,
     directory: Annotated[Path | None, typer.Option(help="Parent of all data.")] = None,
     output: Annotated[Path | None, typer.Option(help="Keeps the traces and logs.")] = None,
 ):
@@ -127,7 +128,11 @@ def run_benchmark(
     sys.stdout.reconfigure(line_buffering=True)
     workload = WorkloadSettings(profile=profile, job_count=max(10, rate // 40))
     options = ClusterOptions(
-        shards=shards, storage_nodes=storage_nodes, senders=senders, receivers=receivers
+        shards=shards,
+        storage_nodes=storage_nodes,
+        senders=senders,
+        receivers=receivers,
+        workers=workers,
     )
     with print_summary() as summary, contextlib.ExitStack() as stack:
         summary["verified"] = False

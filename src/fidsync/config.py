@@ -59,6 +59,8 @@ class NodeConfig(Section, frozen=True):
     address: str  # HOST:PORT that peers connect to.
     listen_address: str | None = None  # If it differs from `address`, as behind a proxy.
     metrics_address: str | None = None
+    # Of a sender or receiver. By default, one for each core. With 0, one process does all work.
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=256)] | None = None
 
 
 class SimulatorNodeConfig(Section, frozen=True):

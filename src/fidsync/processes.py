@@ -23,40 +23,52 @@ _MAX_RESTART_DELAY_SECONDS = 60.0
 logger = logging.getLogger(__name__)
 
 
-class BackgroundProcess:
-    """Runs a picklable `target` at a lower priority. It receives a function that reports its error.
+class SupervisedProcess:
+    """Runs a picklable `target`, which receives its end of a pipe.
 
     Create it before any thread, because the first process is forked to share the loaded libraries.
     """
 
-    def __init__(self, name: str, target: Callable[[ErrorReporter], None]) -> None:
+    def __init__(self, name: str, target: Callable[[Connection], None]) -> None:
         self._name = name
         self._target = target
         self._start_process(multiprocessing.get_context("fork").Process)
 
-    def supervise_process(self, report_error: ErrorReporter) -> None:
-        """Forward the errors of the process, and restart it whenever it ends. Never returns."""
+    def serve_process(
+        self, receive_message: Callable[[Connection], None], report_exit: Callable[[str], None]
+    ) -> None:
+        """Read the messages of the process, and restart it whenever it ends. Never returns."""
         backoff = Backoff(_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS)
         while True:
             start_time = time.monotonic()
             with contextlib.suppress(EOFError, OSError), self._connection:
                 while True:
-                    report_error(self._connection.recv())
+                    receive_message(self._connection)
             self._process.join()
             message = f"the {self._name} process ended with exit code {self._process.exitcode}"
             logger.error("restarting a process", extra={"error": message})
-            report_error(message)
+            report_exit(message)
             if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
                 backoff.record_success()
             time.sleep(backoff.record_failure())
             self._start_process(multiprocessing.get_context("spawn").Process)
 
     def _start_process(self, process_class: type[multiprocessing.process.BaseProcess]) -> None:
-        self._connection, child_connection = multiprocessing.Pipe(duplex=False)
+        self._connection, child_connection = multiprocessing.Pipe()
         with child_connection:
             arguments = self._target, child_connection
-            self._process = process_class(target=_run_in_background, args=arguments, daemon=True)
+            self._process = process_class(target=_run_supervised, args=arguments, daemon=True)
             self._process.start()
+
+
+class BackgroundProcess(SupervisedProcess):
+    """Runs `target` at a lower priority. It receives a function that reports its error."""
+
+    def __init__(self, name: str, target: Callable[[ErrorReporter], None]) -> None:
+        super().__init__(name, functools.partial(_run_in_background, target))
+
+    def supervise_process(self, report_error: ErrorReporter) -> None:
+        self.serve_process(lambda connection: report_error(connection.recv()), report_error)
 
 
 def create_process_pool(process_count: int, initialize: Callable[[], None]) -> ProcessPoolExecutor:
@@ -77,9 +89,14 @@ def reduce_garbage_collection() -> None:
 
 
 def _run_in_background(target: Callable[[ErrorReporter], None], connection: Connection) -> None:
-    _initialize_worker(lambda: os.nice(_BACKGROUND_NICENESS))
+    os.nice(_BACKGROUND_NICENESS)
+    target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+
+
+def _run_supervised(target: Callable[[Connection], None], connection: Connection) -> None:
+    _initialize_worker(lambda: None)
     try:
-        target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+        target(connection)
     except Exception:  # `multiprocessing` would print it, and block on a full pipe.
         logger.critical("process failed", exc_info=True)
         sys.exit(1)

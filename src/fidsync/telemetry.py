@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import dataclasses
+import itertools
 import threading
 import time
 from collections.abc import Iterator
@@ -37,7 +38,7 @@ class Total(msgspec.Struct, frozen=True, array_like=True):
 class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Of the last 10 s. A share is in seconds per second, summed over threads."""
 
-    cpu_share: float = 0.0
+    cpu_share: float = 0.0  # Per worker, if the node has any.
     wakeup_delay_seconds: float = 0.0
     cycle_share: float = 0.0  # The coordinator does not wait for its next cut.
     call_shares: dict[str, float] = {}  # By the address of the server.
@@ -69,6 +70,7 @@ _timers = collections.defaultdict[_Key, _Timer](_Timer)
 _events = collections.deque[tuple[_Key, float, int, int, float]]()
 _lock = threading.Lock()
 _samples = collections.deque[tuple[float, list[Total]]](maxlen=_RECENT_SAMPLE_COUNT)
+_worker_totals: dict[int, list[Total]] = {}  # By the index of a worker of this node.
 _peer_loads: dict[str, tuple[float, Load]] = {}  # With the time of the reply.
 
 
@@ -103,7 +105,16 @@ def _apply_events() -> None:
         timer.seconds += seconds
 
 
+def record_worker_totals(worker_index: int, totals: list[Total]) -> None:
+    _worker_totals[worker_index] = totals
+
+
 def read_totals() -> list[Total]:
+    """Return those of this process and of its workers, which can have the same keys."""
+    return [*_read_own_totals(), *itertools.chain(*_worker_totals.copy().values())]
+
+
+def _read_own_totals() -> list[Total]:
     with _lock:
         _apply_events()
         for timer in _timers.values():
@@ -143,7 +154,7 @@ def summarize_load() -> Load:
         if total.kind == "call" and not total.name.endswith("Status"):
             wait_seconds[total.server] += sign * total.seconds
     return Load(
-        cpu_share=seconds["cpu"] / interval_seconds,
+        cpu_share=seconds["cpu"] / interval_seconds / max(len(_worker_totals), 1),
         wakeup_delay_seconds=seconds["wakeup_delay"] / max(delay_count, 1),
         cycle_share=seconds["cycle"] / interval_seconds,
         call_shares={server: value / interval_seconds for server, value in wait_seconds.items()},

@@ -28,6 +28,7 @@ import msgspec
 
 from fidsync.cli.main import main as run_fidsync
 from fidsync.rpc.client import Client, PendingCall
+from fidsync.rpc.membership import Lane
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.server import Server
 from fidsync.sim import server as simulator_server
@@ -47,8 +48,8 @@ IGNORED_STEP_SUFFIXES = (
     "GetMembership",
     "ListLiveObjects",
     "Ping",
-    "ProbeSites",
-    "ProbeStorage",
+    "Heartbeat",
+    "ListReceivers",
     "RenewLease",
     "Sync",
 )
@@ -310,9 +311,10 @@ class Probes:
             return lease._held.set() if self.state.ignores_lease else original(lease)
 
         @wrap_function(ServerPool, "call")
-        def call_server(original, pool, request, prefers_first=False):
-            prefers_first &= not self.state.ignores_leader
-            return original(pool, request, prefers_first=prefers_first)
+        def call_server(original, pool, request, lane):
+            if lane is Lane.CONTROL and self.state.ignores_leader:
+                lane = None  # No worker has this lane, so any main process gets the request.
+            return original(pool, request, lane)
 
     def _probe_leader_and_cache(self):
         from fidsync.receiver.peers import Peers

@@ -118,6 +118,7 @@ class Trial(contextlib.ExitStack):
             storage_nodes=options.storage_nodes,
             senders=options.senders,
             receivers=options.receivers,
+            workers=2 * (options.seed % 2),
             repository=options.repository,
         )
         proxied_roles = ("sender",) if options.spares_source else ("sender", "mds")

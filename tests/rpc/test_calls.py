@@ -17,6 +17,7 @@ from fidsync.protocol.receiver import PutObject
 from fidsync.repository.store.base import compute_checksum
 from fidsync.repository.store.factory import open_store
 from fidsync.rpc.client import Client
+from fidsync.rpc.membership import Lane
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import (
     FrameKind,
@@ -257,18 +258,20 @@ def test_absent_files_do_not_revive_an_earlier_authority(tmp_path):
 def test_pool_fails_over_and_readmits_server(server, tls):
     stopped_server = Server("127.0.0.1:0", tls, HANDLERS)
     stopped_server.close()
-    pool = ServerPool([create_client(s.port, tls) for s in (stopped_server, server)], Ping())
-    assert [pool.call(Echo(b"x")) for _ in range(50)] == [b"x"] * 50
-    assert pool.count_available_servers() == 1
-    restarted_server = Server(f"127.0.0.1:{stopped_server.port}", tls, HANDLERS)
-    wait_until(lambda: pool.count_available_servers() == 2)
-    restarted_server.close()
+    clients = {str(s.port): create_client(s.port, tls) for s in (stopped_server, server)}
+    pool = ServerPool(clients)
+    assert [pool.call(Echo(b"x"), Lane.TASK) for _ in range(50)] == [b"x"] * 50
+    assert pool.call(Echo(b"x"), Lane.CONTROL) == b"x"
+    assert pool.list_clients(Lane.TASK) == [clients[str(server.port)]]
+    handlers = {Echo: lambda _: b"restarted"}
+    with closing(Server(f"127.0.0.1:{stopped_server.port}", tls, handlers)):
+        wait_until(lambda: pool.call(Echo(b"x"), Lane.CONTROL) == b"restarted")
 
 
 def test_pool_does_not_retry_request_error(server, tls):
-    pool = ServerPool([create_client(server.port, tls)], Ping())
+    pool = ServerPool({"only": create_client(server.port, tls)})
     with pytest.raises(FidsyncError, match="object 7"):
-        pool.call(Fail())
+        pool.call(Fail(), Lane.TASK)
     assert pool.get_outage_error() is None
 
 

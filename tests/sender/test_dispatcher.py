@@ -7,9 +7,7 @@ from fidsync.errors import UnreachableError
 from fidsync.protocol.receiver import ListKeys
 from fidsync.protocol.results import TaskResult
 from fidsync.repository.format.manifest import WindowStats
-from fidsync.rpc.cancellation import CancelledError, check_cancellation
 from fidsync.rpc.protocol import Request
-from fidsync.scheduler import runner
 from fidsync.sender.admission import AdmissionQueue
 from fidsync.sender.coordinator import dispatcher
 from tests.support.waiting import wait_until
@@ -23,7 +21,7 @@ TASKS = [CountTask(count) for count in range(3)]
 
 
 def run_tasks(objects, execute_task, put_object=None):
-    def call_sender(task):
+    def call_sender(task, _lane):
         execute_task(task.count)
         return TaskResult([], WindowStats(record_count=task.count))
 
@@ -32,9 +30,7 @@ def run_tasks(objects, execute_task, put_object=None):
         put_object=put_object or objects.__setitem__,
         queue=AdmissionQueue(),
     )
-    senders = SimpleNamespace(
-        call=call_sender, count_available_servers=lambda: 2, has_idle_server=lambda: True
-    )
+    senders = SimpleNamespace(call=call_sender, list_clients=lambda _lane: range(2))
     executor = dispatcher.Dispatcher(senders, uplink, dispatcher.Progress(), 1, is_resumed=True)
     results = {task.count: result for task, result in executor.run_tasks(TASKS, len(TASKS))}
     return [results[task.count].stats.record_count for task in TASKS]
@@ -63,22 +59,6 @@ def test_one_thread_saves_the_results_while_the_link_stalls(monkeypatch):
     link_is_up.set()
     wait_until(lambda: len(threads) == len(TASKS))
     assert len(set(threads)) == 1
-
-
-def test_slow_task_is_duplicated_and_then_cancelled(monkeypatch):
-    monkeypatch.setattr(runner, "_MIN_SLOW_TASK_SECONDS", 0.01)
-    executed, cancelled = [], threading.Event()
-
-    def block_first_attempt(count):
-        executed.append(count)
-        if count == 1 and executed.count(1) == 1:
-            with pytest.raises(CancelledError):
-                wait_until(check_cancellation)
-            cancelled.set()
-
-    assert run_tasks({}, block_first_attempt) == [0, 1, 2]
-    assert executed.count(1) == 2
-    assert cancelled.wait(30)
 
 
 def test_task_error_ends_step():

@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -98,16 +99,13 @@ def test_blocked_holder_loses_lease_only_to_much_faster_peer(
         clock.now += peer_probe_seconds
         return True
 
-    def block_probe():
-        while clock.now < 8:
-            clock.now += 0.5
-            first.renew_or_acquire()
-            second.renew_or_acquire()
-
     register = CasRegister(MemoryStateStore(), "lease/", LeaseClaim)
-    first = Lease(register, "first", 4, lambda: True, block_probe)
+    first = Lease(register, "first", 4, lambda: True, Mock(), get_blocked_seconds=clock.monotonic)
     second = Lease(register, "second", 4, lambda: True, probe_as_peer, previous_claims.append)
-    first.probe_as_holder()
+    while clock.now < 8:
+        clock.now += 0.5
+        first.renew_or_acquire()
+        second.renew_or_acquire()
     assert [claim.holder for claim in previous_claims] == expected_holders
     assert second.is_held == bool(expected_holders) != first.is_held
 

@@ -42,7 +42,7 @@ def test_sender_that_may_have_missed_a_resume_counts_as_unreachable(sender):
 
 
 def test_path_is_confirmed_only_after_the_source_has_recorded_it(sender):
-    sender._uplink.receivers.call.return_value = 7
+    sender._uplink.call_once.return_value = 7
     sender._coordinator.record_progress = Mock(side_effect=[UnreachableError("mds0"), None])
     with pytest.raises(UnreachableError):
         sender._wait_for_paths(WaitForPaths([b"/file"], 7))

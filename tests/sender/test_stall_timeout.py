@@ -6,6 +6,7 @@ from unittest.mock import MagicMock
 import pytest
 
 from fidsync.protocol.receiver import GetManifest
+from fidsync.rpc.workers import WorkerGroup
 from fidsync.sender import node
 
 
@@ -24,7 +25,9 @@ def advance_clock(monkeypatch):
 def sender(create_cluster, monkeypatch):
     config = create_cluster(start=False).config
     monkeypatch.setattr(node, "Uplink", MagicMock())
-    sender = node.Sender(config, config.senders[0], MagicMock(shards=[MagicMock()]))
+    sender = node.Sender(
+        config, config.senders[0], MagicMock(shards=[MagicMock()]), WorkerGroup([], None)
+    )
     sender._lease._held.set()
     sender._coordinator.jobs.cancel_job = MagicMock()
     with sender._cycle_lock:

@@ -12,7 +12,7 @@ from tests.support.waiting import wait_until
 
 
 def test_large_pack_is_given_up_soon_after_the_link_slows_down(monkeypatch):
-    def send_request(_request, prefers_first):
+    def send_request(_request, _lane):
         if is_link_slow.is_set():
             wait_until(check_cancellation)
 
@@ -20,7 +20,7 @@ def test_large_pack_is_given_up_soon_after_the_link_slows_down(monkeypatch):
     monkeypatch.setattr(admission, "_HISTORY_SECONDS", 3600)
     receivers, is_link_slow = SimpleNamespace(call=send_request), threading.Event()
     monkeypatch.setattr("fidsync.sender.uplink.ServerPool", lambda *_, **__: receivers)
-    uplink = Uplink(SimpleNamespace(receivers=[]), lambda: None, lambda: None)
+    uplink = Uplink(SimpleNamespace(receivers=[]), lambda: None)
 
     def put_pack():
         data = bytes(MAX_PACK_BYTES)

@@ -33,6 +33,9 @@ def run_command(
     receivers: Annotated[
         int | None, _declare_count("Receivers.", topology.DEFAULT_RECEIVER_COUNT, 0)
     ] = None,
+    workers: Annotated[
+        int | None, _declare_count("Worker processes of each sender and receiver.", 0, 0)
+    ] = None,
     backlog_cap: Annotated[
         int | None,
         typer.Option(
@@ -82,6 +85,7 @@ def run_command(
             retired_names=tuple(retire or ()),
             senders=senders,
             receivers=receivers,
+            workers=workers,
             backlog_cap=backlog_cap,
             repository=repository,
             source_settings=settings,

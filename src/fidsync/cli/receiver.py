@@ -9,6 +9,7 @@ from fidsync.background import ErrorReporter
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, NodeConfig, find_node, load_config
 from fidsync.errors import FidsyncError
+from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
@@ -17,10 +18,12 @@ from fidsync.receiver.caching import open_cached_store
 from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
+from fidsync.receiver.worker import WorkerReport, assign_lanes, serve_requests
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.rpc.server import reduce_thread_switch_interval
+from fidsync.rpc.workers import WorkerChannel, WorkerGroup, count_workers
 
 
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
@@ -31,11 +34,24 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     maintenance = BackgroundProcess(
         "maintenance", functools.partial(_maintain_repository, config, node)
     )
+    lanes = assign_lanes(count_workers(node, config.senders + config.receivers))
+    workers = WorkerGroup[WorkerReport, str | None](
+        lanes, functools.partial(_run_worker, config, node)
+    )
     reduce_thread_switch_interval()
-    receiver = Receiver(config, node)
+    receiver = Receiver(config, node, workers)
     start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
     observer = BackupObserver(receiver.repository, lambda: receiver.leadership.is_leader)
     receiver.run(observer.handlers, maintenance.supervise_process)
+
+
+def _run_worker(
+    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, str | None]
+) -> None:
+    configure_logging(node.name)
+    reduce_thread_switch_interval()
+    retain_freed_buffers()
+    serve_requests(config, node, channel)
 
 
 def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:

@@ -1,12 +1,17 @@
 """`fidsync sender`."""
 
+import functools
+
 from fidsync.cli.options import ConfigOption, NameOption
-from fidsync.config import find_node, load_config
+from fidsync.config import Config, NodeConfig, find_node, load_config
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
+from fidsync.rpc.membership import Lane
 from fidsync.rpc.server import reduce_thread_switch_interval
+from fidsync.rpc.workers import WorkerChannel, WorkerGroup, count_workers
 from fidsync.sender.node import Sender
+from fidsync.sender.worker import SenderState, WorkerReport, serve_tasks
 from fidsync.source.factory import open_source
 
 
@@ -14,8 +19,23 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     """Run a sender at the primary site, in the foreground. It is safe to kill at any time."""
     config = load_config(config_path)
     node = find_node(config.senders, name)
-    configure_logging(name)
+    _prepare_process(node)
+    lanes = [Lane.TASK] * count_workers(node, config.senders + config.receivers)
+    workers = WorkerGroup[WorkerReport, SenderState](
+        lanes, functools.partial(_run_worker, config, node)
+    )
+    start_monitoring(config, node)
+    Sender(config, node, open_source(config), workers).run()
+
+
+def _prepare_process(node: NodeConfig) -> None:
+    configure_logging(node.name)
     reduce_thread_switch_interval()
     retain_freed_buffers()
-    start_monitoring(config, node)
-    Sender(config, node, open_source(config)).run()
+
+
+def _run_worker(
+    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, SenderState]
+) -> None:
+    _prepare_process(node)
+    serve_tasks(config, node, open_source(config), channel)

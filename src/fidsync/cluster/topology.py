@@ -37,6 +37,7 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     storage_nodes: int | None = None
     senders: int | None = None
     receivers: int | None = None
+    workers: int | None = None  # Of each sender and receiver.
     backlog_cap: int | None = None
     repository: str | None = None
     retired_names: tuple[str, ...] = ()
@@ -112,8 +113,12 @@ def apply_options(
             nodes = settings.get(f"{role}s", [])[:node_count]
             settings[f"{role}s"] = nodes + [
                 {"name": f"{role}{index}", **{key: next(addresses) for key in address_keys}}
+                | {"worker_count": nodes[0].get("worker_count", 0) if nodes else 0}
                 for index in range(len(nodes), node_count)
             ]
+        if options.workers is not None:
+            for node in settings.get(f"{role}s", []):
+                node["worker_count"] = options.workers
     if options.backlog_cap is not None:
         settings.setdefault("replication", {})["backlog_cap_records"] = options.backlog_cap
     settings["source"] |= options.source_settings

@@ -18,6 +18,7 @@ from fidsync.repository.format.manifest import Manifest, WindowStats
 from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
+from fidsync.rpc.membership import Lane, Member
 from fidsync.rpc.protocol import CrossSiteRequest, ReplyT, Request
 from fidsync.telemetry import Load
 
@@ -69,8 +70,8 @@ class GetReceiverStatus(CrossSiteRequest[ReceiverStatus]):
     pass
 
 
-class ProbeStorage(CrossSiteRequest[None]):
-    """Fail or block unless the receiver can read the repository and write to it durably."""
+class ListReceivers(CrossSiteRequest[list[Member]]):
+    """Return the healthy ones, as the leader has last listed them."""
 
 
 class GetManifest(CrossSiteRequest[ReplicationState]):
@@ -137,6 +138,9 @@ class PutObject(Request[None]):
     key: str
     checksum: str
     data: memoryview
+
+    def get_size_class(self) -> int:
+        return (len(self.data) >> 18).bit_length()
 
 
 class GetObject(Request[bytes]):
@@ -343,6 +347,13 @@ class ReduceTask(Request[ReduceResult]):
     original_fids: dict[int, int] = {}
     stripes: dict[int, int] = {}
     weights: bytes | None = None  # In addition to `weight_runs`, and within the range.
+
+
+def select_lane(request_type: type) -> Lane:
+    if issubclass(request_type, PutObject | GetObject | ListKeys):
+        return Lane.UPLOAD
+    is_query = issubclass(request_type, Lookup | ReduceTask | MeasurePendingData | FindExactPoint)
+    return Lane.TASK if is_query else Lane.CONTROL
 
 
 def summarize_manifest(manifest: Manifest) -> ReplicationState:

@@ -4,6 +4,7 @@ import msgspec
 
 from fidsync.config import PathsConfig, ReplicationConfig
 from fidsync.errors import FidsyncError
+from fidsync.rpc.membership import Heartbeat
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 from fidsync.telemetry import Load
 
@@ -30,21 +31,14 @@ class GetSenderStatus(CrossSiteRequest[SenderStatus]):
     pass
 
 
-class ProbeSites(Request[None]):
-    """Fail unless this sender reaches a receiver and every source server that is not down."""
+class GetHeartbeat(Request[Heartbeat]):
+    """The coordinator asks each sender, so that the result covers the path between the two."""
 
 
 class ListDownServers(Request[list[str]]):
-    """Like `ProbeSites`, but return the storage servers that this sender cannot reach."""
+    """Return the storage servers that this sender cannot reach. Fail if it lacks anything else."""
 
     suspect_names: list[str]  # Those that the caller cannot reach.
-
-
-class SuspectReceiver(Request[None]):
-    """A receiver has delayed the caller. Otherwise each sender would wait for it in turn."""
-
-    receiver_index: int
-    is_slow: bool  # Otherwise its reply to a probe is late.
 
 
 class ApplyControls(Request[None]):

@@ -21,6 +21,7 @@ from fidsync.errors import FidsyncError
 from fidsync.repository.maintenance.compaction import Claim, CompactionResult, MergeRequest
 from fidsync.repository.store.base import ObjectRange
 from fidsync.rpc.client import Client
+from fidsync.rpc.membership import Heartbeat, Member
 from fidsync.rpc.protocol import BackupSiteRequest, ReplyT, Request
 from fidsync.telemetry import Total
 
@@ -39,6 +40,10 @@ class LeaderStatus(msgspec.Struct, frozen=True):
 
 class GetLeaderStatus(BackupSiteRequest[LeaderStatus]):
     maintenance_totals: list[Total] | None = None  # From the receiver's own child process.
+
+
+class SendHeartbeat(BackupSiteRequest[list[Member]]):
+    heartbeat: Heartbeat
 
 
 class ClaimMerge(BackupSiteRequest[Claim | None]):

@@ -130,7 +130,3 @@ class _ResultQueue(Generic[ResultT]):
         worker_count = self._pool.count_workers()
         is_full = len(self._results) > _MAX_WAITING_RESULTS_PER_WORKER * worker_count
         return 1 if is_full else TASKS_PER_WORKER * worker_count
-
-    def may_repeat(self, task: object, elapsed_seconds: float) -> bool:
-        """Two attempts at once would replace each other's files."""
-        return False

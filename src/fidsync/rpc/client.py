@@ -1,5 +1,6 @@
 """Blocking client with a pool of connections to one server."""
 
+import copy
 import socket
 import ssl
 import struct
@@ -17,6 +18,7 @@ from fidsync.rpc.cancellation import check_cancellation, interrupt_on_cancellati
 from fidsync.rpc.compression import MessageHistory
 from fidsync.rpc.protocol import (
     INACTIVITY_TIMEOUT_SECONDS,
+    WORKER_PREAMBLE,
     BackupSiteRequest,
     FrameKind,
     OutdatedConnectionError,
@@ -64,6 +66,17 @@ class Client:
         self._deadline_seconds = deadline_seconds
         self._extended_deadlines: dict[type, float] = {}
         self._idle_connections: deque[tuple[socket.socket, float]] = deque()
+        self._preamble = b""
+        self._worker_clients: dict[int, Client] = {}
+
+    def get_worker_client(self, worker_index: int) -> "Client":
+        """Return the client of one worker process of the same server."""
+        if worker_index not in self._worker_clients:
+            client = copy.copy(self)
+            client._idle_connections = deque()
+            client._preamble = WORKER_PREAMBLE + bytes([worker_index])
+            self._worker_clients.setdefault(worker_index, client)
+        return self._worker_clients[worker_index]
 
     def call(self, request: Request[ReplyT], deadline_seconds: float | None = None) -> ReplyT:
         """Return the reply, or raise the server's error, `UnreachableError` or `CancelledError`.
@@ -122,7 +135,7 @@ class Client:
     def _open_connection(self) -> socket.socket:
         context = create_tls_context(self._tls, is_server=False)
         try:
-            plain = socket.create_connection(parse_address(self.address), self._timeout_seconds)
+            plain = self._connect_socket()
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection = context.wrap_socket(plain, do_handshake_on_connect=False)
         except OSError as error:
@@ -132,6 +145,22 @@ class Client:
             connection.do_handshake()
             require_protocol_version(connection, self.address)
         return connection
+
+    def _connect_socket(self) -> socket.socket:
+        """Unlike `socket.create_connection`, it can be cancelled while a host does not answer."""
+        addresses = socket.getaddrinfo(*parse_address(self.address), type=socket.SOCK_STREAM)
+        while True:
+            family, kind, protocol, _, address = addresses.pop(0)
+            plain = socket.socket(family, kind, protocol)
+            try:
+                with self._use_connection(plain, "cannot connect to"):
+                    plain.settimeout(self._timeout_seconds)
+                    plain.connect(address)
+                    plain.sendall(self._preamble)
+                return plain
+            except UnreachableError:
+                if not addresses:
+                    raise
 
     @contextmanager
     def _use_connection(

@@ -1,16 +1,25 @@
-"""Load balancing and failover over servers that can each execute any request."""
+"""Load balancing, failover and hedging over nodes that can each execute any request.
 
-import heapq
+A node is *avoided*, which means used only if there is no other, while the site's list of members
+omits it, and for a time after it has failed a call or lost to two duplicates.
+
+One rule hedges a call: another node gets a duplicate if the call's node is omitted or slow, or if
+the call has taken `_SLOWDOWN_FACTOR` times as long as comparable ones. The first reply counts.
+"""
+
 import logging
+import math
 import random
+import statistics
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
 
+from fidsync import telemetry
 from fidsync.background import start_restarting_thread, start_thread
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.rpc.cancellation import (
@@ -21,50 +30,23 @@ from fidsync.rpc.cancellation import (
     check_cancellation,
 )
 from fidsync.rpc.client import Client
-from fidsync.rpc.latency import LatencySample, find_slow_server
-from fidsync.rpc.probing import (
-    MAX_PROBE_DEADLINE_SECONDS,
-    PROBE_DEADLINE_SECONDS,
-    PROBE_INTERVAL_SECONDS,
-    find_unresponsive_servers,
-)
+from fidsync.rpc.membership import HEARTBEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, Lane, Member
 from fidsync.rpc.protocol import ReplyT, Request
 
 logger = logging.getLogger(__name__)
 
-_WATCHDOG_INTERVAL_SECONDS = 0.6  # Between rounds of probes, and the age of a call that causes one.
-_CHECKS_PER_WATCHDOG_INTERVAL = 3
-_SAMPLES_PER_SERVER_AND_TYPE = 4
-_SAMPLE_LIFETIME_SECONDS = 60.0
-_MAX_MOVED_CALL_SECONDS = 10.0  # A slow server keeps an older call, which may be nearly finished.
-_MAX_TRIAL_SECONDS = 10.0
-_MIN_PENALTY_SECONDS = 10.0
+_WATCHDOG_INTERVAL_SECONDS = HEARTBEAT_SECONDS / 2
+# Nodes notice an outage within this time of each other. Their calls must keep their progress.
+_OMISSION_GRACE_SECONDS = SILENCE_TIMEOUT_SECONDS
+_SLOWDOWN_FACTOR = 4
+_MIN_SLOW_CALL_SECONDS = SILENCE_TIMEOUT_SECONDS
+_UNKNOWN_CALL_SECONDS = 2.5  # The expected duration if there is no comparable call.
+_SAMPLE_COUNT = 32
+_FAILURE_PENALTY_SECONDS = 2 * SILENCE_TIMEOUT_SECONDS
+_SLOW_PENALTY_SECONDS = 10.0
 _MAX_PENALTY_SECONDS = 160.0
-_COORDINATOR_LOAD_PER_SERVER = 0.3  # In calls.
+_COORDINATOR_LOAD_PER_NODE = 0.3  # In calls.
 _MAX_COORDINATOR_LOAD = 2.5
-
-
-@dataclass(eq=False)
-class _Attempt:
-    client: Client
-    request: Request[Any]
-    min_seconds: float  # The watchdog does not cancel the attempt earlier.
-    start_time: float = field(default_factory=time.monotonic)
-    token: CancellationToken = field(default_factory=CancellationToken)
-    trial_seconds: float = 0.0  # Its age when another server last received the same request.
-    trial_token: CancellationToken = field(default_factory=CancellationToken)
-    trial_replies: list[Any] = field(default_factory=list)
-
-    def is_older_than(self, seconds: float) -> bool:
-        return time.monotonic() - self.start_time >= seconds
-
-    def cancel_unless_exempt(self) -> None:
-        if self.is_older_than(self.min_seconds):
-            self.token.cancel()
-
-    def create_sample(self, is_finished: bool) -> LatencySample[Client]:
-        seconds = time.monotonic() - self.start_time
-        return LatencySample(self.client, type(self.request), seconds, is_finished)
 
 
 @dataclass
@@ -72,268 +54,244 @@ class _Penalty:
     seconds: float = 0.0
     end_time: float = 0.0
 
+    @property
+    def is_active(self) -> bool:
+        return time.monotonic() < self.end_time
+
+    def start_period(self, min_seconds: float) -> None:
+        """A period that soon follows another is twice as long."""
+        if not self.is_active:
+            is_repeated = time.monotonic() < self.end_time + self.seconds
+            seconds = 2 * self.seconds if is_repeated else min_seconds
+            self.seconds = min(seconds, _MAX_PENALTY_SECONDS)
+            self.end_time = time.monotonic() + self.seconds
+
+
+@dataclass(eq=False)
+class _Node:
+    client: Client  # Of its main process.
+    workers: dict[Lane, list[int]] = field(default_factory=dict)
+    omission_time: float = math.inf  # Since when the list of members omits it.
+    failure_penalty: _Penalty = field(default_factory=_Penalty)
+    slow_penalty: _Penalty = field(default_factory=_Penalty)
+    loss_time: float = -math.inf  # When a duplicate of one of its calls last won.
+
+    @property
+    def is_avoided(self) -> bool:
+        is_penalized = self.failure_penalty.is_active or self.slow_penalty.is_active
+        return is_penalized or self.omission_time < math.inf
+
+    def list_clients(self, lane: Lane) -> list[Client]:
+        return list(map(self.client.get_worker_client, self.workers.get(lane, ()))) or [self.client]
+
+
+@dataclass(eq=False)
+class _Attempt:
+    request: Request[Any]
+    lane: Lane
+    node: _Node
+    client: Client
+    used_nodes: Set[_Node]  # They have this request, or have failed it.
+    start_time: float = field(default_factory=time.monotonic)
+    token: CancellationToken = field(default_factory=CancellationToken)
+    duplicate: threading.Thread | None = None
+    duplicate_age_seconds: float = 0.0  # Of this attempt, when its last duplicate started.
+    duplicate_token: CancellationToken = field(default_factory=CancellationToken)
+    duplicate_replies: list[Any] = field(default_factory=list)
+
+    @property
+    def age_seconds(self) -> float:
+        return time.monotonic() - self.start_time
+
+    @property
+    def cost_class(self) -> tuple[type, int]:
+        return type(self.request), self.request.get_size_class()
+
 
 class ServerPool:
-    """Sends each request to the least busy server.
-
-    A server that raises one of `server_errors` receives no requests until it answers `probe`,
-    so an outage costs one timeout and not one per request.
-
-    A server whose storage hangs still sends heartbeats. So during long calls a watchdog sends
-    `probe` to all servers, and moves the calls of those that fail it while another answers.
-    `probe` should therefore use every resource that requests need.
-
-    A server is avoided, which means used only if there is no other, while its reply to a probe
-    is late, and for a time after another server has executed the same request much faster.
-    """
+    """Sends each request to the least busy process of its lane. Thread-safe."""
 
     def __init__(
         self,
-        clients: Sequence[Client],
-        probe: Request[Any],
+        clients: Mapping[str, Client],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
-        coordinator_index: int | None = None,
+        coordinator_name: str | None = None,
     ) -> None:
-        """The server at `coordinator_index` gets fewer calls, because all others wait for it."""
-        # Receives the arguments for `avoid_server` of other pools. It must not block.
-        self.on_suspicion: Callable[[int, bool], None] = lambda _server_index, _is_slow: None
-        self._clients = clients
-        self._coordinator = None if coordinator_index is None else clients[coordinator_index]
-        self._probe = probe
+        """The main process of `coordinator_name` gets fewer calls, because others wait for it."""
+        self._nodes = {name: _Node(client) for name, client in clients.items()}
+        self._coordinator = clients.get(coordinator_name or "")
         self._server_errors = server_errors
-        self._attempts: dict[Client, set[_Attempt]] = {client: set() for client in clients}
-        self._failures: dict[Client, FidsyncError] = {}
-        self._suspected_clients: set[Client] = set()
-        self._penalties = {client: _Penalty() for client in clients}
-        self._samples = defaultdict[type, deque[tuple[float, LatencySample[Client]]]](
-            lambda: deque(maxlen=_SAMPLES_PER_SERVER_AND_TYPE * len(clients))
-        )
+        self._attempts = defaultdict[Client, set[_Attempt]](set)
+        self._durations = defaultdict[object, deque[float]](lambda: deque(maxlen=_SAMPLE_COUNT))
+        self._outage_error: FidsyncError | None = None
         self._has_watchdog = False
         self._lock = threading.Lock()
 
-    def count_available_servers(self) -> int:
-        return len(self._list_candidates())
+    def set_members(self, members: Iterable[Member]) -> None:
+        """Apply the list of healthy nodes. An empty one omits none."""
+        workers = {member.name: member.workers for member in members if member.name in self._nodes}
+        for name, node in self._nodes.items():
+            is_omitted = workers and name not in workers
+            node.omission_time = (
+                min(node.omission_time, time.monotonic()) if is_omitted else math.inf
+            )
+            node.workers = workers.get(name, node.workers)
 
-    def has_idle_server(self) -> bool:
-        return any(not self._attempts[client] for client in self._list_candidates())
+    def list_clients(self, lane: Lane) -> list[Client]:
+        """Return those of the processes that now get the requests of `lane`."""
+        return [client for node in self._select_nodes() for client in node.list_clients(lane)]
 
-    def is_slow(self, server_index: int) -> bool:
-        return self._clients[server_index] in self._list_slow_clients()
+    def is_slow(self, name: str) -> bool:
+        return self._nodes[name].slow_penalty.is_active
 
-    def avoid_server(self, server_index: int, is_slow: bool) -> None:
-        """Avoid a server for a time if `is_slow`, or else until it answers a probe."""
-        with self._lock:
-            for client in self._clients[server_index : server_index + 1]:
-                if is_slow:
-                    self._penalize_client(client)
-                elif client not in self._suspected_clients:
-                    self._suspected_clients.add(client)
-                    start_restarting_thread("probe of a suspect", self._clear_suspicion, client)
+    def avoid_node(self, name: str, is_slow: bool) -> None:
+        """Treat a node as if it had just been found slow, or had failed a call."""
+        if node := self._nodes.get(name):
+            if is_slow:
+                node.slow_penalty.start_period(_SLOW_PENALTY_SECONDS)
+            else:
+                node.failure_penalty.start_period(_FAILURE_PENALTY_SECONDS)
 
     def get_outage_error(self) -> FidsyncError | None:
-        """Return the cause if no server is available."""
-        with self._lock:
-            return None if self.count_available_servers() else _select_cause(self._failures)
+        """Return the cause if the last call has failed on every node."""
+        return self._outage_error
 
-    def call(self, request: Request[ReplyT], *, prefers_first: bool = False) -> ReplyT:
-        """Try the available servers until each has failed once. `request` must be idempotent."""
-        errors: dict[Client, FidsyncError] = {}
-        min_seconds = 0.0
+    def call(self, request: Request[ReplyT], lane: Lane) -> ReplyT:
+        """Try the nodes until each has failed once. `request` must be idempotent.
+
+        The first node that is not avoided gets all requests of `Lane.CONTROL`.
+        """
+        return self._call_nodes(request, lane, frozenset())
+
+    def _call_nodes(self, request: Request[ReplyT], lane: Lane, used_nodes: Set[_Node]) -> ReplyT:
+        errors: dict[_Node, FidsyncError] = {}
         check_cancellation()
-        while attempt := self._start_attempt(request, errors, min_seconds, prefers_first):
+        while attempt := self._start_attempt(request, lane, used_nodes | errors.keys()):
             try:
                 with cancellation_scope(attempt.token):
                     reply = attempt.client.call(request)
-                self._record_sample(attempt, is_finished=True)
-                return reply
             except CancelledError:
-                if not attempt.token.is_cancelled:
-                    self._record_sample(attempt, is_finished=False)
+                if not attempt.duplicate_replies:
                     raise
-                if attempt.trial_replies:
-                    return cast(ReplyT, attempt.trial_replies[0])
-                # The request itself may be what delays the probes, and must not move forever.
-                min_seconds = 2 * max(min_seconds, PROBE_DEADLINE_SECONDS)
+                return cast(ReplyT, attempt.duplicate_replies[0])
             except self._server_errors as error:
                 if error.is_request_specific:
                     raise
-                errors[attempt.client] = error
-                self._suspend_client(attempt.client, error)
+                errors[attempt.node] = error
+                attempt.node.failure_penalty.start_period(_FAILURE_PENALTY_SECONDS)
+                attempt.client.close()  # Its idle connections have probably failed too.
+            else:
+                self._outage_error = None
+                with self._lock:
+                    self._durations[attempt.cost_class].append(attempt.age_seconds)
+                return reply
             finally:
-                attempt.trial_token.cancel()
+                attempt.duplicate_token.cancel()
                 with self._lock:
                     self._attempts[attempt.client].remove(attempt)
-        raise _select_cause(errors)
+        if not used_nodes:  # The cause is common, so all nodes must be used once it has ended.
+            self._outage_error = _select_cause(errors.values())
+            for node in errors:
+                node.failure_penalty = _Penalty()
+        raise _select_cause(errors.values())
 
-    def _list_candidates(self, excluded_clients: Container[Client] = ()) -> list[Client]:
-        clients = [
-            c for c in self._clients if c not in excluded_clients and c not in self._failures
-        ]
-        avoided_clients = self._suspected_clients | self._list_slow_clients()
-        return [client for client in clients if client not in avoided_clients] or clients
-
-    def _list_slow_clients(self) -> set[Client]:
-        now = time.monotonic()
-        return {client for client, penalty in self._penalties.items() if now < penalty.end_time}
+    def _select_nodes(self, used_nodes: Set[_Node] = frozenset()) -> list[_Node]:
+        nodes = [node for node in self._nodes.values() if node not in used_nodes]
+        return [node for node in nodes if not node.is_avoided] or nodes
 
     def _start_attempt(
-        self,
-        request: Request[Any],
-        errors: dict[Client, FidsyncError],
-        min_seconds: float,
-        prefers_first: bool,
+        self, request: Request[Any], lane: Lane, used_nodes: Set[_Node]
     ) -> _Attempt | None:
+        if not (nodes := self._select_nodes(used_nodes)):
+            return None
+        nodes = nodes[:1] if lane is Lane.CONTROL else nodes
         with self._lock:
-            if not (candidates := self._list_candidates(errors)):
-                errors.update(self._failures | errors)
-                return None
-            candidates = candidates[:1] if prefers_first else candidates
-            client = min(candidates, key=lambda c: (self._count_load(c), random.random()))
-            self._attempts[client].add(attempt := _Attempt(client, request, min_seconds))
-            if not self._has_watchdog and len(self._clients) > 1:
+            node, client = min(
+                ((node, client) for node in nodes for client in node.list_clients(lane)),
+                key=lambda pair: (self._count_load(pair[1]), random.random()),
+            )
+            attempt = _Attempt(request, lane, node, client, used_nodes | {node})
+            self._attempts[client].add(attempt)
+            if not self._has_watchdog and len(self._nodes) > 1:
                 self._has_watchdog = True
                 start_restarting_thread("call watchdog", self._run_watchdog)
-            return attempt
+        return attempt
 
     def _count_load(self, client: Client) -> float:
-        is_coordinator = client is self._coordinator
-        own_load = min(len(self._clients) * _COORDINATOR_LOAD_PER_SERVER, _MAX_COORDINATOR_LOAD)
-        return len(self._attempts[client]) + is_coordinator * own_load
-
-    def _record_sample(self, attempt: _Attempt, is_finished: bool) -> None:
-        sample = attempt.create_sample(is_finished)
-        with self._lock:
-            self._samples[sample.request_type].append((time.monotonic(), sample))
+        own_load = min(len(self._nodes) * _COORDINATOR_LOAD_PER_NODE, _MAX_COORDINATOR_LOAD)
+        return len(self._attempts[client]) + (client is self._coordinator) * own_load
 
     def _run_watchdog(self) -> None:
-        probe_thread, trial_thread, probe_time = None, None, 0.0
+        trial = None  # Only one call at a time is hedged for its duration, which bounds the waste.
         while True:
-            time.sleep(_WATCHDOG_INTERVAL_SECONDS / _CHECKS_PER_WATCHDOG_INTERVAL)
+            time.sleep(_WATCHDOG_INTERVAL_SECONDS)
             with self._lock:
-                attempts = set[_Attempt]().union(*self._attempts.values())
+                attempts = [attempt for items in self._attempts.values() for attempt in items]
                 if not attempts:
                     self._has_watchdog = False
                     return
-                clients = [c for c in self._clients if self._attempts[c] or c not in self._failures]
-            if not (trial_thread and trial_thread.is_alive()) and (
-                slow := self._find_slow_attempt(attempts)
-            ):
-                trial_thread = start_thread(self._run_trial, slow)
-            if probe_thread and probe_thread.is_alive():
-                continue
-            start_time = max(probe_time, min(attempt.start_time for attempt in attempts))
-            if time.monotonic() - start_time >= _WATCHDOG_INTERVAL_SECONDS and len(clients) > 1:
-                probe_time = time.monotonic()
-                probe_thread = start_thread(self._suspend_unresponsive_servers, clients)
+            for attempt in sorted(filter(self._may_hedge, attempts), key=lambda a: a.start_time):
+                node = attempt.node
+                is_omitted = time.monotonic() - node.omission_time > _OMISSION_GRACE_SECONDS
+                if is_omitted or node.slow_penalty.is_active:
+                    self._start_duplicate(attempt, math.inf)
+                elif not (trial and trial.is_alive()) and self._is_late(attempt, attempts):
+                    # A large request is slow everywhere, so this duplicate must be much faster.
+                    trial = self._start_duplicate(attempt, attempt.age_seconds / 2)
 
-    def _find_slow_attempt(self, attempts: set[_Attempt]) -> _Attempt | None:
-        due = [
-            a
-            for a in attempts
-            if a.is_older_than(max(2 * a.trial_seconds, _WATCHDOG_INTERVAL_SECONDS))
+    def _may_hedge(self, attempt: _Attempt) -> bool:
+        if attempt.duplicate and attempt.duplicate.is_alive():
+            return False
+        return any(not node.is_avoided for node in self._select_nodes(attempt.used_nodes))
+
+    def _is_late(self, attempt: _Attempt, attempts: list[_Attempt]) -> bool:
+        min_seconds = max(_MIN_SLOW_CALL_SECONDS, _SLOWDOWN_FACTOR * attempt.duplicate_age_seconds)
+        if attempt.age_seconds < min_seconds:
+            return False
+        cost_class = attempt.cost_class
+        with self._lock:
+            finished = list(self._durations[cost_class]) or [_UNKNOWN_CALL_SECONDS]
+        # If all nodes slow down at once, their running calls show it first.
+        running = [
+            other.age_seconds
+            for other in attempts
+            if other.node is not attempt.node and other.cost_class == cost_class
         ]
-        if not (due and self._may_penalize_server()):
-            return None
-        client = find_slow_server(self._list_samples())
-        return min((a for a in due if a.client is client), key=lambda a: a.start_time, default=None)
+        expected_seconds = max(map(statistics.median, [finished, running or finished]))
+        return attempt.age_seconds > _SLOWDOWN_FACTOR * expected_seconds
 
-    def _run_trial(self, attempt: _Attempt) -> None:
-        """Send the same request to another server, because a large request is slow everywhere."""
-        attempt.trial_seconds = time.monotonic() - attempt.start_time
-        if not (others := self._list_candidates([attempt.client])):
-            return
-        with (
-            suppress(FidsyncError),
-            cancel_after(min(attempt.trial_seconds / 2, _MAX_TRIAL_SECONDS)),
-            cancellation_scope(attempt.trial_token),
-        ):
-            client = min(others, key=lambda other: len(self._attempts[other]))
-            attempt.trial_replies.append(client.call(attempt.request))
-            self._report_suspicion(attempt.client, is_slow=True)
-            attempt.token.cancel()
+    def _start_duplicate(self, attempt: _Attempt, timeout_seconds: float) -> threading.Thread:
+        def send_duplicate() -> None:
+            telemetry.add_count("duplicate", type(attempt.request).__name__)
+            with suppress(FidsyncError), cancellation_scope(attempt.duplicate_token):
+                with cancel_after(timeout_seconds):
+                    reply = self._call_nodes(attempt.request, attempt.lane, attempt.used_nodes)
+                    attempt.duplicate_replies.append(reply)
+                    if timeout_seconds < math.inf:
+                        self._record_loss(attempt.node)
+                    attempt.token.cancel()
+                return
+            time.sleep(min(attempt.age_seconds, _FAILURE_PENALTY_SECONDS))  # Before the next one.
 
-    def _list_samples(self) -> list[LatencySample[Client]]:
-        """Omit the calls that ended before the last penalty of their server."""
-        with self._lock:
-            now = time.monotonic()
-            running = [
-                (now, attempt.create_sample(is_finished=False))
-                for attempts in self._attempts.values()
-                for attempt in attempts
-            ]
-            items = list(heapq.merge(*self._samples.values(), running, key=lambda item: item[0]))
-        min_time = now - _SAMPLE_LIFETIME_SECONDS
-        return [s for end, s in items if end > max(min_time, self._penalties[s.server].end_time)]
+        attempt.duplicate_age_seconds = attempt.age_seconds
+        attempt.duplicate = start_thread(send_duplicate)
+        return attempt.duplicate
 
-    def _may_penalize_server(self) -> bool:
-        # The limit bounds the capacity that wrong verdicts can cost.
-        return len(self._list_slow_clients()) < max(len(self._clients) // 4, 1)
-
-    def _report_suspicion(self, client: Client, is_slow: bool = False) -> None:
-        self.avoid_server(server_index := self._clients.index(client), is_slow)
-        self.on_suspicion(server_index, is_slow)
-
-    def _penalize_client(self, client: Client) -> None:
-        has_others = bool(set(self._list_candidates()) - {client})
-        if client in self._list_slow_clients() or not (has_others and self._may_penalize_server()):
-            return
-        now = time.monotonic()
-        penalty = self._penalties[client]
-        is_repeated = now < penalty.end_time + penalty.seconds
-        seconds = (
-            min(2 * penalty.seconds, _MAX_PENALTY_SECONDS) if is_repeated else _MIN_PENALTY_SECONDS
-        )
-        self._penalties[client] = _Penalty(seconds, now + seconds)
-        logger.warning(
-            "avoiding a slow server", extra={"address": client.address, "seconds": seconds}
-        )
-        for attempt in self._attempts[client]:
-            if not attempt.is_older_than(_MAX_MOVED_CALL_SECONDS):
-                attempt.cancel_unless_exempt()
-
-    def _suspend_unresponsive_servers(self, clients: list[Client]) -> None:
-        for client in find_unresponsive_servers(clients, self._probe, self._report_suspicion):
-            message = f"{client.address} does not answer {type(self._probe).__name__}"
-            self._suspend_client(client, UnreachableError(message))
-            with self._lock:
-                for attempt in self._attempts[client]:
-                    attempt.cancel_unless_exempt()
-
-    def _clear_suspicion(self, client: Client) -> None:
-        while True:
-            with suppress(FidsyncError):
-                client.call(self._probe, MAX_PROBE_DEADLINE_SECONDS)
-                break
-            time.sleep(_WATCHDOG_INTERVAL_SECONDS)
-        with self._lock:
-            self._suspected_clients.remove(client)
-
-    def _suspend_client(self, client: Client, error: FidsyncError) -> None:
-        with self._lock:
-            if client not in self._failures:
-                self._failures[client] = error
-                start_restarting_thread("readmission", self._readmit_client, client)
-
-    def _readmit_client(self, client: Client) -> None:
-        client.close()  # Its idle connections have probably failed too.
-        while True:
-            time.sleep(PROBE_INTERVAL_SECONDS)
-            # A slow server is useful only if there is no other.
-            has_others = self.count_available_servers() > 0
-            deadline_seconds = PROBE_DEADLINE_SECONDS if has_others else MAX_PROBE_DEADLINE_SECONDS
-            try:
-                client.call(self._probe, deadline_seconds)
-                break
-            except FidsyncError as error:
-                self._failures[client] = error
-        with self._lock:
-            del self._failures[client]
+    def _record_loss(self, node: _Node) -> None:
+        """One call can be slow by chance. The limit bounds what wrong verdicts can cost."""
+        is_repeated = time.monotonic() - node.loss_time < _SLOW_PENALTY_SECONDS
+        node.loss_time = time.monotonic()
+        slow_count = sum(other.slow_penalty.is_active for other in self._nodes.values())
+        if is_repeated and slow_count < max(len(self._nodes) // 4, 1):
+            node.slow_penalty.start_period(_SLOW_PENALTY_SECONDS)
+            extra = {"address": node.client.address, "seconds": node.slow_penalty.seconds}
+            logger.warning("avoiding a slow server", extra=extra)
 
 
-def _select_cause(errors: dict[Client, FidsyncError]) -> FidsyncError:
+def _select_cause(errors: Iterable[FidsyncError]) -> FidsyncError:
     # An error that a server reported says more than the silence of another.
     cause = min(
-        errors.values(),
+        errors,
         key=lambda error: isinstance(error, UnreachableError),
         default=UnreachableError("no server is configured"),
     )

@@ -36,6 +36,8 @@ INACTIVITY_TIMEOUT_SECONDS = 4.0
 MAX_FRAME_BYTES = 256 << 20
 
 FRAME_HEADER = struct.Struct("<BI")
+# With a worker's index, it can precede the TLS handshake, whose first byte is 0x16.
+WORKER_PREAMBLE = b"W"
 _TLS_RECORD_BYTES = 16 << 10
 
 ReplyT = TypeVar("ReplyT")
@@ -55,6 +57,10 @@ class MessageTooLargeError(FidsyncError):
 
 class Request(msgspec.Struct, Generic[ReplyT], tag=True):
     """Base class of requests. The type argument is the type of the reply."""
+
+    def get_size_class(self) -> int:
+        """Requests of one type and size class are expected to take about equally long."""
+        return 0
 
 
 class CrossSiteRequest(Request[ReplyT]):

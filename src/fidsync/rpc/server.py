@@ -5,6 +5,7 @@ import socket
 import ssl
 import sys
 import threading
+from collections.abc import Callable
 
 from fidsync.background import start_restarting_thread
 from fidsync.config import TlsConfig, parse_address
@@ -14,6 +15,7 @@ from fidsync.rpc.compression import MessageHistory
 from fidsync.rpc.protocol import (
     HEARTBEAT_INTERVAL_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
+    WORKER_PREAMBLE,
     FrameKind,
     OutdatedConnectionError,
     create_tls_context,
@@ -57,13 +59,9 @@ class Server:
         self._address = address
         self._heartbeat_lock = threading.Lock()
         self._closed = threading.Event()
-        host, port = parse_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        try:
-            self._listener = socket.create_server((host, port), family=family, backlog=1024)
-        except OSError as error:
-            raise ConfigurationError(f"cannot listen on {address}: {error}") from error
-        self.port: int = self._listener.getsockname()[1]
+        # Receives a worker's index and its connection. Returns False if it is not running.
+        self.pass_connection: Callable[[int, socket.socket], bool] = lambda *_: False
+        self._listener = self._open_listener()
         start_restarting_thread("accepting connections", self._accept_connections)
         start_restarting_thread("heartbeats", self._send_heartbeats)
 
@@ -72,10 +70,23 @@ class Server:
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
 
+    def _open_listener(self) -> socket.socket:
+        host, port = parse_address(self._address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            listener = socket.create_server((host, port), family=family, backlog=1024)
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on {self._address}: {error}") from error
+        self.port: int = listener.getsockname()[1]
+        return listener
+
+    def _accept_connection(self) -> socket.socket:
+        return self._listener.accept()[0]
+
     def _accept_connections(self) -> None:
         while True:
             try:
-                plain, _ = self._listener.accept()
+                plain = self._accept_connection()
             except OSError:
                 if self._closed.is_set():
                     return
@@ -91,6 +102,8 @@ class Server:
         try:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             plain.settimeout(INACTIVITY_TIMEOUT_SECONDS)
+            if plain.recv(1, socket.MSG_PEEK) == WORKER_PREAMBLE and self._pass_to_worker(plain):
+                return
             with self._context.wrap_socket(plain, server_side=True) as connection:
                 connection.settimeout(_IDLE_TIMEOUT_SECONDS)
                 is_from_primary = is_primary_site(connection.getpeercert())
@@ -109,6 +122,13 @@ class Server:
             logger.warning("connection closed", extra={"error": str(error)})
         except OSError as error:
             logger.debug("connection closed: %s", error)
+        finally:
+            plain.close()
+
+    def _pass_to_worker(self, plain: socket.socket) -> bool:
+        """Consume the preamble. If the worker is not running, this process serves its requests."""
+        plain.recv(1)
+        return any(self.pass_connection(index, plain) for index in plain.recv(1))
 
     def _execute_request(
         self, connection: ssl.SSLSocket, body: bytearray, is_from_primary: bool

@@ -56,9 +56,8 @@ class AdmissionQueue:
         self._tokens, self._token_time = 0.0, -math.inf
 
     @property
-    def is_link_fast(self) -> bool:
-        """Whether a repeated upload would hardly delay the others."""
-        return not self.max_bytes_per_second and self._measured_limit >= 2 * MAX_PACK_BYTES
+    def has_uploads(self) -> bool:
+        return bool(self._waiting) or any(self._bytes_in_flight.copy().values())
 
     def get_pack_bytes(self, now: float) -> int:
         return int(min(max(self._get_limit(now) / _PACKS_IN_FLIGHT, BLOCK_BYTES), MAX_PACK_BYTES))

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Mapping
 
-from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.errors import FidsyncError
 from fidsync.protocol.sender import ListDownServers
 from fidsync.rpc.client import Client
 from fidsync.source.interface import Source
@@ -23,6 +23,12 @@ class IsolationDetector:
         self._node_name = node_name
         self._peers = peers
         self._previous_cause: str | None = None
+        self._suspect_names: set[str] | None = None
+
+    def add_suspects(self, names: list[str] | None) -> None:
+        """Unless `names` is None, a task has failed. The next comparison then calls all servers."""
+        if names is not None:
+            self._suspect_names = {*(self._suspect_names or ()), *names}
 
     def compare_with_peers(self) -> None:
         cause = None
@@ -31,12 +37,11 @@ class IsolationDetector:
         # A peer can be the first to notice that a server has returned, so one result is not enough.
         self.error, self._previous_cause = self._previous_cause and cause, cause
 
-    def require_connection(self) -> None:
-        if error := self.error:
-            raise UnreachableError(error)
-
     def _find_cause(self) -> str | None:
-        down_names = set(self._source.list_down_servers())
+        suspect_names, self._suspect_names = self._suspect_names, None
+        if suspect_names is not None:
+            self._source.list_snapshots()
+        down_names = set(self._source.list_down_servers(suspect_names or ()))
         for peer_name, client in self._peers.items() if down_names else ():
             with contextlib.suppress(FidsyncError):
                 request = ListDownServers(sorted(down_names))

@@ -1,4 +1,4 @@
-"""A sender process: executes tasks, enforces the backlog cap and, with the lease, coordinates."""
+"""The main process of a sender: enforces the backlog cap and, with the lease, coordinates."""
 
 import contextlib
 import functools
@@ -10,34 +10,35 @@ from typing import Any, NoReturn
 
 from msgspec.structs import asdict
 
-from fidsync import telemetry, tracing
-from fidsync.background import Backoff, log_error, start_loop, start_thread
+from fidsync import telemetry
+from fidsync.background import Backoff, log_error, start_loop
 from fidsync.config import Config, NodeConfig
 from fidsync.control.limiter import BacklogLimiter
 from fidsync.control.state import LeaseClaim, SourceState
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.protocol import sender as messages
-from fidsync.protocol.receiver import AddHold, FindExactPoint
+from fidsync.protocol.receiver import AddHold, FindExactPoint, ListReceivers
 from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.store.base import StoreError
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.rpc.client import Client
-from fidsync.rpc.pool import ServerPool
+from fidsync.rpc.membership import Lane, Member
 from fidsync.rpc.server import Server
+from fidsync.rpc.workers import WorkerGroup
 from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
 from fidsync.sender.isolation import IsolationDetector
-from fidsync.sender.tasks.context import TaskContext
-from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
-from fidsync.sender.tasks.handlers import execute_task
+from fidsync.sender.members import SenderMembers
 from fidsync.sender.uplink import Uplink
+from fidsync.sender.worker import SenderState, TaskServer, WorkerReport
 from fidsync.source.interface import Source
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.5
+_SERVER_CHECK = "server check"
 _STALLED_SNAPSHOT_SECONDS = 600.0  # A snapshot retains overwritten data, so its size grows.
 _MAX_STALLED_SNAPSHOT_SECONDS = 16 * _STALLED_SNAPSHOT_SECONDS
 _ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
@@ -46,11 +47,25 @@ _MIN_CYCLES_BEFORE_YIELD = 3
 
 
 class Sender:
-    def __init__(self, config: Config, node: NodeConfig, source: Source) -> None:
+    def __init__(
+        self,
+        config: Config,
+        node: NodeConfig,
+        source: Source,
+        workers: WorkerGroup[WorkerReport, SenderState],
+    ) -> None:
+        self._workers = workers
         self._config = config
         self._node = node
         self._source = source
         self._state = SourceState(source, config.replication.consumer)
+        clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
+        peers = {name: client for name, client in clients.items() if name != node.name}
+        self._isolation = IsolationDetector(source, node.name, peers)
+        self._uplink = Uplink(config, self._check_pause)
+        self._tasks = TaskServer(config, source, self._uplink)
+        self._members = SenderMembers(node.name, clients, self._uplink, self._require_source)
+        self._senders = self._members.senders
         self._lease = Lease(
             self._state.lease,
             node.name,
@@ -59,17 +74,8 @@ class Sender:
             self._can_reach_sites,
             self._avoid_predecessor,
             self._should_yield_lease,
+            self._members.check.get_blocked_seconds,
         )
-        self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
-        peers = {name: client for name, client in self._clients.items() if name != node.name}
-        self._isolation = IsolationDetector(source, node.name, peers)
-        self._senders = ServerPool(
-            list(self._clients.values()),
-            messages.ProbeSites(),
-            coordinator_index=config.senders.index(node),
-        )
-        self._uplink = Uplink(config, self._find_connected_peer, self._check_pause)
-        self._uplink.receivers.on_suspicion = self._report_receiver
         # With one record, the calls of a backfill job would hide a hung window, and vice versa.
         self._progress, self._job_progress = Progress(), Progress()
         self._coordinator = Coordinator(
@@ -78,14 +84,13 @@ class Sender:
             self._uplink,
             functools.partial(self._create_dispatcher, self._progress),
             functools.partial(self._create_dispatcher, self._job_progress),
+            lambda: max(len(self._senders.list_clients(Lane.TASK)), len(config.senders)),
         )
         self._is_paused = False
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
         self._cycle_token = CancellationToken()
         self._cycle_count = 0  # Since this node acquired the lease.
-        self._cycle_start_time = 0.0
-        self._probe_end_time = 0.0
         self._stall_seconds = _STALLED_SNAPSHOT_SECONDS
         self._controls_lock = threading.Lock()
         self._cycle_error: str | None = None
@@ -99,28 +104,29 @@ class Sender:
     def run(self) -> NoReturn:
         config, node = self._config, self._node
         handlers: dict[type, Callable[[Any], object]] = {
-            **dict.fromkeys(TASK_HANDLERS, self._execute_task),
+            **self._tasks.handlers,
             messages.GetSenderStatus: lambda _: self.get_status(),
-            messages.ProbeSites: lambda _: self._probe_sites(),
+            messages.GetHeartbeat: lambda _: self._members.check.create_heartbeat(
+                Member(node.name, self._workers.list_running_workers())
+            ),
             messages.ListDownServers: self._list_down_servers,
-            messages.SuspectReceiver: self._suspect_receiver,
             messages.ApplyControls: lambda _: self._apply_controls(),
             messages.HoldPoint: self._hold_point,
             messages.WaitForPaths: self._wait_for_paths,
             messages.Sync: self._poll_sync,
             messages.CancelSync: self._coordinator.sync_requests.cancel_request,
         }
-        Server(node.listen_address or node.address, config.primary_tls, handlers)
+        server = Server(node.listen_address or node.address, config.primary_tls, handlers)
+        server.pass_connection = self._workers.pass_connection
+        self._workers.start_supervision(self._answer_worker)
+        self._members.start_loops(self._lease.wait_until_held)
         lease_interval = min(_POLL_INTERVAL_SECONDS, config.replication.lease_timeout_seconds / 4)
         self._start_loop("lease", self._lease.renew_or_acquire, lease_interval)
         self._start_loop("controls", self._load_controls, _POLL_INTERVAL_SECONDS)
         self._start_loop("watchdog", self._watch_coordinator, _POLL_INTERVAL_SECONDS / 2)
         if len(config.senders) > 1:
-            self._start_loop("probe", self._probe_if_stalled, _POLL_INTERVAL_SECONDS / 2)
-            self._start_loop(
-                "isolation", self._isolation.compare_with_peers, _POLL_INTERVAL_SECONDS
-            )
-        self._start_loop("server check", self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
+            self._start_loop("isolation", self._check_isolation, _POLL_INTERVAL_SECONDS)
+        self._start_loop(_SERVER_CHECK, self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
             limiter = BacklogLimiter(shard, config.replication, is_preferred)
@@ -136,7 +142,7 @@ class Sender:
             self._coordinate_once()
 
     def get_status(self) -> messages.SenderStatus:
-        progress = self._progress
+        progress, reports = self._progress, self._workers.get_reports().values()
         errors = set(filter(None, self._background_errors.copy().values()))
         is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
         if self._cycle_error and is_recent:
@@ -145,12 +151,13 @@ class Sender:
             errors.add(self._coordinator.jobs.error)
         if isolation_error := self._isolation.error:
             errors.add(isolation_error)
+        errors.update(self._workers.errors.copy().values())
         if link_error := self._uplink.receivers.get_outage_error():
             errors.add(f"no receiver is available: {link_error}")
         return messages.SenderStatus(
             is_coordinator=self._lease.is_held,
             errors=sorted(errors),
-            sent_bytes=self._uplink.queue.stored_bytes,
+            sent_bytes=self._uplink.queue.stored_bytes + sum(r.sent_bytes for r in reports),
             activity=progress.activity or self._job_progress.activity,
             load=telemetry.summarize_load(),
             paths=self._config.paths,
@@ -161,7 +168,7 @@ class Sender:
         coordinator = self._coordinator
         delay_seconds = coordinator.controller.next_cut_time - time.monotonic()
         is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
-        self._cycle_token, self._cycle_start_time = CancellationToken(), time.monotonic()
+        self._cycle_token = CancellationToken()
         try:
             with self._cycle_lock, cancellation_scope(self._cycle_token):
                 self._load_controls()
@@ -193,7 +200,7 @@ class Sender:
         is_stalled = self._progress.completion_time < cutoff_time
         is_stalled |= self._progress.repeated_seconds > timeout_seconds
         must_stop = self._is_paused or not self._lease.is_held
-        if is_stalled and self._cycle_lock.locked() and self._uplink.receivers.has_idle_server():
+        if is_stalled and self._cycle_lock.locked() and not self._members.check.error:
             # One call, such as the source's list of changes, may simply need more time.
             self._stall_seconds = min(2 * self._stall_seconds, _MAX_STALLED_SNAPSHOT_SECONDS)
         if is_stalled or must_stop:
@@ -204,33 +211,29 @@ class Sender:
             self._coordinator.release_stalled_snapshots()
             self._progress.reset_timeout()
 
-    def _probe_if_stalled(self) -> None:
-        """Show the peers whether a cycle without progress is merely long, or this node hangs."""
-        times = self._cycle_start_time, self._progress.completion_time, self._probe_end_time
-        timeout_seconds = self._config.replication.lease_timeout_seconds / 8
-        if self._cycle_lock.locked() and time.monotonic() - max(times) > timeout_seconds:
-            self._lease.probe_as_holder()
-            self._probe_end_time = time.monotonic()
-
     def _should_yield_lease(self) -> bool:
-        own_index = self._config.senders.index(self._node)
-        return self._cycle_count >= _MIN_CYCLES_BEFORE_YIELD and self._senders.is_slow(own_index)
+        is_slow = self._senders.is_slow(self._node.name)
+        return is_slow and self._cycle_count >= _MIN_CYCLES_BEFORE_YIELD
 
     def _avoid_predecessor(self, claim: LeaseClaim) -> None:
         logger.warning("lease taken over", extra={"previous_claim": asdict(claim)})
-        if claim.holder in self._clients:
-            self._senders.avoid_server(list(self._clients).index(claim.holder), claim.is_slow)
+        self._senders.avoid_node(claim.holder, claim.is_slow)
 
-    def _suspect_receiver(self, request: messages.SuspectReceiver) -> None:
-        self._uplink.receivers.avoid_server(request.receiver_index, request.is_slow)
+    def _answer_worker(self, worker_index: int) -> SenderState:
+        reports = self._workers.get_reports()
+        self._isolation.add_suspects(reports[worker_index].suspect_server_names)
+        other_count = sum(r.has_uploads for index, r in reports.items() if index != worker_index)
+        limit = self._uplink.queue.max_bytes_per_second
+        return SenderState(
+            self._members.receivers,
+            limit and limit / (other_count + 1),
+            self._isolation.error,
+        )
 
-    def _report_receiver(self, receiver_index: int, is_slow: bool) -> None:
-        def notify_peer(name: str) -> None:
-            with contextlib.suppress(FidsyncError):
-                self._clients[name].call(messages.SuspectReceiver(receiver_index, is_slow))
-
-        for name in self._clients.keys() - {self._node.name}:
-            start_thread(notify_peer, name)
+    def _check_isolation(self) -> None:
+        self._isolation.add_suspects(self._tasks.take_suspects())
+        self._isolation.compare_with_peers()
+        self._tasks.isolation_error = self._isolation.error
 
     def _recover_from_failure(self, delay_seconds: float) -> None:
         self._coordinator.discard_reservation()
@@ -239,11 +242,11 @@ class Sender:
         self._controls_applied.clear()
 
     def _is_connected(self) -> bool:
-        return (
-            not (self._cycle_error and self._has_network_error)
-            and not self._isolation.error
-            and self._uplink.receivers.count_available_servers() > 0
-        )
+        return not ((self._cycle_error and self._has_network_error) or self._members.check.error)
+
+    def _require_source(self) -> None:
+        if error := self._isolation.error or self._background_errors.get(_SERVER_CHECK):
+            raise UnreachableError(error)
 
     def _can_reach_sites(self) -> bool:
         with contextlib.suppress(FidsyncError):
@@ -251,16 +254,10 @@ class Sender:
             return True
         return False
 
-    def _find_connected_peer(self) -> str | None:
-        for name in self._clients.keys() - {self._node.name}:
-            with contextlib.suppress(FidsyncError):
-                self._clients[name].call(messages.ProbeSites())
-                return name
-        return None
-
     def _probe_sites(self) -> None:
-        self._isolation.require_connection()
-        self._uplink.probe_backup()
+        """It calls every source server, so it runs only before this sender replaces another."""
+        self._require_source()
+        self._uplink.call_once(ListReceivers())
         self._source.check_servers()
         self._source.list_snapshots()
 
@@ -307,7 +304,7 @@ class Sender:
         self._check_pause()
         with contextlib.suppress(StoreError):
             query = FindExactPoint(request.paths, request.min_point_id)
-            if point_id := self._uplink.receivers.call(query):
+            if point_id := self._uplink.call_once(query):
                 self._coordinator.record_progress()  # A running job may have made the paths exact.
                 return point_id
         time.sleep(_POLL_INTERVAL_SECONDS)
@@ -315,7 +312,7 @@ class Sender:
 
     def _hold_point(self, request: messages.HoldPoint) -> bool | None:
         try:
-            self._uplink.receivers.call(AddHold(request.label, request.point_id))
+            self._uplink.call_once(AddHold(request.label, request.point_id))
         except PointMissingError:
             return False
         except StoreError:
@@ -328,14 +325,6 @@ class Sender:
         if progress is self._job_progress:
             progress.completion_time = time.monotonic()  # Each job has its own timeout.
         return Dispatcher(self._senders, self._uplink, progress, plan_id, is_resumed)
-
-    def _execute_task(self, task: Any) -> object:
-        self._isolation.require_connection()  # The task would report files as unavailable.
-        consumer = self._config.replication.consumer
-        with telemetry.measure("task", type(task).__name__):
-            tracing.annotate_span(window_id=task.window.plan_id)
-            context = TaskContext(task.window, self._source, consumer, self._uplink)
-            return execute_task(context, task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
         def report_error(message: str | None) -> None:

@@ -9,43 +9,37 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from fidsync import telemetry, tracing
+from fidsync.background import Backoff
 from fidsync.config import Config
 from fidsync.errors import UnreachableError
-from fidsync.protocol.receiver import LEADER_REQUEST_TYPES, ProbeStorage, PutObject
+from fidsync.protocol.receiver import PutObject, select_lane
 from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.store.base import StoreError, compute_checksum
 from fidsync.rpc.cancellation import cancel_after, check_cancellation
 from fidsync.rpc.client import Client
+from fidsync.rpc.membership import SILENCE_TIMEOUT_SECONDS
 from fidsync.rpc.pool import ServerPool
-from fidsync.rpc.protocol import Ping, ReplyT, Request
+from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sender.admission import AdmissionQueue, Upload
 from fidsync.sender.tasks.context import T
 
 _OUTAGE_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.05
-_ISOLATION_CHECK_INTERVAL_SECONDS = 1.0
 _MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for others.
 
 
 class Uplink:
     """Thread-safe. Calls wait for a link outage to end, so tasks keep their progress."""
 
-    def __init__(
-        self,
-        config: Config,
-        find_connected_peer: Callable[[], str | None],
-        check_pause: Callable[[], None],
-    ) -> None:
+    def __init__(self, config: Config, check_pause: Callable[[], None]) -> None:
         self.receivers = ServerPool(
-            [
-                Client(node.address, config.primary_tls, compresses_messages=True)
+            {
+                node.name: Client(node.address, config.primary_tls, compresses_messages=True)
                 for node in config.receivers
-            ],
-            probe=ProbeStorage(),
+            },
             server_errors=(UnreachableError, StoreError),
-            coordinator_index=0,  # It is usually the leader.
+            coordinator_name=config.receivers[0].name if config.receivers else None,  # The leader.
         )
-        self._find_connected_peer = find_connected_peer
         self._check_pause = check_pause
         self.queue = AdmissionQueue()  # Other modules use only its attributes.
         self._queue_changed = threading.Condition()
@@ -68,28 +62,22 @@ class Uplink:
             contextvars.copy_context().run, tracing.trace_subtask()(function)
         )
 
-    def probe_backup(self) -> None:
-        self.receivers.call(Ping())
-
     def call(self, request: Request[ReplyT]) -> ReplyT:
-        """Raises `UnreachableError` after a long outage, or if only this sender is cut off."""
-        check_time = time.monotonic()
-        deadline = check_time + _OUTAGE_TIMEOUT_SECONDS
+        """Raises `UnreachableError` after a long outage."""
+        deadline = time.monotonic() + _OUTAGE_TIMEOUT_SECONDS
+        backoff = Backoff(_RETRY_INTERVAL_SECONDS, SILENCE_TIMEOUT_SECONDS)
         while True:
             self._check_pause()
-            check_cancellation()
             try:
-                is_for_leader = isinstance(request, LEADER_REQUEST_TYPES)
-                return self.receivers.call(request, prefers_first=is_for_leader)
+                return self.call_once(request)
             except UnreachableError as error:
                 if time.monotonic() > deadline:
                     raise UnreachableError(f"the backup site is unreachable: {error}") from error
-            if time.monotonic() > check_time + _ISOLATION_CHECK_INTERVAL_SECONDS:
-                if self._find_connected_peer():
-                    # The peer may just have been the first to notice that the link is back.
-                    deadline = min(deadline, time.monotonic() + _ISOLATION_CHECK_INTERVAL_SECONDS)
-                check_time = time.monotonic()
-            time.sleep(_RETRY_INTERVAL_SECONDS)
+            time.sleep(backoff.record_failure())
+
+    def call_once(self, request: Request[ReplyT]) -> ReplyT:
+        """Raises `UnreachableError` as soon as each receiver has failed."""
+        return self.receivers.call(request, select_lane(type(request)))
 
     def put_object(self, key: str, data: bytes) -> None:
         upload = self._admit_upload(UploadClass.METADATA, len(data), math.inf)

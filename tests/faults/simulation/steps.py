@@ -392,7 +392,12 @@ class Simulation:
         if self._has_background_commits:
             executor = CycleExecutor(executor, self._start_coroutine, self._random)
         return Coordinator(
-            self._config, self.source, executor, lambda *_: executor, create_job_executor
+            self._config,
+            self.source,
+            executor,
+            lambda *_: executor,
+            create_job_executor,
+            lambda: len(self._config.senders),
         )
 
     def _start_job_coroutine(self, function):

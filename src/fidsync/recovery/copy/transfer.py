@@ -89,9 +89,6 @@ class _Threads(NamedTuple):
     def count_slots(self) -> int:
         return self.thread_count
 
-    def may_repeat(self, task: object, elapsed_seconds: float) -> bool:
-        return False
-
 
 def copy_repository(
     source: Repository, url: str, thread_count: int, report_progress: ReportProgress

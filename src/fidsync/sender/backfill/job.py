@@ -49,14 +49,14 @@ _MIN_TASK_BYTES_PER_SMALL_SPAN = 128
 
 
 class BackfillJob:
-    def __init__(self, executor: Executor, state: ReplicationState, sender_count: int) -> None:
+    def __init__(self, executor: Executor, state: ReplicationState, process_count: int) -> None:
         """`state` is the reply to `OpenBackfill`."""
         assert state.backfill is not None
         self.remaining_bytes = state.job_bytes
         self.sent_bytes = 0
         self._job = job = state.backfill
         self._executor = executor
-        self._slot_count = sender_count * TASKS_PER_SERVER
+        self._slot_count = process_count * TASKS_PER_SERVER
         self._window = WindowId(
             job.job_id,
             job.point_id,

@@ -58,6 +58,7 @@ class JobSupervisor:
         uplink: Uplink,
         create_executor: Callable[[int, bool], Executor],
         report_end: Callable[[], None],
+        count_processes: Callable[[], int],
     ) -> None:
         self.error: str | None = None
         self._config = config
@@ -65,6 +66,7 @@ class JobSupervisor:
         self._uplink = uplink
         self._create_executor = create_executor
         self._report_end = report_end
+        self._count_processes = count_processes
         self._backoff = Backoff(_RETRY_DELAY_SECONDS)
         self._running: _RunningJob | None = None
 
@@ -75,7 +77,7 @@ class JobSupervisor:
         job_id = state.backfill.job_id
         logger.info("backfill opened", extra={"job_id": job_id, "point_id": point_id})
         executor = self._create_executor(job_id, False)
-        job = BackfillJob(executor, state, len(self._config.senders))
+        job = BackfillJob(executor, state, self._count_processes())
         self._running = _RunningJob(job_id, job, snapshot_name, time.monotonic())
         start_thread(self._run_job, self._running)
         return state

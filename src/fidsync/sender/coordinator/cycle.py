@@ -91,17 +91,25 @@ class Coordinator:
         uplink: Uplink,
         create_executor: Callable[[int, bool], Executor],
         create_job_executor: Callable[[int, bool], Executor],
+        count_processes: Callable[[], int],
     ) -> None:
+        """`count_processes` returns among how many processes the work is divided."""
         self.sync_requests = SyncRequests()
         self.controller = SourceController(source, config.replication)
         self.jobs = JobSupervisor(
-            config, source, uplink, create_job_executor, self.sync_requests.interrupt_wait
+            config,
+            source,
+            uplink,
+            create_job_executor,
+            self.sync_requests.interrupt_wait,
+            count_processes,
         )
         self._config = config
         self._source = source
         self._state = SourceState(source, config.replication.consumer)
         self._uplink = uplink
         self._create_executor = create_executor
+        self._count_processes = count_processes
         self._plan_errors: dict[str | None, MissingRecordsError] = {}  # By the base's cut.
         self._failure_count = 0  # Of the open plan.
         self._needs_job = False  # The last window left ranges that it could have read.
@@ -248,6 +256,7 @@ class Coordinator:
             self._config,
             self._source.get_identity(),
             self._plan_errors.get(previous_cut.snapshot_name if previous_cut else None),
+            self._count_processes(),
         )
         if plan.walk_reason and previous_cut:
             message = "full comparison required" if plan.starts_full_walk else "records were lost"

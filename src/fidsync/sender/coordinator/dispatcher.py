@@ -17,6 +17,7 @@ from fidsync.protocol.results import TaskResult
 from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
+from fidsync.rpc.membership import Lane
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.scheduler.runner import run_tasks
@@ -27,7 +28,6 @@ from fidsync.sender.window.executor import TASKS_PER_SERVER, ResultT
 logger = logging.getLogger(__name__)
 
 _MIN_SAVED_WINDOW_SECONDS = 3.0  # A shorter window is cheaper to repeat than to save.
-_MIN_SLOW_UPLOAD_SECONDS = 15.0
 # These depend on the clock, and are committed within seconds.
 _UNSAVED_TASK_TYPES: set[type] = {ChunkTask}
 _ACTIVITIES: dict[type, str] = {
@@ -99,13 +99,7 @@ class Dispatcher:
         return time.monotonic()
 
     def count_slots(self) -> int:
-        return max(self._senders.count_available_servers(), 1) * TASKS_PER_SERVER
-
-    def may_repeat(self, task: object, elapsed_seconds: float) -> bool:
-        # A task that sends data may be slow because the link is, which a second attempt worsens.
-        if isinstance(task, ChunkTask | InodeTask) and elapsed_seconds < _MIN_SLOW_UPLOAD_SECONDS:
-            return self._senders.has_idle_server() and self._uplink.queue.is_link_fast
-        return self._senders.has_idle_server() and not self._uplink.queue.max_bytes_per_second
+        return len(self._senders.list_clients(Lane.TASK)) * TASKS_PER_SERVER
 
     def run_tasks(
         self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0
@@ -151,7 +145,7 @@ class Dispatcher:
 
     def _execute_task(self, task: Request[ResultT]) -> ResultT:
         is_for_receiver = type(task) is ReduceTask
-        result = self.call(task) if is_for_receiver else self._senders.call(task)
+        result = self.call(task) if is_for_receiver else self._senders.call(task, Lane.TASK)
         self._progress.completion_time = time.monotonic()
         return result
 

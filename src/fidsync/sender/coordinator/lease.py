@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from fidsync.control.state import LeaseClaim
-from fidsync.rpc.probing import LATENCY_FACTOR
+from fidsync.rpc.membership import LATENCY_FACTOR
 from fidsync.source.register import CasRegister
 
 
@@ -27,6 +27,7 @@ class Lease:
         probe_sites: Callable[[], bool],
         on_takeover: Callable[[LeaseClaim], None] = lambda _previous_claim: None,
         is_slow: Callable[[], bool] = lambda: False,
+        get_blocked_seconds: Callable[[], float] = lambda: 0.0,
     ) -> None:
         self._held = threading.Event()
         self._register = register
@@ -36,7 +37,7 @@ class Lease:
         self._probe_sites = probe_sites
         self._is_slow = is_slow
         self._on_takeover = on_takeover
-        self._probe_start_time = math.inf
+        self._get_blocked_seconds = get_blocked_seconds  # Of this node's check of the sites.
         self._preemption_time = math.inf
         self._observed_version = 0
         self._observation_time = 0.0
@@ -47,14 +48,6 @@ class Lease:
 
     def wait_until_held(self) -> None:
         self._held.wait()
-
-    def probe_as_holder(self) -> None:
-        """Call this from another thread. If it blocks, the renewals report for how long."""
-        self._probe_start_time = time.monotonic()
-        try:
-            self._probe_sites()
-        finally:
-            self._probe_start_time = math.inf
 
     def renew_or_acquire(self) -> None:
         version, claim = self._register.read_version()
@@ -72,9 +65,8 @@ class Lease:
             or time.monotonic() - self._observation_time > self._timeout_seconds
             or may_preempt
         )
-        blocked_seconds = max(time.monotonic() - self._probe_start_time, 0.0)
         own_claim = LeaseClaim(
-            self._node_name, self._is_connected(), self._is_slow(), blocked_seconds
+            self._node_name, self._is_connected(), self._is_slow(), self._get_blocked_seconds()
         )
         if is_available and self._register.swap_value(version, own_claim):
             self._preemption_time = math.inf

@@ -52,6 +52,7 @@ def create_plan(
     config: Config,
     source_identity: str,
     earlier_error: MissingRecordsError | None,
+    process_count: int,
 ) -> Plan:
     """`earlier_error` is that of an earlier plan that had the same base."""
     base, consumer = state.position, config.replication.consumer
@@ -113,7 +114,7 @@ def create_plan(
         resync_request_ids=sorted(controls.resync_requests),
         exclude_patterns=config.paths.exclude,
         priority_patterns=config.paths.priority,
-        task_slot_count=len(config.senders),
+        task_slot_count=process_count,
     )
 
 

@@ -1,0 +1,49 @@
+"""A receiver's check of its store, its heartbeats, and its copy of the leader's list of members."""
+
+from collections.abc import Callable, Iterable
+
+from fidsync.errors import FidsyncError
+from fidsync.protocol.receiver import ListReceivers
+from fidsync.receiver.peers import Peers, SendHeartbeat
+from fidsync.receiver.worker import WorkerReport
+from fidsync.rpc.membership import SILENCE_TIMEOUT_SECONDS, Member, MemberTable, OwnCheck
+from fidsync.rpc.router import Handlers
+
+
+class ReceiverMembers:
+    def __init__(self, peers: Peers, names: list[str], check_store: Callable[[], None]) -> None:
+        self.handlers: Handlers = {
+            ListReceivers: lambda _: self._members,
+            SendHeartbeat: self._answer_heartbeat,
+        }
+        self._peers = peers
+        self._names = names
+        self._check = OwnCheck(check_store)
+        self._has_checked = False
+        self._table = MemberTable()  # Only that of the leader has all receivers.
+        self._members: list[Member] = []
+
+    def check_store_if_suspect(self, reports: Iterable[WorkerReport], has_error: bool) -> None:
+        """Requests that succeed in time show that the store works, so an idle one gets no check."""
+        is_suspect = any(
+            report.request_error or report.oldest_request_seconds > SILENCE_TIMEOUT_SECONDS
+            for report in reports
+        )
+        if is_suspect or has_error or self._check.error or not self._has_checked:
+            self._has_checked = True
+            self._check.run_check()
+
+    def send_heartbeat(self, own_member: Member, leader_index: int) -> None:
+        request = SendHeartbeat(self._check.create_heartbeat(own_member))
+        if leader_index == self._peers.own_index:
+            self._members = self._answer_heartbeat(request)
+            return
+        try:
+            self._members = self._peers.call(leader_index, request, SILENCE_TIMEOUT_SECONDS)
+        except FidsyncError:
+            leader_name = self._names[leader_index]
+            self._members = [member for member in self._members if member.name != leader_name]
+
+    def _answer_heartbeat(self, request: SendHeartbeat) -> list[Member]:
+        self._table.record_heartbeat(request.heartbeat)
+        return self._table.list_healthy_members()

@@ -1,0 +1,93 @@
+"""Senders and receivers with worker processes behind one address."""
+
+import os
+import signal
+
+import psutil
+import pytest
+
+from fidsync.config import NodeConfig
+from fidsync.protocol.receiver import GetManifest, ListReceivers
+from fidsync.protocol.sender import GetHeartbeat
+from fidsync.rpc.client import Client
+from fidsync.rpc.membership import Lane
+from fidsync.rpc.workers import count_workers
+from fidsync.sim.client import SimulatorClient
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(senders=2, receivers=2, workers=3)
+
+
+def list_workers(cluster):
+    config = cluster.config
+    members = Client(config.receivers[1].address, config.primary_tls).call(ListReceivers())
+    for node in config.senders:
+        members.append(Client(node.address, config.primary_tls).call(GetHeartbeat()).member)
+    return {member.name: member.workers for member in members}
+
+
+def wait_for_workers(cluster):
+    expected = {f"sender{index}": {Lane.TASK: [0, 1, 2]} for index in range(2)}
+    expected |= {f"receiver{index}": {Lane.TASK: [0], Lane.UPLOAD: [1, 2]} for index in range(2)}
+    wait_until(lambda: list_workers(cluster) == expected, timeout_seconds=120)
+
+
+def replicate_file(cluster, byte_count):
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/file", os.urandom(byte_count))
+    cluster.run("sync")
+
+
+@pytest.mark.parametrize(
+    ("hosts", "worker_count", "expected"),
+    [("a", None, 6), ("ab", None, 6), ("aab", None, 3), ("aaaa", None, 0), ("aaaa", 5, 5)],
+)
+def test_nodes_of_a_host_share_its_cores(monkeypatch, hosts, worker_count, expected):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(6)))
+    nodes = [
+        NodeConfig(f"node{port}", f"{host}:{port}", worker_count=worker_count)
+        for port, host in enumerate(hosts)
+    ]
+    assert count_workers(nodes[0], nodes) == expected
+
+
+def test_workers_carry_the_data_and_commit_nothing(cluster):
+    def count_main_bytes():
+        names = [node.name for node in cluster.config.senders + cluster.config.receivers]
+        paths = [f"/proc/{cluster.get_node(name).get_pid()}/io" for name in names]
+        return sum(int(open(path).readline().split()[1]) for path in paths)
+
+    wait_for_workers(cluster)
+    replicate_file(cluster, 1)
+    start_bytes = count_main_bytes()
+    replicate_file(cluster, 64 << 20)
+    assert count_main_bytes() - start_bytes < 32 << 20
+    cluster.run("verify", "--against-source")
+    client = Client(cluster.config.receivers[0].address, cluster.config.primary_tls)
+    assert client.call(GetManifest()).complete_point_id
+    with pytest.raises(Exception, match="GetManifest"):
+        client.get_worker_client(0).call(GetManifest())
+    assert client.get_worker_client(200).call(GetManifest())  # The main process substitutes.
+
+
+def test_killed_workers_are_restarted(cluster):
+    wait_for_workers(cluster)
+    for node in cluster.config.senders + cluster.config.receivers:
+        for child in psutil.Process(cluster.get_node(node.name).get_pid()).children():
+            child.send_signal(signal.SIGKILL)
+    replicate_file(cluster, 1 << 20)
+    wait_for_workers(cluster)
+    replicate_file(cluster, 2 << 20)
+    cluster.run("verify", "--against-source")
+
+
+def test_workers_end_with_their_main_process(cluster):
+    wait_for_workers(cluster)
+    node = cluster.get_node("sender1")
+    children = psutil.Process(node.get_pid()).children()
+    os.kill(node.get_pid(), signal.SIGKILL)
+    wait_until(lambda: all(not c.is_running() or c.status() == "zombie" for c in children))
+    cluster.start_nodes()
