@@ -4,14 +4,13 @@ Several hosts that measure from the same UNIX_TIME load the link or the store to
 `benchmarks.time_table` adds up the rates in the files named `*.capacity.json`.
 """
 
-import multiprocessing
 import os
 import secrets
 import socket
 import statistics
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated
 
 import obstore.store
@@ -24,9 +23,8 @@ BLOCK_BYTES = 4 << 20
 SMALL_OBJECT_BYTES = 1024
 LATENCY_SAMPLE_COUNT = 11
 TIMEOUT_SECONDS = 30
-START_DELAY_SECONDS = 3  # For the processes to load their libraries.
 
-StartTime = Annotated[float, typer.Option(help="UNIX_TIME. By default, as soon as possible.")]
+StartTime = Annotated[float, typer.Option(help="UNIX_TIME. By default, now.")]
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
 
@@ -40,28 +38,18 @@ def measure_latency(function):
     return statistics.median(map(time_call, range(LATENCY_SAMPLE_COUNT)))
 
 
-def measure_rate(send_blocks, targets, thread_count, start_time, duration_seconds):
-    """Call `send_blocks` in `thread_count` threads of one process for each of `targets`."""
-    start_time = start_time or time.time() + START_DELAY_SECONDS
-    assert time.time() < start_time, f"start_time {start_time} has passed"
-    with ProcessPoolExecutor(len(targets), multiprocessing.get_context("spawn")) as executor:
-        futures = [
-            executor.submit(
-                _run_threads, send_blocks, target, thread_count, start_time, duration_seconds
-            )
-            for target in targets
-        ]
-        block_counts, end_times = zip(*(future.result() for future in futures), strict=True)
-    return sum(block_counts) * BLOCK_BYTES / (max(end_times) - start_time)
-
-
-def _run_threads(send_blocks, target, thread_count, start_time, duration_seconds):
+def measure_rate(send_blocks, targets, start_time, duration_seconds):
+    """Call `send_blocks` in one thread for each of `targets`. Transfers release the GIL."""
     block = os.urandom(BLOCK_BYTES)
-    time.sleep(max(start_time - time.time(), 0))
-    with ThreadPoolExecutor(thread_count) as executor:
-        arguments = target, block, start_time + duration_seconds
-        futures = [executor.submit(send_blocks, *arguments) for _ in range(thread_count)]
-        return sum(future.result() for future in futures), time.time()
+    if start_time:
+        delay_seconds = start_time - time.time()
+        assert delay_seconds > 0, f"start_time {start_time} has passed"
+        time.sleep(delay_seconds)
+    start_time = time.time()
+    with ThreadPoolExecutor(len(targets)) as executor:
+        end_time = start_time + duration_seconds
+        block_count = sum(executor.map(lambda each: send_blocks(each, block, end_time), targets))
+    return block_count * BLOCK_BYTES / (time.time() - start_time)
 
 
 def open_bucket(url):
@@ -71,15 +59,15 @@ def open_bucket(url):
     )
 
 
-def _put_blocks(url, block, end_time):
-    store, block_count = open_bucket(url), 0
+def _put_blocks(store, block, end_time):
+    block_count = 0
     while not block_count or time.time() < end_time:
         store.put(secrets.token_hex(16), block, use_multipart=False)
         block_count += 1
     return block_count
 
 
-def measure_store(bucket, duration_seconds, process_count, thread_count, start_time=0.0):
+def measure_store(bucket, duration_seconds, thread_count, start_time=0.0):
     """The latencies are those of the idle store. The objects are deleted afterwards."""
     url = f"s3://{bucket}/capacity-{secrets.token_hex(8)}"
     store, data = open_bucket(url), os.urandom(SMALL_OBJECT_BYTES)
@@ -87,7 +75,7 @@ def measure_store(bucket, duration_seconds, process_count, thread_count, start_t
         "store_write_s": measure_latency(lambda index: store.put(f"small-{index}", data)),
         "store_read_s": measure_latency(lambda index: store.get(f"small-{index}").bytes()),
         "store_bytes_per_s": measure_rate(
-            _put_blocks, [url] * process_count, thread_count, start_time, duration_seconds
+            _put_blocks, [store] * thread_count, start_time, duration_seconds
         ),
     }
     store.delete([entry["path"] for entry in store.list().collect()])
@@ -148,14 +136,12 @@ def print_link_capacity(
     with print_summary(digit_count=5) as summary, _connect_sink(addresses[0]) as connection:
         summary["round_trip_s"] = measure_latency(lambda _: _request_acknowledgement(connection))
         summary["link_bytes_per_s"] = measure_rate(
-            _send_blocks, addresses, connections, start, duration
+            _send_blocks, addresses * connections, start, duration
         )
 
 
 @app.command("store")
-def print_store_capacity(
-    bucket: str, start: StartTime = 0, duration: float = 5, processes: int = 2, threads: int = 8
-):
+def print_store_capacity(bucket: str, start: StartTime = 0, duration: float = 5, threads: int = 16):
     """At the backup site, write objects of 4 MiB to BUCKET."""
     with print_summary(digit_count=5) as summary:
-        summary |= measure_store(bucket, duration, processes, threads, start)
+        summary |= measure_store(bucket, duration, threads, start)

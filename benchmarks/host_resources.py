@@ -5,14 +5,14 @@ import os
 import re
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Annotated
 
 import psutil
 import typer
 
-from benchmarks.testbed import call_periodically, print_summary, sum_cpu_seconds
+from benchmarks.testbed import print_summary
 
 ROLE_PATTERN = re.compile(
     r"\S*python\S* (?:-P )?-m (?:fidsync (sender|receiver|verify)|benchmarks.sites (load|populate)"
@@ -33,11 +33,24 @@ def find_process_roles():
     return {process: role for process, role in roles.items() if process.info["ppid"] not in pids}
 
 
-def read_cpu_seconds(roles):
-    times = psutil.cpu_times()
-    counters = Counter(host=sum(times[:3]) + times.irq + times.softirq, steal=times.steal)
-    counters.update({process: sum_cpu_seconds(process) for process in roles})
-    return counters
+def read_usage(roles):
+    """Return the CPU seconds of each process of `roles`, and the resident bytes of each role.
+
+    Both include descendants. It scans the processes once, because a host can have 40 servers.
+    """
+    children, times = defaultdict(list), psutil.cpu_times()
+    for process in psutil.process_iter(["ppid"]):
+        children[process.info["ppid"]].append(process)
+    cpu_seconds = Counter(host=sum(times[:3]) + times.irq + times.softirq, steal=times.steal)
+    resident_bytes = Counter()
+    for ancestor, role in roles.items():
+        family = [ancestor]
+        for process in family:
+            family += children[process.pid]
+            with contextlib.suppress(psutil.NoSuchProcess):
+                cpu_seconds[ancestor] += sum(process.cpu_times()[:4])
+                resident_bytes[role] += process.memory_info().rss
+    return cpu_seconds, resident_bytes
 
 
 def sum_file_bytes(directory):
@@ -51,22 +64,17 @@ def sum_file_bytes(directory):
 
 def measure_resources(directory, duration_seconds, roles):
     """A process that starts or exits during the interval is not counted."""
-    peak_bytes, cores = Counter(), Counter()
-
-    def sample_memory():
-        nonlocal peak_bytes
-        resident_bytes = Counter()
-        for process, role in roles.items():
-            with contextlib.suppress(psutil.NoSuchProcess):
-                family = [process, *process.children(recursive=True)]
-                resident_bytes[role] += sum(member.memory_info().rss for member in family)
+    start_time, cores = time.time(), Counter()
+    start_counters, peak_bytes = read_usage(roles)
+    while True:
+        remaining_seconds = max(start_time + duration_seconds - time.time(), 0)
+        time.sleep(min(remaining_seconds, MEMORY_INTERVAL_SECONDS))
+        seconds = time.time() - start_time
+        counters, resident_bytes = read_usage(roles)
         peak_bytes |= resident_bytes
-
-    start_time, start_counters = time.time(), read_cpu_seconds(roles)
-    with call_periodically(sample_memory, MEMORY_INTERVAL_SECONDS):
-        time.sleep(duration_seconds)
-    seconds = time.time() - start_time
-    for key, cpu_seconds in (read_cpu_seconds(roles) - start_counters).items():
+        if seconds >= duration_seconds:
+            break
+    for key, cpu_seconds in (counters - start_counters).items():
         cores[roles.get(key, key)] += cpu_seconds / seconds
     return {
         "core_count": psutil.cpu_count(),

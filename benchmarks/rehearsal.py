@@ -31,17 +31,14 @@ from fidsync.sim.stats import read_stats
 
 BUCKET = "backup"
 STORE_TEST_SECONDS = 2
-STORE_TEST_PROCESS_COUNT = 4
-STORE_TEST_THREAD_COUNT = 12
+STORE_TEST_THREAD_COUNT = 48
 TRACE_DELAY_SECONDS = 0.3  # Until the nodes have written their last spans.
 
 
 def write_capacity(testbed, output_directory):
     """Measure the store through the proxy. The link emulator delivers its settings."""
     link = testbed.get_link_settings()
-    capacity = measure_store(
-        BUCKET, STORE_TEST_SECONDS, STORE_TEST_PROCESS_COUNT, STORE_TEST_THREAD_COUNT
-    )
+    capacity = measure_store(BUCKET, STORE_TEST_SECONDS, STORE_TEST_THREAD_COUNT)
     capacity |= {"link_bytes_per_s": link.bytes_per_second, "round_trip_s": link.rtt_seconds}
     (output_directory / "host.capacity.json").write_text(json.dumps(capacity))
 

@@ -41,7 +41,7 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/rehearsal.py",
         "--files 200 --rate 50 --link-gbit 1 --duration 3 --delay 0.001 --outage 0.5",
-        "STORE_TEST_SECONDS = 0.1; STORE_TEST_PROCESS_COUNT = 1; STORE_TEST_THREAD_COUNT = 1",
+        "STORE_TEST_SECONDS = 0.1; STORE_TEST_THREAD_COUNT = 1",
     ),
     Invocation("benchmarks/lab.py", "steady --files 200 --rate 50 --duration 1 --outage 1"),
     Invocation(
