@@ -7,20 +7,20 @@ import logging
 import multiprocessing
 import os
 import signal
-import threading
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from multiprocessing.connection import Connection
 
+from fidsync.background import Backoff, ErrorReporter, start_thread
 from fidsync.errors import FidsyncError
 
 _BACKGROUND_NICENESS = 5
 _RESTART_DELAY_SECONDS = 1.0
+_MAX_RESTART_DELAY_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
-
-ErrorReporter = Callable[[str | None], None]
 
 
 class BackgroundProcess:
@@ -36,7 +36,9 @@ class BackgroundProcess:
 
     def supervise_process(self, report_error: ErrorReporter) -> None:
         """Forward the errors of the process, and restart it whenever it ends. Never returns."""
+        backoff = Backoff(_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS)
         while True:
+            start_time = time.monotonic()
             with contextlib.suppress(EOFError, OSError), self._connection:
                 while True:
                     report_error(self._connection.recv())
@@ -44,7 +46,9 @@ class BackgroundProcess:
             message = f"the {self._name} process ended with exit code {self._process.exitcode}"
             logger.error("restarting a process", extra={"error": message})
             report_error(message)
-            time.sleep(_RESTART_DELAY_SECONDS)
+            if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
+                backoff.record_success()
+            time.sleep(backoff.record_failure())
             self._start_process(multiprocessing.get_context("spawn").Process)
 
     def _start_process(self, process_class: type[multiprocessing.process.BaseProcess]) -> None:
@@ -74,13 +78,19 @@ def reduce_garbage_collection() -> None:
 
 def _run_in_background(target: Callable[[ErrorReporter], None], connection: Connection) -> None:
     _initialize_worker(lambda: os.nice(_BACKGROUND_NICENESS))
-    target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+    try:
+        target(functools.lru_cache(maxsize=1)(connection.send))  # Sends only changes.
+    except Exception:  # `multiprocessing` would print it, and block on a full pipe.
+        logger.critical("process failed", exc_info=True)
+        sys.exit(1)
+    finally:
+        logging.shutdown()  # A forked process runs no exit handlers.
 
 
 def _initialize_worker(initialize: Callable[[], object]) -> None:
     gc.freeze()  # The imported modules are not searched again, as at exit.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    start_thread(_exit_with_parent)
     initialize()
 
 
