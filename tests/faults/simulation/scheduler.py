@@ -11,6 +11,7 @@ from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
 from fidsync.repository.store.base import compute_checksum
 from fidsync.sender.tasks.context import TaskContext, call_inline
 from fidsync.sender.tasks.handlers import HANDLERS as SENDER_HANDLERS
+from fidsync.sender.tasks.handlers import execute_task
 
 RUNNING_TASK_COUNT = 3
 SLOW_PACK_SECONDS = 0.5
@@ -134,11 +135,33 @@ class JobExecutor:
             yield task, result
 
 
+class CycleExecutor:
+    """Like `executor`, but a plan opens, and a publication is confirmed, beside the next window."""
+
+    def __init__(self, executor, start_coroutine, generator):
+        self._executor, self._start_coroutine, self._random = executor, start_coroutine, generator
+        self._calls = []
+
+    def __getattr__(self, name):
+        return getattr(self._executor, name)
+
+    def submit(self, function):
+        self._calls.append(BackgroundCall(function, self._start_coroutine, self._random))
+        return self._calls[-1]
+
+    def run_tasks(self, tasks, _metadata_task_count=0):
+        for task, result in self._executor.run_tasks(tasks):
+            self._calls = [call for call in self._calls if not call.done()]
+            self._executor.coverage["tasks beside the opening of a plan"] += bool(self._calls)
+            yield task, result
+
+
 class LocalExecutor:
     """Executes requests and tasks in this process. Other coroutines can run before each."""
 
     def __init__(self, source, repository, clock, generator):
         self.pack_bytes = 12 << 20
+        self.has_bandwidth_limit = False
         self.last_request = None
         self.seconds_per_pack = SLOW_PACK_SECONDS
         self.slot_count = RUNNING_TASK_COUNT
@@ -160,13 +183,15 @@ class LocalExecutor:
         self.call(PutObject(key, compute_checksum(data), memoryview(data)))
         self._clock.advance_time(self.seconds_per_pack if key.endswith(".pack") else 0.01)
 
-    def put_pack(self, key, data, _upload_class, deadline):
+    def start_pack(self, key, data, _upload_class, deadline):
         if self.seconds_per_pack > SLOW_PACK_SECONDS and self._random.random() < 0.3:
             self._clock.advance_time(self.seconds_per_pack)  # Other uploads fill the link.
             if self.read_clock() > deadline:
-                return False
+                is_admitted = self._random.random() < 0.5  # It is then given up during the upload.
+                self.coverage["packs given up"] += is_admitted
+                return call_inline(lambda: False) if is_admitted else None
         self.put_object(key, data)
-        return True
+        return call_inline(lambda: True)
 
     def read_clock(self):
         return self._clock.read_seconds()
@@ -196,6 +221,6 @@ class LocalExecutor:
             fill_slots()
 
     def _execute_task(self, task):
-        if handler := SENDER_HANDLERS.get(type(task)):
-            return handler(TaskContext(task.window, self._source, "fidsync", self), task)
+        if type(task) in SENDER_HANDLERS:
+            return execute_task(TaskContext(task.window, self._source, "fidsync", self), task)
         return self.call(task)

@@ -16,18 +16,29 @@ import polars as pl
 from msgspec.structs import replace
 
 from fidsync import telemetry
+from fidsync.background import start_loop
 from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
-from fidsync.repository.format.manifest import Manifest, close_writers
+from fidsync.repository.commits.publication import RESERVATION_SECONDS
+from fidsync.repository.format.manifest import (
+    Compaction,
+    Manifest,
+    cancel_reservation,
+    close_writers,
+)
 from fidsync.repository.liveness import AgeTracker
+from fidsync.repository.maintenance.claims import (
+    ClaimKey,
+    cancel_claims,
+    list_claims,
+    read_heartbeat,
+)
 from fidsync.repository.maintenance.collector import CollectionStats, Collector
 from fidsync.repository.maintenance.compaction import (
     CLAIM_TIMEOUT_SECONDS,
     CompactionJob,
     LocalCommitter,
     MergeRequest,
-    cancel_claims,
-    read_heartbeat,
 )
 from fidsync.repository.maintenance.deletions import DeletedFiles
 from fidsync.repository.maintenance.entry_count import correct_entry_count
@@ -53,7 +64,8 @@ POLL_INTERVAL_SECONDS = 1.0
 # A task of the leader waits until it has used only this share of the time, up to a limit.
 TASK_TIME_FRACTION = 0.03
 MAX_TASK_INTERVALS = 10  # In poll intervals,
-FULL_DISK_INTERVALS = 30  # as is the time for which a full disk stops the moving of data.
+MAX_RETRY_INTERVALS = 60  # as is the longest delay of a task that keeps failing,
+FULL_DISK_INTERVALS = 30  # and the time for which a full disk stops the moving of data.
 MAX_DELETION_RUN_COUNT = 256
 MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
 
@@ -79,7 +91,7 @@ class Maintenance:
         self._deletion_run_keys: tuple[str, ...] = ()
         self._manifest_collector = Collector(repository)
         self._data_collector = Collector(repository)
-        self._claim_ages = AgeTracker[tuple[int, bytes]]()
+        self._claim_ages = AgeTracker[tuple[ClaimKey, bytes]]()
         self._collected_sequence: int | None = None
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
@@ -136,6 +148,8 @@ class Maintenance:
         """Make one pass. While commits continue, `is_idle` is false and saves one more."""
         if is_idle:
             with contextlib.suppress(StoreError):  # A full disk must not prevent collection.
+                if self._node_index is None:  # A command must free the space at once.
+                    self._repository.chain.commit(cancel_reservation)
                 self._repository.chain.duplicate_newest()
         stats = self._data_collector.delete_unreferenced_data(self._stop, lists_all=lists_all)
         if time.monotonic() < self._next_move_time:
@@ -220,20 +234,23 @@ class Maintenance:
         return chain.read_newest().retention or configured
 
     def clean_chain(self) -> None:
-        """Cancel abandoned compactions and delete old manifests."""
+        """Cancel abandoned compactions and reservations, and delete old manifests."""
         store = self._repository.store
 
         def update(manifest: Manifest) -> Manifest:
-            claims = {claim.compaction_id: claim.node_index for claim in manifest.compactions}
+            claims = list_claims(manifest)
             ages = self._claim_ages.measure_ages(
-                (claim_id, read_heartbeat(store, claim_id)) for claim_id in claims
+                (key, read_heartbeat(store, key)) for key in claims
             )
-            abandoned_ids = {
-                claim_id
-                for (claim_id, _), age in ages.items()
-                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claim_id, claims[claim_id])
+            abandoned_keys = {
+                key
+                for (key, _), age in ages.items()
+                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claims[key])
             }
-            return cancel_claims(manifest, abandoned_ids)
+            point, clock_ns = manifest.last_point, self._repository.chain.read_clock()
+            if point and clock_ns - point.clock_ns > RESERVATION_SECONDS * 1e9:
+                manifest = cancel_reservation(manifest)
+            return cancel_claims(manifest, abandoned_keys)
 
         self._manifest_collector.delete_old_manifests()
         self._repository.chain.commit(update)
@@ -286,9 +303,9 @@ class Maintenance:
         self._repository.store.delete(FULL_MARKER_KEY)
         return True
 
-    def _precedes_restart(self, compaction_id: int, node_index: int | None) -> bool:
-        is_own = self._node_index is not None and node_index == self._node_index
-        return is_own and compaction_id <= self._start_sequence
+    def _precedes_restart(self, claim: Compaction) -> bool:
+        is_own = self._node_index is not None and claim.node_index == self._node_index
+        return is_own and claim.compaction_id <= self._start_sequence
 
 
 def run_maintenance(
@@ -306,29 +323,35 @@ def run_maintenance(
     errors: dict[str, str] = {}
     errors_lock, is_leader = threading.Lock(), False
 
-    def run_step(name: str, step: Callable[[], object]) -> None:
-        message = None
-        try:
-            with telemetry.measure("maintenance", name):
-                step()
-        except Exception as error:  # A thread that ended would let the repository grow unnoticed.
-            message = f"{name} failed: {error}"
-            if errors.get(name) != message:
-                is_bug = not isinstance(error, FidsyncError)
-                logger.error("maintenance failed", extra={"error": message}, exc_info=is_bug)
-        with errors_lock:
-            errors.pop(name, None)
-            if message:
-                errors[name] = message
-            report_error(min(errors.values(), default=None))
+    def start_task(
+        name: str, step: Callable[[], object], is_shared: bool, is_paced: bool
+    ) -> threading.Thread:
+        def record_error(message: str | None) -> None:
+            with errors_lock:
+                errors.pop(name, None)
+                if message:
+                    errors[name] = f"{name} failed: {message}"
+                report_error(min(errors.values(), default=None))
 
-    def run_task(name: str, step: Callable[[], object], is_shared: bool, is_paced: bool) -> None:
-        while not stop.wait(POLL_INTERVAL_SECONDS):
+        def run_step() -> None:
             start_time = time.monotonic()
-            run_step(name, step if is_leader or not is_shared else lambda: None)
+            with telemetry.measure("maintenance", name):
+                if is_leader or not is_shared:
+                    step()
+            record_error(None)
             seconds = (time.monotonic() - start_time) / TASK_TIME_FRACTION * is_paced
             seconds = min(seconds, MAX_TASK_INTERVALS * POLL_INTERVAL_SECONDS)
             stop.wait(start_time + seconds - POLL_INTERVAL_SECONDS - time.monotonic())
+
+        return start_loop(
+            name,
+            run_step,
+            POLL_INTERVAL_SECONDS,
+            stop=stop,
+            initial_delay_seconds=POLL_INTERVAL_SECONDS,
+            max_delay_seconds=MAX_RETRY_INTERVALS * POLL_INTERVAL_SECONDS,
+            report_error=record_error,
+        )
 
     def repeat_step(name: str, step: Callable[[], bool]) -> Callable[[], None]:
         def run_steps() -> None:
@@ -360,9 +383,7 @@ def run_maintenance(
         ("integrity check", lambda: maintenance.check_integrity(is_leader), False, True),
     ]
     # Every task is safe to abandon at any time.
-    threads = [threading.Thread(target=run_task, args=task, daemon=True) for task in tasks]
-    for thread in threads:
-        thread.start()
+    threads = [start_task(*task) for task in tasks]
     while True:
         is_leader = poll_leadership()
         if stop.wait(POLL_INTERVAL_SECONDS):
