@@ -84,15 +84,18 @@ def test_server_accepts_connections_after_a_failed_thread_start(server, tls, mon
     assert client.call(Echo(b"second")) == b"second"
 
 
-def test_pool_readmits_a_server_after_a_failed_thread_start(server, tls, monkeypatch):
-    client = create_client(server.port, tls)
-    client.call(Ping())  # The server now has the thread of this connection.
-    pool = ServerPool([client], Ping(), server_errors=(CorruptDataError,))
-    fail_thread_starts(monkeypatch, 1)
+def test_pool_keeps_working_after_a_failed_thread_start(server, tls, monkeypatch):
+    clients = {name: create_client(server.port, tls) for name in "ab"}
+    for client in clients.values():
+        client.call(Ping())  # The server now has the thread of this connection.
+    pool = ServerPool(clients, server_errors=(CorruptDataError,))
+    remaining_errors = fail_thread_starts(monkeypatch, 1)  # That of the watchdog.
     with pytest.raises(CorruptDataError):
-        pool.call(Fail())
+        pool.call(Fail(), Lane.TASK)
 
-    wait_until(pool.count_available_servers)
+    assert not remaining_errors
+    assert len(pool.list_clients(Lane.TASK)) == 2
+    assert pool.call(Echo(b"x"), Lane.TASK) == b"x"
 
 
 @pytest.mark.parametrize("length", [0, 16_360, 16_384, 3_000_000])
