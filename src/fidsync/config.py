@@ -146,6 +146,10 @@ class RetentionConfig(Section, frozen=True):
     keep_daily_seconds: SecondsOrZero = 30 * 86400.0
 
 
+class ScrubConfig(Section, frozen=True):
+    period_seconds: Seconds = 30 * 86400.0
+
+
 class MonitoringConfig(Section, frozen=True):
     max_point_age_seconds: Seconds = 300.0
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
@@ -168,6 +172,7 @@ class Config(Section, frozen=True):
     replication: ReplicationConfig = ReplicationConfig()
     paths: PathsConfig = PathsConfig()
     retention: RetentionConfig = RetentionConfig()
+    scrub: ScrubConfig = ScrubConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
 
     def __post_init__(self) -> None:
