@@ -17,13 +17,17 @@ from fidsync.repository.store.base import Store
 BATCH_BYTES = 64 << 20
 
 
-def scan_stored_chunks(scanner: Scanner, runs: list[Run], start: Key) -> Iterator[pl.DataFrame]:
+def scan_stored_chunks(
+    scanner: Scanner, runs: list[Run], start: Key, *, includes_deleted: bool = False
+) -> Iterator[pl.DataFrame]:
     """Yield the versions that have data, in the `chunks` runs of one epoch, from `start` on."""
     return scanner.scan_versions(
         CHUNKS,
         runs,
         lambda bounds: bounds.overlaps_range(start, None),
-        lambda rows: CHUNKS.slice_range(rows, start, None).filter(~pl.col("deleted")),
+        lambda rows: CHUNKS.slice_range(rows, start, None).filter(
+            ~pl.col("deleted") | includes_deleted
+        ),
         use_cache=False,
     )
 
