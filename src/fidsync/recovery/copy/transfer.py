@@ -57,6 +57,7 @@ from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.factory import open_backend, open_store
 from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key
 from fidsync.repository.store.reserve import RESERVE_PREFIX
+from fidsync.repository.store.rotation import list_rotated_keys
 from fidsync.scheduler.runner import run_tasks
 
 LOST_POINT_PREFIX = "point "  # In `damaged_objects`. The destination may still have that point.
@@ -208,8 +209,7 @@ class _Transfer:
                 report.damaged_objects = sorted({*report.damaged_objects, *lost_keys})
             if base and not set(report.damaged_objects) <= set(self._marker.damaged_objects):
                 return
-            for key in self._source_backend.list_keys(COUNTERS_KEY):  # No manifest refers to them.
-                self._copy_object(key)
+            self._copy_counters()
             # An overlapping copy can still commit the manifest of a digest that it has added.
             digests = [_digest_state(item) for item in (base, manifest) if item]
             digests = list(dict.fromkeys(self._marker.state_digests + digests))
@@ -342,6 +342,14 @@ class _Transfer:
         for run in self._pack_runs:
             pack_keys = read_pack_usage(self._destination.store, run)["pack_key"]
             list(self._run_tasks(self._copy_missing_object, pack_keys))
+
+    def _copy_counters(self) -> None:
+        """No manifest refers to them."""
+        for key in list_rotated_keys(self._source_backend, COUNTERS_KEY)[-1:]:
+            self._copy_object(key)
+            if key in (keys := list_rotated_keys(self._backend, COUNTERS_KEY)):
+                for old_key in set(keys) - {key}:
+                    self._backend.delete(old_key)
 
     def _copy_missing_object(self, key: str) -> None:
         try:

@@ -20,6 +20,7 @@ from fidsync.repository.store.base import (
     compute_checksum,
     verify_checksum,
 )
+from fidsync.repository.store.rotation import read_rotated, write_rotated
 
 COUNTERS_KEY = "detection/counters"
 COUNT_SCHEMA = pl.Schema(
@@ -143,7 +144,7 @@ def write_counters(store: Store, counters: ChangeCounters) -> None:
 def read_state_object(store: Store, key: str, schema: pl.Schema) -> tuple[int, pl.DataFrame]:
     """Return a point ID and rows. They are 0 and empty if the object is lost."""
     try:
-        checksum, data = decode_msgpack(store.get(key), tuple[str, bytes], key)
+        checksum, data = decode_msgpack(read_rotated(store, key), tuple[str, bytes], key)
         verify_checksum(key, data, checksum)
         point_id, rows = decode_msgpack(data, tuple[int, bytes], key)
     except (ObjectMissingError, CorruptDataError):
@@ -155,4 +156,4 @@ def write_state_object(store: Store, key: str, point_id: int, rows: pl.DataFrame
     stream = rows.rechunk().write_ipc_stream(None, compression="zstd")
     data = encode_msgpack((point_id, stream.getvalue()))
     with contextlib.suppress(StoreError):  # Retention must continue on a full disk.
-        store.put(key, encode_msgpack((compute_checksum(data), data)))
+        write_rotated(store, key, point_id, encode_msgpack((compute_checksum(data), data)))
