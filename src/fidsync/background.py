@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnrestorableError
 
 MAX_RETRY_DELAY_SECONDS = 5.0
 REPEATED_ERROR_SECONDS = 60.0  # The interval at which a lasting error is reported again.
@@ -44,6 +44,29 @@ class Backoff:
 
     def record_success(self) -> None:
         self._fault_start_time = None
+
+
+class ErrorSet:
+    """Combines the current errors of several loops into the one that `report_error` receives."""
+
+    def __init__(self, report_error: ErrorReporter) -> None:
+        self._report_error = report_error
+        self._messages: dict[str, str] = {}
+        self._lock = threading.Lock()
+
+    def has_error(self, name: str) -> bool:
+        return name in self._messages
+
+    def set_error(self, name: str, message: str | None) -> None:
+        """An empty `name` passes the message on unchanged."""
+        with self._lock:
+            self._messages.pop(name, None)
+            if message:
+                is_complete = not name or message.startswith(UnrestorableError.PREFIX)
+                self._messages[name] = message if is_complete else f"{name} failed: {message}"
+            texts = sorted(self._messages.values())
+            urgent_texts = [text for text in texts if text.startswith(UnrestorableError.PREFIX)]
+            self._report_error(next(iter(urgent_texts or texts), None))
 
 
 def log_error(activity: str, error: Exception) -> str:

@@ -20,3 +20,12 @@ class UnreachableError(FidsyncError):
 
 class CorruptDataError(FidsyncError):
     """A record, message or stored object is malformed or fails its checksum."""
+
+
+class UnrestorableError(FidsyncError):
+    """The newest point cannot be restored. A status recognizes the error by its text."""
+
+    PREFIX = "the newest point cannot be restored: "
+
+    def __str__(self) -> str:
+        return self.PREFIX + super().__str__().removeprefix(self.PREFIX)

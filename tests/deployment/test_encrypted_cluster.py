@@ -4,6 +4,7 @@ from fidsync.config import KEY_FILE_VARIABLE, read_settings
 from fidsync.sim.replay import trace
 from tests.support.cli import run_fidsync
 from tests.support.traces import apply_line, write_trace
+from tests.support.waiting import wait_until
 
 
 def test_encrypted_backup_restores_only_with_its_current_key(create_cluster, tmp_path, monkeypatch):
@@ -20,9 +21,14 @@ def test_encrypted_backup_restores_only_with_its_current_key(create_cluster, tmp
     cluster.run("sim", "replay", write_trace(tmp_path / "trace", lines))
     cluster.run("sync", "--hold", "secret-label", "--timeout", 60)
     assert "equals the source" in cluster.run("verify", "--against-source", env=environment).stdout
+    repository = cluster.directory / "repository"
+    slots = {path: path.read_bytes() for path in repository.glob("**/encryption/slots/*")}
+    for path in slots:
+        path.unlink()
+    wait_until(lambda: all(map(os.path.exists, slots)))
     cluster.stop()
 
-    repository = cluster.directory / "repository"
+    assert len(slots) == 2 and all(path.read_bytes() == slot for path, slot in slots.items())
     stored = b"".join(path.read_bytes() for path in repository.rglob("*") if path.is_file())
     assert len(stored) > len(data)
     assert b"secret-" not in stored and b"repository_id" not in stored and data[:16] not in stored

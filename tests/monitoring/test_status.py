@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync import telemetry
+from fidsync.background import ErrorSet
 from fidsync.changelog.indexes import IndexRange
 from fidsync.config import (
     Config,
@@ -17,7 +18,7 @@ from fidsync.config import (
 )
 from fidsync.control.progress import RepositoryProgress
 from fidsync.control.state import Controls, Publication, RecordLoss, WalkProgress
-from fidsync.errors import UnreachableError
+from fidsync.errors import UnreachableError, UnrestorableError
 from fidsync.monitoring import observer
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import NodeStatus, PointSummary, SyncProgress
@@ -237,6 +238,15 @@ def test_initial_sync_estimate_counts_the_copied_bytes(walk, pending_bytes):
     )
     assert status.sync_progress.estimated_seconds_left == pytest.approx(540)
     assert "initial sync: 100.0 kB of about 1.0 MB" in format_status(status)
+
+
+def test_receiver_that_cannot_read_the_newest_point_makes_the_state_damaged():
+    reports = []
+    errors = ErrorSet(reports.append)
+    errors.set_error("compaction", "another error")
+    errors.set_error("data scrub", str(UnrestorableError("InvalidObjectState")))
+    status = build_status(nodes=[SENDER, replace(RECEIVER, errors=reports[-1:])])
+    assert (status.state, [alert.name for alert in status.alerts]) == ("damaged", ["point_damaged"])
 
 
 def test_unreachable_source_servers_are_named():

@@ -23,6 +23,7 @@ IDLE_BYTES = 500_000
 def cluster(create_module_cluster):
     # Only `sync` takes a cut, so that each test knows the runs of its changes.
     settings = {"replication": {"min_interval_seconds": 3600, "max_frozen_fraction": 1}}
+    settings["scrub"] = {"period_seconds": 1}
     cluster = create_module_cluster(settings, shards=1, storage_nodes=1)
     with SimulatorClient(cluster.config) as client:
         client.write_file("/idle", random.Random(0).randbytes(IDLE_BYTES))

@@ -1,14 +1,16 @@
 import contextlib
 import random
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
-from fidsync.errors import ConfigurationError, CorruptDataError
+from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, UnrestorableError
 from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.factory import open_store
 from fidsync.repository.store.keyring import KeyFile, Keyring, create_key_file
+from fidsync.repository.store.slot_repair import SlotRepair
 
 SEGMENT_BYTES = 16 << 10
 STORED_SEGMENT_BYTES = SEGMENT_BYTES + 32
@@ -187,3 +189,70 @@ def test_running_process_writes_after_its_key_file_is_revoked(store, backend, tm
     new_store.keyring.remove_other_key_files()
     store.put("new", b"data")
     assert new_store.get("new") == b"data"
+
+
+MANIFEST_KEYS = ["manifests/000000000001.json", "manifests/000000000002.json"]
+
+
+def write_manifests(store):
+    for key in MANIFEST_KEYS:
+        store.put(key, b"manifest")
+
+
+def read_slots(backend):
+    keys = backend.list_keys("encryption/slots/") + backend.list_keys("copies/encryption/slots/")
+    return {key: backend.get(key) for key in keys}
+
+
+def delete_key_objects(backend):
+    backend.delete_objects([key for key in backend.list_keys("") if "encryption/" in key])
+
+
+@pytest.mark.parametrize("damaged_slot", [None, b"", bytes(40)])
+def test_running_process_rewrites_the_slots_of_all_key_files(store_url, tmp_path, damaged_slot):
+    store = open_encrypted(backend := open_store(store_url), tmp_path / "key")
+    store.initialize()
+    write_manifests(store)
+    create_key_file(tmp_path / "new")
+    store.keyring.add_key_file(tmp_path / "new")
+    (repair := SlotRepair(store)).repair_slots()
+    expected = read_slots(backend)
+    delete_key_objects(backend)
+    for key in [] if damaged_slot is None else expected:
+        backend.put(key, damaged_slot)
+
+    repair.repair_slots()
+    assert len(expected) == 4 and read_slots(backend) == expected
+
+
+def test_repair_does_not_rewrite_a_revoked_slot(store, backend, new_keyring, tmp_path):
+    write_manifests(store)
+    (repair := SlotRepair(store)).repair_slots()
+    new_keyring.remove_other_key_files()
+    repair.repair_slots()
+    delete_key_objects(backend)
+    repair.repair_slots()
+
+    slot_key = KeyFile(tmp_path / "new").slot_key
+    assert read_slots(backend).keys() == {slot_key, f"copies/{slot_key}"}
+
+
+def test_repair_keeps_the_slots_of_another_repository(store, backend, mount_repository, tmp_path):
+    write_manifests(store)
+    write_manifests(open_encrypted(open_store(str(tmp_path / "other")), tmp_path / "key"))
+    (repair := SlotRepair(store)).repair_slots()
+    mount_repository()
+    expected = read_slots(backend)
+    with pytest.raises(StoreError, match="no manifest"):
+        repair.repair_slots()
+    assert read_slots(backend) == expected
+
+
+def test_slots_that_cannot_be_rewritten_are_reported(store, backend, tmp_path, monkeypatch):
+    write_manifests(store)
+    delete_key_objects(backend)
+    monkeypatch.setattr(backend, "create", Mock(side_effect=StoreError("access denied")))
+    with pytest.raises(UnrestorableError, match=r"no key slot is intact.*access denied"):
+        SlotRepair(store).repair_slots()
+    with pytest.raises(FidsyncError, match="is encrypted, but all its key slots"):
+        open_encrypted(backend, tmp_path / "key").get(MANIFEST_KEYS[0])

@@ -421,6 +421,7 @@ def test_claim_of_a_paused_receiver_only_delays_a_repair(repository, monkeypatch
 def test_pass_is_rate_limited_and_shared_but_a_report_is_examined_at_once(repository, monkeypatch):
     monkeypatch.setattr(scrub, "_CLAIMED_BYTES", 1)
     monkeypatch.setattr(scrub, "PASS_TIME_FRACTION", 1e-6)
+    monkeypatch.setattr(scrub, "find_failing_samples", lambda *_: set())
     model, store = Model(repository), repository.store
     fids = []
     for name in "abcde":

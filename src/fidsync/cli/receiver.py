@@ -5,7 +5,7 @@ import functools
 import threading
 import time
 
-from fidsync.background import ErrorReporter
+from fidsync.background import Backoff, ErrorReporter, ErrorSet, start_loop
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, NodeConfig, find_node, load_config
 from fidsync.errors import FidsyncError
@@ -20,7 +20,12 @@ from fidsync.receiver.peers import Peers
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.encrypted import EncryptedStore
+from fidsync.repository.store.slot_repair import SlotRepair
 from fidsync.rpc.server import reduce_thread_switch_interval
+
+_SLOT_CHECK_INTERVAL_SECONDS = 5.0
+_MAX_SLOT_CHECK_INTERVAL_SECONDS = 60.0
 
 
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
@@ -35,19 +40,45 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     receiver = Receiver(config, node)
     start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
     observer = BackupObserver(receiver.repository, lambda: receiver.leadership.is_leader)
-    receiver.run(observer.handlers, maintenance.supervise_process)
+
+    def supervise_maintenance(report_error: ErrorReporter) -> None:
+        errors = ErrorSet(report_error)
+        _start_slot_repair(receiver, errors)
+        maintenance.supervise_process(functools.partial(errors.set_error, ""))
+
+    receiver.run(observer.handlers, supervise_maintenance)
+
+
+def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:
+    """This process keeps the master key, which a restarted maintenance process would lack."""
+    if not isinstance(store := receiver.repository.store, EncryptedStore):
+        return
+    repair, name = SlotRepair(store), "key slot check"
+
+    def check_slots() -> None:
+        if receiver.leadership.is_leader:
+            repair.repair_slots()
+
+    start_loop(
+        name,
+        check_slots,
+        _SLOT_CHECK_INTERVAL_SECONDS,
+        max_delay_seconds=_MAX_SLOT_CHECK_INTERVAL_SECONDS,
+        report_error=functools.partial(errors.set_error, name),
+    )
 
 
 def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
     configure_logging(node.name)
     peers = Peers(config, node)
+    backoff = Backoff(1.0)
     while True:
         with contextlib.suppress(FidsyncError):  # The receiver creates it, or reports the error.
             repository = Repository(open_cached_store(config, peers)[0])
             repository.chain.read_newest()
             repository.store.initialize()  # It refuses a store on which commits are unsafe.
             break
-        time.sleep(1)
+        time.sleep(backoff.record_failure())
     repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
     leader = LeaderClient(repository, peers)
     run_maintenance(
@@ -59,4 +90,5 @@ def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorRe
         report_error,
         leader.poll_leadership,
         leader,
+        config.scrub,
     )

@@ -7,7 +7,7 @@ from rich import filesize
 
 from fidsync.config import Config
 from fidsync.control.progress import describe_rollback
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnrestorableError
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
 from fidsync.monitoring.observer import Observation, SourceObservation
@@ -247,9 +247,10 @@ def _check_certificates(observation: Observation) -> Iterator[Alert]:
 
 def _check_nodes(observation: Observation) -> Iterator[Alert]:
     for node in observation.nodes:
-        if not node.is_coordinator:
-            name = AlertName.NODE_ERROR if node.is_reachable else AlertName.NODE_UNREACHABLE
-            yield from (Alert(name, f"{node.name}: {error}") for error in node.errors)
+        name = AlertName.NODE_ERROR if node.is_reachable else AlertName.NODE_UNREACHABLE
+        for error in [] if node.is_coordinator else node.errors:
+            is_damage = error.startswith(UnrestorableError.PREFIX)
+            yield Alert(AlertName.POINT_DAMAGED if is_damage else name, f"{node.name}: {error}")
 
 
 def _check_sender_settings(observation: Observation) -> Iterator[Alert]:

@@ -16,8 +16,8 @@ import polars as pl
 from msgspec.structs import replace
 
 from fidsync import telemetry
-from fidsync.background import start_loop
-from fidsync.config import RetentionConfig
+from fidsync.background import ErrorSet, start_loop
+from fidsync.config import RetentionConfig, ScrubConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.repository.format.manifest import Manifest, close_writers
 from fidsync.repository.liveness import AgeTracker
@@ -302,28 +302,21 @@ def run_maintenance(
     report_error: Callable[[str | None], None],
     poll_leadership: Callable[[], bool] = lambda: True,
     committer: LocalCommitter | None = None,
+    scrub_settings: ScrubConfig | None = None,
 ) -> None:
     """Run until `stop` is set. `report_error` receives the current error, or None once it ends."""
     maintenance = Maintenance(repository, node_index, stop, committer)
-    errors: dict[str, str] = {}
-    errors_lock, is_leader = threading.Lock(), False
+    errors, is_leader = ErrorSet(report_error), False
 
     def start_task(
         name: str, step: Callable[[], object], is_shared: bool, is_paced: bool
     ) -> threading.Thread:
-        def record_error(message: str | None) -> None:
-            with errors_lock:
-                errors.pop(name, None)
-                if message:
-                    errors[name] = f"{name} failed: {message}"
-                report_error(min(errors.values(), default=None))
-
         def run_step() -> None:
             start_time = time.monotonic()
             with telemetry.measure("maintenance", name):
                 if is_leader or not is_shared:
                     step()
-            record_error(None)
+            errors.set_error(name, None)
             seconds = (time.monotonic() - start_time) / TASK_TIME_FRACTION * is_paced
             seconds = min(seconds, MAX_TASK_INTERVALS * POLL_INTERVAL_SECONDS)
             stop.wait(start_time + seconds - POLL_INTERVAL_SECONDS - time.monotonic())
@@ -335,18 +328,18 @@ def run_maintenance(
             stop=stop,
             initial_delay_seconds=POLL_INTERVAL_SECONDS,
             max_delay_seconds=MAX_RETRY_INTERVALS * POLL_INTERVAL_SECONDS,
-            report_error=record_error,
+            report_error=functools.partial(errors.set_error, name),
         )
 
     def repeat_step(name: str, step: Callable[[], bool]) -> Callable[[], None]:
         def run_steps() -> None:
             while not stop.is_set() and step():
-                if name in errors:
+                if errors.has_error(name):
                     return  # So that an earlier error of this task is cleared.
 
         return run_steps
 
-    scrub = Scrub(repository, node_count, stop)
+    scrub = Scrub(repository, node_count, stop, (scrub_settings or ScrubConfig()).period_seconds)
     repeated_steps: dict[str, Callable[[], bool]] = {
         "level 0 compaction": functools.partial(maintenance.compact_once, level_0_only=True),
         "compaction": maintenance.compact_once,

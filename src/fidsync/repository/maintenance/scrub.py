@@ -1,6 +1,7 @@
 """The background scrub: it reads every stored object back, and repairs or records any damage.
 
-Receivers share each pass over the packs through a cursor, which one advances before a batch.
+Receivers share each pass through a cursor, which one advances before a batch. Between the batches,
+the leader requests one byte of a few objects.
 """
 
 import bisect
@@ -11,25 +12,34 @@ import math
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from typing import Generic, TypeVar
 
 import polars as pl
 
-from fidsync.encoding import decode_json, encode_json
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnrestorableError
 from fidsync.repository.format.manifest import Manifest, find_data_keys
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
-from fidsync.repository.maintenance.copies import record_losses, repair_manifests, repair_objects
+from fidsync.repository.maintenance.copies import (
+    read_copies,
+    record_losses,
+    repair_manifests,
+    repair_objects,
+)
 from fidsync.repository.maintenance.parent_index import delete_stale_links
+from fidsync.repository.maintenance.readability import (
+    find_failing_samples,
+    find_needed_pack,
+    list_needed_metadata,
+)
 from fidsync.repository.maintenance.repair import record_damaged_packs, repair_older_points
 from fidsync.repository.maintenance.reports import report_damage, take_reports
+from fidsync.repository.maintenance.scrub_cursor import PassCursor, PassState
 from fidsync.repository.query.damaged_chunks import (
     find_damaged_chunks,
     scan_stored_chunks,
     split_by_length,
 )
 from fidsync.repository.repository import Repository
-from fidsync.repository.store.base import MediaError, Store, StoreError
+from fidsync.repository.store.base import MediaError, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 __all__ = ["Scrub", "report_damage"]
@@ -37,33 +47,20 @@ __all__ = ["Scrub", "report_damage"]
 # Of one thread: for each kind of pass over all receivers, and for new objects.
 PASS_TIME_FRACTION = 0.02
 NEW_OBJECT_TIME_FRACTION = 0.03
-MAX_PASS_SECONDS = 30 * 86400  # Packs are read faster if a pass would otherwise take longer.
+# Packs are read faster if a pass would otherwise take longer than both this and the period.
+MAX_PASS_SECONDS = 30 * 86400
+METADATA_PASSES_PER_PERIOD = 30
 MIN_PASS_SECONDS = 4.0
 MIN_MEDIA_ERROR_SECONDS = 60.0  # Before it counts as damage. NFS also reports a timeout as EIO.
+MIN_UNREADABLE_SECONDS = 10.0  # Before any other read error makes a point unrestorable.
+_MAX_EXAMINED_ERROR_COUNT = 8  # In one call. The other suspects wait for their turn.
+_MAX_SAMPLED_SUSPECT_COUNT = 64  # Samples add no pack while this many are unreadable.
+_MAX_IDLE_SECONDS = 60.0  # Between two reads of a cursor.
 _MAX_SUSPECT_PACK_COUNT = 4096  # The pass waits while this many are unreadable.
 
 _BATCH_BYTES = 64 << 20
 _BATCH_OBJECT_COUNT = 256
 _CLAIMED_BYTES = 1 << 30  # A crash postpones this much to the next pass.
-
-T = TypeVar("T")
-
-
-class _Cursor(Generic[T]):
-    """The shared position of a pass. If it is lost, the pass starts again."""
-
-    def __init__(self, store: Store, name: str, value_type: type[T], start: T) -> None:
-        self.start = start
-        self._store, self._key, self._value_type = store, f"scrub/{name}.json", value_type
-
-    def read_position(self) -> T:
-        with contextlib.suppress(*LOSS_ERRORS):
-            return decode_json(self._store.get(self._key), self._value_type, self._key)
-        return self.start
-
-    def write_position(self, position: T) -> None:
-        if position != self.read_position():  # A pass of one batch writes nothing.
-            self._store.put(self._key, encode_json(position))
 
 
 class _RateLimit:
@@ -90,15 +87,28 @@ class _RateLimit:
 
 class Scrub:
     """Every second, one thread of the leader calls `check_metadata`, and one of each receiver
-    calls `check_packs`.
+    calls `check_packs`. With a `period_seconds` of 0, only the time fractions limit the passes.
     """
 
-    def __init__(self, repository: Repository, node_count: int, stop: threading.Event) -> None:
+    def __init__(
+        self,
+        repository: Repository,
+        node_count: int,
+        stop: threading.Event,
+        period_seconds: float = 0.0,
+    ) -> None:
         self._repository, self._store = repository, repository.store
         self._node_count = node_count
         self._stop = stop
-        self._object_cursor = _Cursor(self._store, "metadata", str, "")
-        self._chunk_cursor = _Cursor(self._store, "packs", tuple[int, int, int], (0, 0, 0))
+        self._object_cursor = PassCursor(
+            self._store, "metadata", PassState[str], "", period_seconds / METADATA_PASSES_PER_PERIOD
+        )
+        self._chunk_cursor = PassCursor(
+            self._store, "packs", PassState[tuple[int, int, int]], (0, 0, 0), period_seconds
+        )
+        self._max_pass_seconds = max(period_seconds, MAX_PASS_SECONDS)
+        self._sample_limit = _RateLimit(PASS_TIME_FRACTION)
+        self._sample_counts = itertools.count()
         self._new_object_limit = _RateLimit(NEW_OBJECT_TIME_FRACTION)
         self._object_limit = _RateLimit(PASS_TIME_FRACTION)
         self._chunk_limit = _RateLimit(PASS_TIME_FRACTION / node_count)
@@ -106,49 +116,97 @@ class Scrub:
         self._checked_sequence: int | None = None  # Its new objects have all been checked.
         self._reported_packs = collections.deque[str](maxlen=_MAX_SUSPECT_PACK_COUNT)
         self._suspect_packs: dict[str, float] = {}  # The time of the first failure, by key.
+        self._suspect_objects: dict[str, tuple[float, str]] = {}  # The same, and the checksum.
+        self._needed_pack_key: str | None = None  # A suspect pack that the newest point needed.
         self._batches: collections.deque[pl.DataFrame] = collections.deque()
         self._seconds_per_chunk = 0.0
-        self._ends_pass = False
+        self._idle_seconds = 0.0  # After the batches that are claimed.
 
     def check_metadata(self) -> None:
-        """Examine the reported objects, then new ones, and then the next batch of the pass."""
+        """Examine the reported and sampled objects, the next batch of the pass, and new ones."""
+        try:
+            self._check_objects()
+        finally:
+            self._examine_suspect_objects()
+
+    def _check_objects(self) -> None:
         has_new = self._checked_sequence != self._repository.chain.last_read_sequence
         checks_new = has_new and self._new_object_limit.is_due()
+        is_due = checks_new or self._sample_limit.is_due() or self._object_limit.is_due()
         with take_reports(self._store) as reported_keys:
-            if not (reported_keys or checks_new or self._object_limit.is_due()):
+            if not (reported_keys or is_due):
                 return
-            manifest = repair_manifests(self._repository)
-            checksums, sizes = self._list_objects(manifest)
+            manifest, checksums, sizes = self._list_objects(repair_manifests(self._repository))
+            if self._sample_limit.is_due():
+                reported_keys |= self._sample_objects(manifest, checksums)
             self._reported_packs.extend(key for key in reported_keys if key.endswith(".pack"))
-            reported = {key: checksums[key] for key in reported_keys & checksums.keys()}
-            repair_objects(self._repository, reported)
-
-        def repair_batch(keys: list[str]) -> None:
-            repair_objects(self._repository, {key: checksums[key] for key in keys})
-            self._checked_keys.update(keys)
+            self._repair_objects(sorted(reported_keys & checksums.keys()), checksums)
 
         self._checked_keys &= checksums.keys()
         if self._object_limit.is_due():
-            with self._object_limit.measure_task(MIN_PASS_SECONDS):
-                keys = sorted(checksums)
-                keys = keys[bisect.bisect_right(keys, self._object_cursor.read_position()) :]
-                batch = _take_batch(keys, sizes)
-                self._object_cursor.write_position("" if batch == keys else batch[-1])
-                repair_batch(batch)
+            self._continue_metadata_pass(checksums, sizes)
         if checks_new:
             with self._new_object_limit.measure_task():
                 keys = sorted(checksums.keys() - self._checked_keys)
                 batch = _take_batch(keys[::-1], sizes)
-                repair_batch(batch)
+                self._repair_objects(batch, checksums)
                 self._checked_sequence = manifest.sequence if len(batch) == len(keys) else None
+
+    def _sample_objects(self, manifest: Manifest, checksums: dict[str, str]) -> set[str]:
+        with self._sample_limit.measure_task(MIN_PASS_SECONDS):
+            seed = f"{manifest.sequence} {next(self._sample_counts)}"
+            keys = find_failing_samples(self._repository, manifest, checksums, seed)
+        is_full = len(self._suspect_packs) >= _MAX_SAMPLED_SUSPECT_COUNT
+        return keys & checksums.keys() if is_full else keys
+
+    def _continue_metadata_pass(self, checksums: dict[str, str], sizes: dict[str, int]) -> None:
+        cursor, limit = self._object_cursor, self._object_limit
+        state = cursor.read_state()
+        if delay_seconds := cursor.compute_delay(state, len(checksums)):
+            limit.due_time = time.monotonic() + min(delay_seconds, _MAX_IDLE_SECONDS)
+            return
+        with limit.measure_task(MIN_PASS_SECONDS):
+            keys = sorted(checksums)
+            keys = keys[bisect.bisect_right(keys, state.position) :]
+            batch = _take_batch(keys, sizes)
+            if batch or state.position:
+                cursor.claim_items(state, len(batch), "" if batch == keys else batch[-1])
+            self._repair_objects(batch, checksums)
+
+    def _repair_objects(self, keys: list[str], checksums: dict[str, str]) -> None:
+        try:
+            repair_objects(self._repository, {key: checksums[key] for key in keys})
+        except StoreError as error:
+            for key in find_data_keys(str(error)) & checksums.keys():
+                self._suspect_objects.setdefault(key, (time.monotonic(), checksums[key]))
+            raise
+        self._checked_keys.update(keys)
+
+    def _examine_suspect_objects(self) -> None:
+        """An object stays suspect while the newest point needs it, and no copy is readable."""
+        if not self._suspect_objects:
+            return
+        _, needed_keys = self._repository.chain.apply_to_newest(
+            lambda manifest: list_needed_metadata(self._repository, manifest)
+        )
+        for key, (start_time, checksum) in list(self._suspect_objects.items()):
+            if key in needed_keys:
+                data, errors = read_copies(self._store, key, checksum)
+                causes = [error for error in errors.values() if not isinstance(error, LOSS_ERRORS)]
+                if data is None and causes:
+                    if time.monotonic() - start_time >= MIN_UNREADABLE_SECONDS:
+                        raise UnrestorableError(str(causes[0]))
+                    return
+            del self._suspect_objects[key]
 
     def check_packs(self, *, repairs_points: bool = True) -> None:
         """Examine the reported packs, repair older points, and continue the pass.
 
         A step that keeps failing does not prevent the others.
         """
-        while self._reported_packs:
-            self._add_suspect_packs([self._reported_packs.popleft()])
+        self._add_suspect_packs(
+            [self._reported_packs.popleft() for _ in range(len(self._reported_packs))]
+        )
         if not repairs_points:
             report_damage(self._repository)  # What the compactions of this process failed to read.
         errors, repair_steps = [], [self._repair_points] * repairs_points
@@ -161,24 +219,43 @@ class Scrub:
             raise errors[0]
 
     def _add_suspect_packs(self, keys: Iterable[str]) -> None:
-        for key in keys:
-            self._suspect_packs.setdefault(key, time.monotonic())
+        """New ones are examined first."""
+        new_keys = [key for key in keys if key not in self._suspect_packs]
+        self._suspect_packs = dict.fromkeys(new_keys, time.monotonic()) | self._suspect_packs
 
     def _examine_suspect_packs(self) -> None:
         """Record their damage. A pack stays suspect for as long as its error may be transient."""
-        errors = {}
-        for key, start_time in self._suspect_packs.items():
+        errors: dict[str, StoreError] = {}
+        examined_keys = []
+        oldest_key = min(self._suspect_packs, key=self._suspect_packs.__getitem__, default=None)
+        first_keys = {self._needed_pack_key, oldest_key}
+        for key in sorted(self._suspect_packs, key=lambda key: key not in first_keys):
             try:
                 with contextlib.suppress(*LOSS_ERRORS):
                     self._store.get(key)
             except StoreError as error:
-                is_persistent = time.monotonic() - start_time >= MIN_MEDIA_ERROR_SECONDS
-                if not (isinstance(error, MediaError) and is_persistent):
+                seconds = time.monotonic() - self._suspect_packs[key]
+                if not (isinstance(error, MediaError) and seconds >= MIN_MEDIA_ERROR_SECONDS):
                     errors[key] = error
-        if keys := self._suspect_packs.keys() - errors.keys():
+            examined_keys.append(key)
+            if len(errors) >= _MAX_EXAMINED_ERROR_COUNT:
+                break
+        if keys := examined_keys - errors.keys():
             # This checks them again under a pin, because they may only have been repacked.
             record_damaged_packs(self._repository, keys)
-        self._suspect_packs = {key: self._suspect_packs[key] for key in errors}
+        start_times = {key: self._suspect_packs.pop(key) for key in examined_keys}
+        self._suspect_packs |= {key: start_times[key] for key in errors}
+        max_start_time = time.monotonic() - MIN_UNREADABLE_SECONDS
+        if lasting_keys := [key for key in errors if start_times[key] <= max_start_time]:
+            _, self._needed_pack_key = self._repository.chain.apply_to_newest(
+                lambda manifest: find_needed_pack(self._repository, manifest, lasting_keys)
+            )
+            if self._needed_pack_key:
+                raise UnrestorableError(str(errors[self._needed_pack_key]))
+            for key in lasting_keys:  # Samples replace them. The next pass finds them again.
+                is_full = len(self._suspect_packs) >= _MAX_SAMPLED_SUSPECT_COUNT
+                if is_full and not isinstance(errors[key], MediaError):
+                    del self._suspect_packs[key]
         if errors:
             raise errors[min(errors)]
 
@@ -194,7 +271,6 @@ class Scrub:
                 delete_stale_links(self._repository, damage, self._stop)
 
     def _continue_pass(self) -> None:
-
         limit, deadline = self._chunk_limit, time.monotonic() + 10
         while (delay := limit.due_time - time.monotonic()) < 1 and time.monotonic() < deadline:
             if self._stop.wait(delay) or len(self._suspect_packs) >= _MAX_SUSPECT_PACK_COUNT:
@@ -202,15 +278,16 @@ class Scrub:
             start_time = time.monotonic()
             with limit.measure_task():
                 chunk_count = self._check_next_chunks()
-            if self._ends_pass and not self._batches:
-                limit.due_time = max(
-                    limit.due_time, start_time + MIN_PASS_SECONDS * self._node_count
-                )
+            if self._idle_seconds and not self._batches:
+                limit.due_time = max(limit.due_time, start_time + self._idle_seconds)
                 return
             limit.due_time = min(limit.due_time, start_time + chunk_count * self._seconds_per_chunk)
 
-    def _list_objects(self, newest: Manifest) -> tuple[dict[str, str], dict[str, int]]:
-        """Return the checksums of what `newest` and its open writers need, and the runs' sizes."""
+    def _list_objects(self, newest: Manifest) -> tuple[Manifest, dict[str, str], dict[str, int]]:
+        """Return the checksums of what `newest` and its open writers need, and the runs' sizes.
+
+        The first result is `newest`, or its successor if this call has recorded a loss.
+        """
         repository, catalog = self._repository, self._repository.catalog
         checksums: dict[str, str] = {}
         sizes: dict[str, int] = {}
@@ -224,7 +301,7 @@ class Scrub:
                 if successor.sequence == newest.sequence:
                     raise
                 return self._list_objects(successor)
-        return checksums, sizes
+        return newest, checksums, sizes
 
     def _check_next_chunks(self) -> int:
         """Check one batch, and return its row count."""
@@ -246,23 +323,32 @@ class Scrub:
         """Queue the next rows. Unlike the name of a pack, their key survives compaction."""
         runs = [run for run in self._repository.catalog.list_runs(manifest) if run.pack_key_range]
         row_count = sum(run.row_count for run in runs)
-        self._seconds_per_chunk = MAX_PASS_SECONDS * self._node_count / max(row_count, 1)
-        position, next_position = self._chunk_cursor.read_position(), self._chunk_cursor.start
+        self._seconds_per_chunk = self._max_pass_seconds * self._node_count / max(row_count, 1)
+        cursor, state = self._chunk_cursor, self._chunk_cursor.read_state()
+        if delay_seconds := cursor.compute_delay(state, row_count):
+            self._idle_seconds = min(delay_seconds, _MAX_IDLE_SECONDS)
+            return
+        position, next_position, claimed_count = state.position, cursor.start, 0
         for epoch in sorted({run.epoch for run in runs if run.epoch >= position[0]}):
             epoch_runs = [run for run in runs if run.epoch == epoch]
-            start = max(position, (epoch, 0, 0))[1:]
-            pages = scan_stored_chunks(self._repository.scanner, epoch_runs, start)
+            start, scanner = max(position, (epoch, 0, 0))[1:], self._repository.scanner
+            # `row_count` includes the tombstones, so the count of claimed rows must too.
+            pages = scan_stored_chunks(scanner, epoch_runs, start, includes_deleted=True)
             if (page := next(pages, None)) is None:
                 continue
-            is_claimed = page["length"].cum_sum() - page["length"] < _CLAIMED_BYTES
+            lengths = page["length"].fill_null(0) * ~page["deleted"]
+            is_claimed = lengths.cum_sum() - lengths < _CLAIMED_BYTES
             fid, offset = page.filter(is_claimed).select("fid", "offset").row(-1)
             rows = CHUNKS.slice_range(page, None, (fid, offset + 1))
-            self._batches += split_by_length(rows, _BATCH_BYTES)
+            self._batches += split_by_length(rows.remove("deleted"), _BATCH_BYTES)
+            claimed_count += rows.height
             if rows.height < page.height or next(pages, None) is not None:
                 next_position = epoch, fid, offset + 1
                 break
-        self._chunk_cursor.write_position(next_position)
-        self._ends_pass = next_position == self._chunk_cursor.start
+        if claimed_count or position != cursor.start:
+            cursor.claim_items(state, claimed_count, next_position)
+        ends_pass = next_position == cursor.start
+        self._idle_seconds = MIN_PASS_SECONDS * self._node_count * ends_pass
 
 
 def _take_batch(keys: list[str], sizes: dict[str, int]) -> list[str]:

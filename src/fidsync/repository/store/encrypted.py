@@ -20,7 +20,13 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fidsync.encoding import Buffer
 from fidsync.errors import CorruptDataError
-from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectRange, Store, T, validate_range
+from fidsync.repository.store.base import (
+    ENCRYPTION_MAGIC,
+    ObjectRange,
+    Store,
+    T,
+    validate_range,
+)
 from fidsync.repository.store.keyring import Keyring
 from fidsync.repository.store.redundancy import COPY_PREFIX
 from fidsync.repository.store.reserve import RESERVE_PREFIX
@@ -44,17 +50,17 @@ class EncryptedStore(Store):
         self.url = store.url
         self.writer_timeout_seconds = store.writer_timeout_seconds
         self.keyring = Keyring(store, key_path)
-        self._store = store
+        self.backend = store
 
     def initialize(self) -> None:
-        self._store.initialize()
+        self.backend.initialize()
         self.keyring.initialize()
 
     def put(self, key: str, data: Buffer) -> None:
-        self._write_object(self._store.put, key, data)
+        self._write_object(self.backend.put, key, data)
 
     def create(self, key: str, data: Buffer) -> bool:
-        return self._write_object(self._store.create, key, data)
+        return self._write_object(self.backend.create, key, data)
 
     def _write_object(self, write: Callable[[str, Buffer], T], key: str, data: Buffer) -> T:
         master_key = self.keyring.get_master_key()
@@ -70,13 +76,25 @@ class EncryptedStore(Store):
             self.keyring.check_master_key(master_key)
 
     def fsync_object(self, key: str) -> None:
-        self._store.fsync_object(key)
+        self.backend.fsync_object(key)
 
     def get(self, key: str) -> bytes:
-        return self._decrypt_object(key, self._store.get(key))
+        return self._decrypt_object(key, self.backend.get(key))
+
+    def is_encrypted_with(self, key: str, master_key: bytes) -> bool:
+        """Unlike a read, this never makes the process adopt another master key."""
+        stored = self.backend.get(key)[len(ENCRYPTION_MAGIC) :]
+        salt = stored[:_SALT_BYTES]
+        ciphertext = stored[_SALT_BYTES : _get_segment_bytes(key) + _OVERHEAD_BYTES]
+        try:
+            cipher = self._create_cipher(master_key, key, salt)
+            cipher.decrypt(bytes(_NONCE_BYTES), ciphertext, salt)
+        except InvalidTag:
+            return False
+        return True
 
     def get_immutable(self, key: str) -> bytes:
-        return self._decrypt_object(key, self._store.get_immutable(key))
+        return self._decrypt_object(key, self.backend.get_immutable(key))
 
     def _decrypt_object(self, key: str, stored: bytes) -> bytes:
         if key.startswith(RESERVE_PREFIX):  # The directory store writes these itself.
@@ -89,11 +107,11 @@ class EncryptedStore(Store):
         return data
 
     def require_object(self, key: str) -> None:
-        self._store.require_object(key)
+        self.backend.require_object(key)
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         stored_ranges = [_locate_segments(*object_range) for object_range in ranges]
-        replies = self._store.get_clipped_ranges(stored_ranges)
+        replies = self.backend.get_clipped_ranges(stored_ranges)
         results = []
         for (key, offset, length), segments in zip(ranges, replies, strict=True):
             results.append(self._decrypt_segments(key, offset, length, memoryview(segments)))
@@ -101,25 +119,25 @@ class EncryptedStore(Store):
         return results
 
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
-        return self._store.scan_keys(prefix, start_after)
+        return self.backend.scan_keys(prefix, start_after)
 
     def scan_prefixes(self, prefixes: Sequence[str]) -> Iterator[str]:
-        return self._store.scan_prefixes(prefixes)
+        return self.backend.scan_prefixes(prefixes)
 
     def delete(self, key: str) -> None:
-        self._store.delete(key)
+        self.backend.delete(key)
 
     def delete_objects(self, keys: Sequence[str]) -> None:
-        self._store.delete_objects(keys)
+        self.backend.delete_objects(keys)
 
     def call_concurrently(self, *functions: Callable[[], T]) -> list[T]:
-        return self._store.call_concurrently(*functions)
+        return self.backend.call_concurrently(*functions)
 
     def discard_cached(self, key: str) -> bool:
-        return self._store.discard_cached(key)
+        return self.backend.discard_cached(key)
 
     def reserve_space(self, stored_bytes: int, table_bytes: int) -> None:
-        self._store.reserve_space(stored_bytes, table_bytes)
+        self.backend.reserve_space(stored_bytes, table_bytes)
 
     def _create_cipher(self, master_key: bytes, key: str, salt: bytes) -> AESGCM:
         # An operator can replace a damaged object with its second copy.
