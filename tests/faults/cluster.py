@@ -49,6 +49,8 @@ class FaultCluster(Cluster):
         # With a loopback address of its own, no other cluster can take the port of a killed node.
         host = "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
         self.config_path.write_text(self.config_path.read_text().replace("127.0.0.1", host))
+        # A trial waits for the repair of its damage. Passes then follow each other without a pause.
+        self.update_settings({"scrub": {"period_seconds": 1}})
         self.update_settings(settings)
         self.spare_addresses = [f"{host}:{port}" for port in SPARE_PORTS]
         self._outdated_names = set()  # Senders that were started with other source servers.
