@@ -20,7 +20,17 @@ _MAX_SECONDS = 1e9  # 31 years. TOML also has `inf`, which no timer accepts.
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=_MAX_SECONDS)]
 SecondsOrZero = Annotated[float, msgspec.Meta(ge=0, le=_MAX_SECONDS)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
-NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+NodeName = Annotated[str, msgspec.Meta(pattern=_NAME_PATTERN)]
+
+# Parts of the messages of msgspec, and their replacements.
+_EXPLANATIONS = {
+    f"`str` matching regex {_NAME_PATTERN!r}": (
+        "1 to 63 ASCII letters, digits, '.', '_' or '-', the first a letter or digit"
+    ),
+    "`str` matching regex '^https?://'": "a URL that starts with http:// or https://",
+    " - at `$.source.type`": '; expected "lustre" or "simulator" - at `$.source.type`',
+}
 
 KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
@@ -248,7 +258,10 @@ def parse_config(settings: dict[str, Any], path: Path) -> Config:
     try:
         return msgspec.convert(_normalize_values(settings, path.absolute().parent), Config)
     except (msgspec.ValidationError, ConfigurationError) as error:
-        raise ConfigurationError(f"configuration {path} is invalid: {error}") from error
+        message = str(error)
+        for text, explanation in _EXPLANATIONS.items():
+            message = message.replace(text, explanation)
+        raise ConfigurationError(f"configuration {path} is invalid: {message}") from error
 
 
 def resolve_location(location: str, base_directory: Path) -> str:
