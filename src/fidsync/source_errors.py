@@ -10,6 +10,10 @@ class BarrierError(FidsyncError):
     """The barrier could not be established, or did not hold."""
 
 
+class BarrierConflictError(BarrierError):
+    """Another process has requested a barrier at the same time. A later request can succeed."""
+
+
 class BatchTooLargeError(FidsyncError):
     """The reply for several FIDs would be too large. A request for fewer succeeds."""
 

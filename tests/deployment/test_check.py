@@ -25,7 +25,6 @@ def test_check_passes_and_then_reports_each_fault(cluster):
     assert results.pop("senders") == results.pop("receivers") == "warning"
     assert set(results.values()) == {"ok"}
     assert {"source", "repository", "backup_tls", "oss1", "receiver0"} < results.keys()
-    cluster.run("pause")  # A concurrent barrier would refuse that of the check.
     assert "the barrier took" in cluster.run("check", "--time-cut").stdout
 
     Repository.open(cluster.config.repository).promote_backup()

@@ -8,6 +8,7 @@ import pytest
 
 from fidsync.config import ReplicationConfig
 from fidsync.control.cut import FreezeBudget, SourceController, format_trial_name
+from fidsync.deployment.trial_cut import _measure_cut
 from fidsync.errors import UnreachableError
 from fidsync.source.factory import open_source
 from fidsync.source_errors import BarrierError
@@ -39,6 +40,25 @@ def test_failed_cut_is_due_again_unless_it_froze_the_source(source, failing_meth
     ):
         controller.take_cut(controller.generate_snapshot_name(), first_cut)
     assert (controller.next_cut_time <= time.monotonic()) == is_due
+
+
+@pytest.mark.parametrize("is_trial", [False, True])
+def test_cut_waits_for_the_barrier_of_another_process(source, is_trial):
+    controller, other_barriers = create_controller(source), [source.freeze(60)]
+
+    def freeze_and_end_other(timeout_seconds, freeze=source.freeze):
+        try:
+            return freeze(timeout_seconds)
+        finally:
+            if other_barriers:
+                assert source.thaw(other_barriers.pop()) is not None
+
+    with mock.patch.object(source, "freeze", freeze_and_end_other):
+        if is_trial:
+            config = mock.Mock(replication=ReplicationConfig(barrier_timeout_seconds=5))
+            assert _measure_cut(source, config).barrier_seconds > 0
+        else:
+            assert controller.take_cut(controller.generate_snapshot_name(), None).cut.indexes
 
 
 def test_delayed_thaw_counts_as_frozen_time(source):

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import random
 import statistics
 import sys
 import time
@@ -21,7 +22,12 @@ from fidsync.control.rollback import list_absent_rollbacks, record_cut, record_r
 from fidsync.control.segments import require_consumer
 from fidsync.repository.format.position import Cut
 from fidsync.source.interface import Barrier, Consumer, Shard, Source
-from fidsync.source_errors import BarrierError, ConsumerMissingError, create_rollback_error
+from fidsync.source_errors import (
+    BarrierConflictError,
+    BarrierError,
+    ConsumerMissingError,
+    create_rollback_error,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +68,18 @@ class FreezeBudget:
         # A barrier before the due time was requested by the operator, and replaces the debt.
         due_time = min(max(self.due_time, start_time - _BUDGET_PERIOD_SECONDS), start_time)
         self.due_time = due_time + frozen_seconds / self._fraction
+
+
+def retry_barrier_conflicts(function: Callable[[], T], timeout_seconds: float) -> T:
+    """Repeat `function` while another barrier is active, as that of `fidsync check --time-cut`."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            return function()
+        except BarrierConflictError:
+            if time.monotonic() >= deadline:
+                raise
+        time.sleep(random.uniform(0, timeout_seconds / 10))  # Both requests can have failed.
 
 
 class _RecheckMark(NamedTuple):
@@ -121,7 +139,9 @@ class SourceController:
         all_open_fids = open_fids = self._source.list_open_files()
 
         time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
-        barrier = self.create_snapshot(snapshot_name)
+        barrier = retry_barrier_conflicts(
+            partial(self.create_snapshot, snapshot_name), self._settings.max_barrier_timeout_seconds
+        )
         indexes, unavailable_servers = barrier.indexes, sorted(barrier.unavailable_servers)
         logger.info(
             "cut taken",

@@ -8,7 +8,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import Config
-from fidsync.control.cut import compute_cut_interval, format_trial_name
+from fidsync.control.cut import compute_cut_interval, format_trial_name, retry_barrier_conflicts
 from fidsync.deployment.checks import Finding
 from fidsync.errors import FidsyncError
 from fidsync.source.factory import open_source
@@ -61,7 +61,7 @@ def _measure_cut(source: Source, config: Config) -> CutTimes:
     name = format_trial_name(settings.consumer, time.time_ns())
     timeout_seconds = max(settings.barrier_timeout_seconds, settings.max_barrier_timeout_seconds)
     source.prepare_barrier()
-    barrier = source.freeze(timeout_seconds)
+    barrier = retry_barrier_conflicts(lambda: source.freeze(timeout_seconds), timeout_seconds)
     try:
         try:
             source.create_snapshot(name, barrier)

@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from fidsync.source_errors import BarrierError
+from fidsync.source_errors import BarrierConflictError
 
 
 class ServerBarrier:
@@ -17,9 +17,9 @@ class ServerBarrier:
 
     def freeze(self, generation: int, timeout_seconds: float) -> None:
         if self.generation:
-            raise BarrierError(f"barrier {self.generation} is already active")
+            raise BarrierConflictError(f"barrier {self.generation} is already active")
         if generation <= self.last_generation:
-            raise BarrierError(f"barrier {generation} arrived after {self.last_generation}")
+            raise BarrierConflictError(f"barrier {generation} arrived after {self.last_generation}")
         self._timer = asyncio.get_running_loop().call_later(timeout_seconds, self.thaw, generation)
         self._start_time = time.monotonic()
         self._thawed.clear()
