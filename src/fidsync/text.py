@@ -25,6 +25,11 @@ def escape_text(text: str | bytes) -> str:
     )
 
 
+def quote_path(text: str) -> str:
+    """Quote a path only if a space at either end would be invisible."""
+    return f"'{text}'" if text != text.strip() else text
+
+
 def parse_duration(text: str) -> float:
     """Return the seconds in a duration such as "4ms" or "6h"."""
     return _parse_quantity(text, _DURATION_UNITS, "a duration such as 4ms, 30s or 6h")

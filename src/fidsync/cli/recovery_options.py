@@ -23,6 +23,7 @@ from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.points.tree import Inode
 from fidsync.recovery.progress import ReportProgress
 from fidsync.repository.repository import Repository
+from fidsync.text import quote_path
 
 _MAX_LISTED_PATH_COUNT = 20
 
@@ -138,7 +139,7 @@ def describe_inode(inode: Inode) -> dict[str, object]:
 
 
 def abbreviate_paths(paths: list[bytes]) -> Iterator[str]:
-    yield from map(os.fsdecode, paths[:_MAX_LISTED_PATH_COUNT])
+    yield from (quote_path(os.fsdecode(path)) for path in paths[:_MAX_LISTED_PATH_COUNT])
     if len(paths) > _MAX_LISTED_PATH_COUNT:
         yield f"{len(paths) - _MAX_LISTED_PATH_COUNT:,} more, which --json lists"
 

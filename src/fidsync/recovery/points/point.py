@@ -46,7 +46,7 @@ from fidsync.repository.query.damage import (
 from fidsync.repository.query.pending import PendingTree
 from fidsync.repository.query.resolution import lookup_names, split_path
 from fidsync.repository.query.view import View
-from fidsync.text import escape_text
+from fidsync.text import escape_text, quote_path
 
 IS_AVAILABLE = pl.col("omission").is_null()
 
@@ -161,8 +161,8 @@ class PointTree:
                 )
             else:
                 raise PathNotFoundError(
-                    f"{escape_text(path)} does not exist in point {self.point.point_id}; "
-                    "`fidsync history` lists the points that contain it"
+                    f"{quote_path(escape_text(path))} does not exist in point "
+                    f"{self.point.point_id}; `fidsync history` lists the points that contain it"
                 )
         return entry
 
