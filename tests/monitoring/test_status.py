@@ -240,6 +240,23 @@ def test_initial_sync_estimate_counts_the_copied_bytes(walk, pending_bytes):
     assert "initial sync: 100.0 kB of about 1.0 MB" in format_status(status)
 
 
+@pytest.mark.parametrize(
+    ("walk", "expected_bytes", "expected_seconds"),
+    [(replace(WALK, visited_inode_count=500, visited_bytes=2000), 4000, 180), (None, None, 10)],
+)
+def test_initial_sync_estimate_omits_excluded_data(
+    monkeypatch, walk, expected_bytes, expected_seconds
+):
+    monkeypatch.setitem(globals(), "CONFIG", replace(CONFIG, paths=PathsConfig(["/scratch"])))
+    pending = PendingStatus(file_count=1, byte_count=1000, bytes_per_second=100)
+    progress = build_status(
+        backup=BackupStatus(is_initial_sync=True, walk=walk, pending=pending),
+        source=SourceObservation(PUBLICATION, Controls(), totals=(1000, 10**9)),
+    ).sync_progress
+    assert progress.estimated_bytes == expected_bytes
+    assert progress.estimated_seconds_left == pytest.approx(expected_seconds)
+
+
 def test_receiver_that_cannot_read_the_newest_point_makes_the_state_damaged():
     reports = []
     errors = ErrorSet(reports.append)

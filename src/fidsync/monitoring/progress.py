@@ -6,7 +6,8 @@ from fidsync.monitoring.observer import Observation
 from fidsync.monitoring.pending import PendingStatus
 
 
-def estimate_progress(observation: Observation) -> SyncProgress | None:
+def estimate_progress(observation: Observation, has_exclusions: bool) -> SyncProgress | None:
+    """The source's totals include the data that `paths.exclude` omits."""
     walk, source, is_initial = observation.walk, observation.source, is_initial_sync(observation)
     pending = observation.backup.pending if observation.backup and is_initial else None
     # The size of a requested subtree is unknown.
@@ -14,7 +15,7 @@ def estimate_progress(observation: Observation) -> SyncProgress | None:
     inode_count, byte_count = source.totals if source and is_whole_tree else (0, 0)
     if not walk:
         if pending and pending.file_count:
-            return _estimate_backfill(pending, inode_count, byte_count)
+            return _estimate_backfill(pending, inode_count, 0 if has_exclusions else byte_count)
         return None
 
     elapsed_seconds = max(0, observation.time_ns - walk.start_time_ns) / 1e9
@@ -25,6 +26,8 @@ def estimate_progress(observation: Observation) -> SyncProgress | None:
     copied_bytes = total_bytes = None
     if pending:
         copied_bytes = max(walk.visited_bytes - pending.byte_count, 0)
+        if has_exclusions and fraction:
+            byte_count = min(byte_count, max(int(walk.visited_bytes / fraction), 1))
         if byte_count:  # The walk runs ahead of the data, which takes far longer.
             total_bytes = max(byte_count, walk.visited_bytes)
             fraction = copied_bytes / total_bytes

@@ -57,7 +57,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         flagged_subtrees=None,
         alerts=alerts,
         bottleneck=bottleneck,
-        sync_progress=estimate_progress(observation),
+        sync_progress=estimate_progress(observation, bool(config.paths.exclude)),
         max_point_age_seconds=config.monitoring.max_point_age_seconds,
         backlog_cap_records=cap,
         max_bytes_per_second=source.controls.max_bytes_per_second if source else None,
