@@ -83,8 +83,8 @@ logger.info("parent")
 def test_repeated_error_is_logged_once_per_interval():
     body = """
 for index in range(100):
-    logger.error("failed", extra={"error": "constant", "activity": "first"})
-    logger.error("failed", extra={"error": f"request {index}", "activity": "second"})
+    logger.error("failed", extra={"error": f"403 in {index}.5ms", "activity": "first"})
+    logger.error("failed", extra={"error": "x" * (index + 1), "activity": "second"})
     logger.warning("no error")
 sys.modules["fidsync.monitoring.logs"].REPEATED_ERROR_SECONDS = 0
 logger.error("failed", extra={"error": "constant", "activity": "first"})

@@ -3,6 +3,7 @@
 import json
 import logging
 import os
+import re
 import sys
 import threading
 import time
@@ -20,7 +21,9 @@ _MAX_QUEUED_LINE_COUNT = 10_000
 _WRITE_TIMEOUT_SECONDS = 0.1
 _STALL_SECONDS = 10.0  # After a write timeout, no caller waits for this long.
 _EXIT_TIMEOUT_SECONDS = 2.0
-_MAX_ERRORS_PER_INTERVAL = 10  # Of one event. Their texts can differ in an ID or an object key.
+_MAX_ERRORS_PER_INTERVAL = 10  # Different ones, of one event.
+# Repetitions of an error differ in durations, request IDs and object keys.
+_NUMBER_PATTERN = re.compile(r"[0-9][\w.]*")
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
@@ -67,7 +70,11 @@ class RepeatedErrorFilter:
         fields = _get_extra_fields(record)
         if not (error := fields.pop("error", None) or (record.exc_info and record.exc_info[1])):
             return True
-        event, text, now = repr((record.name, record.msg, fields)), repr(error), time.monotonic()
+        event, text, now = (
+            repr((record.name, record.msg, fields)),
+            _NUMBER_PATTERN.sub("", repr(error)),
+            time.monotonic(),
+        )
         history = self._histories.setdefault(event, _ErrorHistory(now))
         if now - history.start_time >= REPEATED_ERROR_SECONDS:
             history.start_time, history.logged_errors = now, set()
