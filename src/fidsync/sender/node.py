@@ -31,6 +31,7 @@ from fidsync.sender.coordinator.lease import Lease
 from fidsync.sender.isolation import IsolationDetector
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS as TASK_HANDLERS
+from fidsync.sender.tasks.handlers import execute_task
 from fidsync.sender.uplink import Uplink
 from fidsync.source.interface import Source
 
@@ -128,6 +129,7 @@ class Sender:
         while True:
             if not self._lease.is_held:
                 self._cycle_error, self._cycle_count = None, 0
+                self._coordinator.discard_reservation()
                 self._lease.wait_until_held()
                 self._cycle_backoff.record_success()
                 self._progress.reset_timeout()
@@ -231,6 +233,7 @@ class Sender:
             start_thread(notify_peer, name)
 
     def _recover_from_failure(self, delay_seconds: float) -> None:
+        self._coordinator.discard_reservation()
         self._coordinator.sync_requests.interrupt_wait()  # A job may have to be taken over.
         self._controls_applied.wait(delay_seconds)
         self._controls_applied.clear()
@@ -332,7 +335,7 @@ class Sender:
         with telemetry.measure("task", type(task).__name__):
             tracing.annotate_span(window_id=task.window.plan_id)
             context = TaskContext(task.window, self._source, consumer, self._uplink)
-            return TASK_HANDLERS[type(task)](context, task)
+            return execute_task(context, task)
 
     def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
         def report_error(message: str | None) -> None:

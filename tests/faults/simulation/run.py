@@ -16,7 +16,6 @@ import threading
 import traceback
 import uuid
 from collections import Counter
-from types import SimpleNamespace
 from unittest import mock
 
 from fidsync.repository.maintenance import repair
@@ -53,6 +52,7 @@ def choose_small_tasks(seed):
         "window.stream._MAX_TASK_BYTES": generator.choice([1 << 20, 128 << 20]),
         "window.pending._EAGERLY_SORTED_SPAN_COUNT": generator.choice([0, 50_000]),
         "backfill.job._COMMIT_INTERVAL_SECONDS": generator.choice([0, 0, 1]),
+        "window.steps._MAX_FORWARDED_RECORD_COUNT": [0, 10, 1000][seed % 3],
     }
     burst = {"actions": BURST_ACTIONS, "pack_bytes": 1, "walk_inodes_per_window": 1000}
     return generator.choice([{}, burst, burst]) | {
@@ -115,9 +115,10 @@ def create_simulation(seed, thresholds=None, **options):
         for name, value in replacements.items():
             stack.enter_context(patch_for_new_threads(name, value))
         simulation = Simulation(seed, clock, **options)
-        job_threading = SimpleNamespace(Thread=simulation.create_job_thread)
         stack.enter_context(
-            mock.patch("fidsync.sender.backfill.supervisor.threading", job_threading)
+            mock.patch(
+                "fidsync.sender.backfill.supervisor.start_thread", simulation.start_job_thread
+            )
         )
         stack.enter_context(count_resets(simulation.coverage))
         stack.enter_context(patch_claim_wait(simulation))

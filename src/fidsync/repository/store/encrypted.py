@@ -19,14 +19,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fidsync.encoding import Buffer
-from fidsync.errors import CorruptDataError
-from fidsync.repository.store.base import (
-    ENCRYPTION_MAGIC,
-    ObjectRange,
-    Store,
-    T,
-    validate_range,
-)
+from fidsync.errors import CorruptDataError, FidsyncError
+from fidsync.repository.store.base import ENCRYPTION_MAGIC, ObjectRange, Store, T, validate_range
 from fidsync.repository.store.keyring import Keyring
 from fidsync.repository.store.redundancy import COPY_PREFIX
 from fidsync.repository.store.reserve import RESERVE_PREFIX
@@ -50,17 +44,22 @@ class EncryptedStore(Store):
         self.url = store.url
         self.writer_timeout_seconds = store.writer_timeout_seconds
         self.keyring = Keyring(store, key_path)
-        self.backend = store
+        self._store = store
+
+    @property
+    def backend(self) -> Store:
+        """The store of the ciphertext and the key slots."""
+        return self._store
 
     def initialize(self) -> None:
-        self.backend.initialize()
+        self._store.initialize()
         self.keyring.initialize()
 
     def put(self, key: str, data: Buffer) -> None:
-        self._write_object(self.backend.put, key, data)
+        self._write_object(self._store.put, key, data)
 
     def create(self, key: str, data: Buffer) -> bool:
-        return self._write_object(self.backend.create, key, data)
+        return self._write_object(self._store.create, key, data)
 
     def _write_object(self, write: Callable[[str, Buffer], T], key: str, data: Buffer) -> T:
         master_key = self.keyring.get_master_key()
@@ -76,14 +75,14 @@ class EncryptedStore(Store):
             self.keyring.check_master_key(master_key)
 
     def fsync_object(self, key: str) -> None:
-        self.backend.fsync_object(key)
+        self._store.fsync_object(key)
 
     def get(self, key: str) -> bytes:
-        return self._decrypt_object(key, self.backend.get(key))
+        return self._decrypt_object(key, self._store.get(key))
 
     def is_encrypted_with(self, key: str, master_key: bytes) -> bool:
         """Unlike a read, this never makes the process adopt another master key."""
-        stored = self.backend.get(key)[len(ENCRYPTION_MAGIC) :]
+        stored = self._store.get(key)[len(ENCRYPTION_MAGIC) :]
         salt = stored[:_SALT_BYTES]
         ciphertext = stored[_SALT_BYTES : _get_segment_bytes(key) + _OVERHEAD_BYTES]
         try:
@@ -94,7 +93,7 @@ class EncryptedStore(Store):
         return True
 
     def get_immutable(self, key: str) -> bytes:
-        return self._decrypt_object(key, self.backend.get_immutable(key))
+        return self._decrypt_object(key, self._store.get_immutable(key))
 
     def _decrypt_object(self, key: str, stored: bytes) -> bytes:
         if key.startswith(RESERVE_PREFIX):  # The directory store writes these itself.
@@ -107,11 +106,14 @@ class EncryptedStore(Store):
         return data
 
     def require_object(self, key: str) -> None:
-        self.backend.require_object(key)
+        self._store.require_object(key)
+
+    def check_objects(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
+        return self._store.check_objects(keys)
 
     def get_ranges(self, ranges: Sequence[ObjectRange]) -> list[bytes]:
         stored_ranges = [_locate_segments(*object_range) for object_range in ranges]
-        replies = self.backend.get_clipped_ranges(stored_ranges)
+        replies = self._store.get_clipped_ranges(stored_ranges)
         results = []
         for (key, offset, length), segments in zip(ranges, replies, strict=True):
             results.append(self._decrypt_segments(key, offset, length, memoryview(segments)))
@@ -119,25 +121,25 @@ class EncryptedStore(Store):
         return results
 
     def scan_keys(self, prefix: str, start_after: str = "") -> Iterator[str]:
-        return self.backend.scan_keys(prefix, start_after)
+        return self._store.scan_keys(prefix, start_after)
 
     def scan_prefixes(self, prefixes: Sequence[str]) -> Iterator[str]:
-        return self.backend.scan_prefixes(prefixes)
+        return self._store.scan_prefixes(prefixes)
 
     def delete(self, key: str) -> None:
-        self.backend.delete(key)
+        self._store.delete(key)
 
     def delete_objects(self, keys: Sequence[str]) -> None:
-        self.backend.delete_objects(keys)
+        self._store.delete_objects(keys)
 
     def call_concurrently(self, *functions: Callable[[], T]) -> list[T]:
-        return self.backend.call_concurrently(*functions)
+        return self._store.call_concurrently(*functions)
 
     def discard_cached(self, key: str) -> bool:
-        return self.backend.discard_cached(key)
+        return self._store.discard_cached(key)
 
     def reserve_space(self, stored_bytes: int, table_bytes: int) -> None:
-        self.backend.reserve_space(stored_bytes, table_bytes)
+        self._store.reserve_space(stored_bytes, table_bytes)
 
     def _create_cipher(self, master_key: bytes, key: str, salt: bytes) -> AESGCM:
         # An operator can replace a damaged object with its second copy.

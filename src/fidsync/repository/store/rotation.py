@@ -22,7 +22,7 @@ def read_rotated(store: Store, name: str) -> bytes:
         previous_keys, keys = keys, list_rotated_keys(store, name)  # A writer may have replaced it.
         if keys == previous_keys:
             break
-    raise ObjectMissingError(f"repository {store.url} has no object {name}")
+    return store.get(name)
 
 
 def write_rotated(store: Store, name: str, write_index: int, data: Buffer) -> None:
