@@ -11,8 +11,6 @@ from collections import deque
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 
-import cachetools
-
 from fidsync.background import REPEATED_ERROR_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -21,6 +19,7 @@ _MAX_QUEUED_LINE_COUNT = 10_000
 _WRITE_TIMEOUT_SECONDS = 0.1
 _STALL_SECONDS = 10.0  # After a write timeout, no caller waits for this long.
 _EXIT_TIMEOUT_SECONDS = 2.0
+_MAX_EVENT_COUNT = 1024
 _MAX_ERRORS_PER_INTERVAL = 10  # Different ones, of one event.
 # Repetitions of an error differ in durations, request IDs and object keys.
 _NUMBER_PATTERN = re.compile(r"[0-9][\w.]*")
@@ -64,7 +63,7 @@ class RepeatedErrorFilter:
     """
 
     def __init__(self) -> None:
-        self._histories = cachetools.LRUCache[str, _ErrorHistory](1024)
+        self._histories: dict[str, _ErrorHistory] = {}  # The least recently used is first.
 
     def accept_record(self, record: logging.LogRecord) -> bool:
         fields = _get_extra_fields(record)
@@ -75,7 +74,9 @@ class RepeatedErrorFilter:
             _NUMBER_PATTERN.sub("", repr(error)),
             time.monotonic(),
         )
-        history = self._histories.setdefault(event, _ErrorHistory(now))
+        history = self._histories[event] = self._histories.pop(event, _ErrorHistory(now))
+        if len(self._histories) > _MAX_EVENT_COUNT:
+            del self._histories[next(iter(self._histories))]
         if now - history.start_time >= REPEATED_ERROR_SECONDS:
             history.start_time, history.logged_errors = now, set()
         if text in history.logged_errors or len(history.logged_errors) >= _MAX_ERRORS_PER_INTERVAL:
