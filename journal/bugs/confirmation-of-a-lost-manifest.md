@@ -7,10 +7,11 @@
 **Cause.** The confirmation took any newest manifest with another sequence number for a successor, also an older one, which remains if the
 manifest is lost after it was read. And a manifest whose predecessor was lost was compared with itself.
 
-**Fix.** The confirmation fails if the chain ends before the manifest, or at another one with its number. A manifest with a position and no
+**Fix.** Unless the confirmation writes the successor itself, it reads the manifest again, and fails if that is absent or replaced. A manifest with a position and no
 readable predecessor gets a successor.
 
-**Limit.** Manifests do not name their predecessors. A loss and two further commits, all between one read and the next listing, remain undetected.
+**Options.** The first fix still accepted any higher sequence number. Seed 92003 of `simulation.run --leader` paused the leader while the manifest was lost and three
+others followed, and replication stopped with "the repository was rolled back".
 
 **Tests.** `test_manifest_that_is_lost_during_its_confirmation_is_not_confirmed` and
 `test_manifest_without_a_predecessor_is_confirmed_by_a_successor` in `tests/repository/test_commit_requests.py`.

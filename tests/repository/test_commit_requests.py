@@ -142,11 +142,11 @@ def delete_manifest(store, sequence):
     store.delete_objects([key := get_manifest_key(sequence), get_copy_key(key)])
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_manifest_that_is_lost_during_its_confirmation_is_not_confirmed(repository, is_replaced):
+@pytest.mark.parametrize("commit_count", [0, 1, 2])
+def test_manifest_that_is_lost_during_its_confirmation_is_not_confirmed(repository, commit_count):
     published = Window(repository).publish()
     delete_manifest(repository.store, published.sequence)
-    if is_replaced:
+    for _ in range(commit_count):
         Window(Repository(repository.store), time_ns=1)
     with pytest.raises(StoreError, match=f"manifest {published.sequence} was lost"):
         repository.chain.confirm_publications(published)

@@ -240,16 +240,23 @@ class ManifestChain:
         """
 
         def require_successor(base: Manifest) -> Manifest:
-            if base.sequence > manifest.sequence:  # Any successor suffices.
-                return base
-            if (base.sequence, base.clock_ns) != (manifest.sequence, manifest.clock_ns):
+            is_last = base.sequence == manifest.sequence
+            if not ((is_last and base.clock_ns == manifest.clock_ns) or self._is_stored(manifest)):
                 raise StoreError(f"manifest {manifest.sequence} was lost before its confirmation")
-            return replace(base, clock_ns=base.clock_ns + 1)
+            return replace(base, clock_ns=base.clock_ns + 1) if is_last else base
 
         fields, previous = operator.attrgetter(*_REPLICATION_FIELDS), self.read_previous(manifest)
         if fields(manifest) != fields(previous) or (previous is manifest and manifest.position):
             self.commit(require_successor, is_tentative=True)
         return manifest
+
+    def _is_stored(self, manifest: Manifest) -> bool:
+        """Return False if `manifest` is deleted, or another one has its sequence number."""
+        with self._lock:
+            self._trusted.pop(manifest.sequence, None)
+        with contextlib.suppress(*LOSS_ERRORS):
+            return self.read_manifest(manifest.sequence).clock_ns == manifest.clock_ns
+        return False
 
     def read_previous(self, manifest: Manifest) -> Manifest:
         """Return the predecessor of `manifest`, or `manifest` if none is intact."""
