@@ -68,6 +68,8 @@ def run_master(
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     master_options = ["-mdir=.", "-peers=none", "-telemetry=false", "-defaultReplication=000"]
     master_options += [f"-volumeSizeLimitMB={volume_mebibytes}"]
+    # By default, a vacuum checks only one volume of each server in 10 s.
+    master_options += ["-maxParallelVacuumPerServer=1000"]
     filer_options = [f"-master={format_address(host, MASTER_PORT)}", "-localSocket=filer.sock"]
     commands = [
         build_command("master", host, MASTER_PORT, f"-ip={host}", *master_options),
