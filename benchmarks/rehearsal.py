@@ -58,6 +58,7 @@ def find_roles(testbed, idle_children):
 
 def interrupt_link(testbed, outage_seconds):
     """Return the end time of the outage, once two further complete points exist."""
+    testbed.wait_for_point(time.time())  # The windows of the steady load end before the outage.
     testbed.set_link(is_up=False)
     time.sleep(outage_seconds)
     end_time = time.time()
