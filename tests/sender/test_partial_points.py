@@ -130,7 +130,7 @@ def test_commit_between_two_measurements_does_not_replace_a_job():
         return PendingData(byte_count, open_bytes=byte_count * (request.point_id == 1))
 
     config = Mock(monitoring=MonitoringConfig())
-    supervisor = JobSupervisor(config, None, Mock(call=measure_data), None, None)
+    supervisor = JobSupervisor(config, None, Mock(call=measure_data), None, None, lambda: 1)
     running = Mock(start_time=time.monotonic(), may_advance=True)
     assert not supervisor._is_cheaper(running, Mock(point_id=1), point_id=2)
 

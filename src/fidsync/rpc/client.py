@@ -56,6 +56,7 @@ class Client:
         timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS,
         deadline_seconds: float = _DEFAULT_DEADLINE_SECONDS,
         compresses_messages: bool = False,
+        max_idle_seconds: float = _MAX_IDLE_SECONDS,
     ) -> None:
         create_tls_context(tls, is_server=False)  # Reports invalid files before the first call.
         self.address = address
@@ -63,6 +64,7 @@ class Client:
         self._compresses_messages = compresses_messages
         self._histories = WeakKeyDictionary[socket.socket, MessageHistory]()
         self._timeout_seconds = timeout_seconds
+        self._max_idle_seconds = max_idle_seconds
         self._deadline_seconds = deadline_seconds
         self._extended_deadlines: dict[type, float] = {}
         self._idle_connections: deque[tuple[socket.socket, float]] = deque()
@@ -77,6 +79,9 @@ class Client:
             client._preamble = WORKER_PREAMBLE + bytes([worker_index])
             self._worker_clients.setdefault(worker_index, client)
         return self._worker_clients[worker_index]
+
+    def has_idle_connection(self) -> bool:
+        return bool(self._idle_connections)
 
     def call(self, request: Request[ReplyT], deadline_seconds: float | None = None) -> ReplyT:
         """Return the reply, or raise the server's error, `UnreachableError` or `CancelledError`.
@@ -124,7 +129,7 @@ class Client:
                 connection, release_time = self._idle_connections.pop()
             except IndexError:
                 return self._open_connection()
-            is_recent = time.monotonic() - release_time < _MAX_IDLE_SECONDS
+            is_recent = time.monotonic() - release_time < self._max_idle_seconds
             context = create_tls_context(self._tls, is_server=False)
             is_verified = cast(ssl.SSLSocket, connection).context is context
             # An idle connection is readable only if the server has closed it.

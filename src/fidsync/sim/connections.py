@@ -2,7 +2,7 @@
 
 import bisect
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import copy_context
 from typing import TypeVar
 
@@ -20,6 +20,8 @@ ResultT = TypeVar("ResultT")
 
 FIDS_PER_REQUEST = 500_000  # Keeps each message well below the frame limit.
 _MAX_THREAD_COUNT = 128
+# No firewall lies within a site, and a process can need thousands of connections in each window.
+_MAX_IDLE_SECONDS = 3600.0
 
 
 def get_simulator_config(config: Config) -> SimulatorConfig:
@@ -33,7 +35,9 @@ class Connections:
         nodes = map_server_ids(get_simulator_config(config))
         self.tls = config.primary_tls
         self.clients = {
-            key: Client(n.address, self.tls) for key, n in nodes.items() if not n.retired
+            key: Client(node.address, self.tls, max_idle_seconds=_MAX_IDLE_SECONDS)
+            for key, node in nodes.items()
+            if not node.retired
         }
         self.shard_indexes = [key for key in self.clients if not is_storage(key)]
         self.metadata_servers = [self.clients[index] for index in self.shard_indexes]
@@ -62,13 +66,20 @@ def try_calls(
     def receive_reply(call: PendingCall[ReplyT] | FidsyncError) -> ReplyT | FidsyncError:
         return call if isinstance(call, FidsyncError) else call.receive_reply(deadline_seconds)
 
-    return _try_each(receive_reply, _try_each(lambda call: call[0].send_request(call[1]), calls))
+    pending_calls = _try_each(
+        lambda call: call[0].send_request(call[1]),
+        calls,
+        needs_thread=lambda call: not call[0].has_idle_connection(),  # It waits for a handshake.
+    )
+    return _try_each(receive_reply, pending_calls)
 
 
 def _try_each(
-    function: Callable[[ItemT], ResultT], items: Iterable[ItemT]
+    function: Callable[[ItemT], ResultT],
+    items: Iterable[ItemT],
+    needs_thread: Callable[[ItemT], bool] = lambda _: False,
 ) -> list[ResultT | FidsyncError]:
-    """Use threads once a server is unreachable, so that the timeouts of further ones overlap."""
+    """Also use threads once a server is unreachable, so that further timeouts overlap."""
 
     def try_item(item: ItemT) -> ResultT | FidsyncError:
         try:
@@ -76,16 +87,16 @@ def _try_each(
         except FidsyncError as error:
             return error
 
-    outcomes, remaining_items = [], iter(items)
-    for item in remaining_items:
-        outcomes.append(outcome := try_item(item))
-        if isinstance(outcome, UnreachableError) and outcome is not item:
-            with ThreadPoolExecutor(_MAX_THREAD_COUNT) as executor:
-                futures = [
-                    executor.submit(copy_context().run, try_item, i) for i in remaining_items
-                ]
-            outcomes += (future.result() for future in futures)
-    return outcomes
+    outcomes: list[ResultT | FidsyncError | Future[ResultT | FidsyncError]] = []
+    has_timed_out = False
+    with ThreadPoolExecutor(_MAX_THREAD_COUNT) as executor:
+        for item in items:
+            if has_timed_out or needs_thread(item):
+                outcomes.append(executor.submit(copy_context().run, try_item, item))
+            else:
+                outcomes.append(outcome := try_item(item))
+                has_timed_out = isinstance(outcome, UnreachableError) and outcome is not item
+    return [outcome.result() if isinstance(outcome, Future) else outcome for outcome in outcomes]
 
 
 def execute_calls(calls: Iterable[tuple[Client, Request[ReplyT]]]) -> list[ReplyT]:
