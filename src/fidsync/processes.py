@@ -6,6 +6,7 @@ import gc
 import logging
 import multiprocessing
 import os
+import resource
 import signal
 import sys
 import time
@@ -21,6 +22,12 @@ _RESTART_DELAY_SECONDS = 1.0
 _MAX_RESTART_DELAY_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
+
+
+def raise_descriptor_limit() -> None:
+    """Raise the soft `RLIMIT_NOFILE`, which is usually 1024, to the hard one."""
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
 
 
 class SupervisedProcess:

@@ -135,7 +135,18 @@ def test_commit_between_two_measurements_does_not_replace_a_job():
     assert not supervisor._is_cheaper(running, Mock(point_id=1), point_id=2)
 
 
-def test_window_after_a_job_may_continue_for_its_whole_delay():
-    budget = Budget(ReplicationConfig(), 1, has_job=False, elapsed_seconds=11)
-    assert budget.data_seconds + budget.catch_up_seconds == 5
-    assert budget.data_seconds + budget._replace(follows_job=True).catch_up_seconds == 10
+@pytest.mark.parametrize(
+    ("interval_seconds", "elapsed_seconds", "has_job", "expected"),
+    [
+        (1, 1, False, 3),
+        (1, 11, False, 11),
+        (13, 13, False, 13),
+        (1, 900, False, 60),
+        (1, 11, True, 3),
+    ],
+)
+def test_window_may_send_for_the_time_that_it_covers(
+    interval_seconds, elapsed_seconds, has_job, expected
+):
+    budget = Budget(ReplicationConfig(), interval_seconds, has_job, elapsed_seconds=elapsed_seconds)
+    assert budget.data_seconds + budget.extension_seconds == expected

@@ -1,6 +1,5 @@
 import asyncio
 import gc
-import resource
 from typing import Annotated
 
 import typer
@@ -10,6 +9,7 @@ from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, find_node, load_config
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
+from fidsync.processes import raise_descriptor_limit
 from fidsync.sim.connections import get_simulator_config
 from fidsync.sim.disk import format_disk
 from fidsync.sim.server import run_server
@@ -31,9 +31,7 @@ def run_command(
     retain_freed_buffers()
     # A full collection would traverse every table row while all requests wait.
     gc.set_threshold(20_000, 20, 1 << 30)
-    # Each mapped log segment holds a file descriptor.
-    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    raise_descriptor_limit()  # Each mapped log segment holds a file descriptor.
     uvloop.run(_serve_forever(config, name))
 
 

@@ -10,6 +10,7 @@ from pyroaring import BitMap64
 
 from fidsync.config import Config, SimulatorConfig
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
+from fidsync.processes import raise_descriptor_limit
 from fidsync.rpc.client import Client, PendingCall
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sim.layout import get_shard_start_fid
@@ -32,6 +33,7 @@ def get_simulator_config(config: Config) -> SimulatorConfig:
 
 class Connections:
     def __init__(self, config: Config) -> None:
+        raise_descriptor_limit()  # Each concurrent task has a connection to every server.
         nodes = map_server_ids(get_simulator_config(config))
         self.tls = config.primary_tls
         self.clients = {

@@ -113,7 +113,6 @@ class Coordinator:
         self._plan_errors: dict[str | None, MissingRecordsError] = {}  # By the base's cut.
         self._failure_count = 0  # Of the open plan.
         self._needs_job = False  # The last window left ranges that it could have read.
-        self._had_job = False  # The last window ran beside a job.
         self._reservation: _Reservation | None = None
         self._confirmation_seconds = 0.0  # Of the last one that no window has overlapped.
 
@@ -282,7 +281,7 @@ class Coordinator:
         try:
             executor = self._create_executor(base.plan_id, is_resumed)
             steps = WindowSteps(base.plan_id, plan, executor, base.clock_ns)
-            budget = self._create_budget(base, plan.cut.time_ns)._replace(follows_job=self._had_job)
+            budget = self._create_budget(base, plan.cut.time_ns)
             try:
                 request, failed_file_count = replicate_window(steps, base, self._source, budget)
             finally:
@@ -292,7 +291,6 @@ class Coordinator:
         except Exception as error:
             self._handle_failure(plan, error)
             raise
-        self._had_job = budget.has_job
         self._needs_job = state.pending_file_count > failed_file_count
         return state
 
@@ -353,8 +351,8 @@ class Coordinator:
         # A window that ran beside a job had to defer the job's files. The next one can usually
         # copy what remains, whereas another job would make it defer them again.
         # So can the late window that follows an outage, but only if it has the whole link.
-        was_late = self._create_budget(base, plan.cut.time_ns).catch_up_seconds > 0
-        is_next_late = self._create_budget(state, time.time_ns()).catch_up_seconds > 0
+        was_late = self._create_budget(base, plan.cut.time_ns).is_late
+        is_next_late = self._create_budget(state, time.time_ns()).is_late
         if self._has_time_for_job() or not (base.backfill or (is_next_late and not was_late)):
             state = self._start_job(state)
         self._record_publication(state, plan)

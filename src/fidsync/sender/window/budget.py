@@ -22,7 +22,6 @@ class Budget(NamedTuple):
     has_job: bool
     max_span_bytes: float = math.inf  # Beside a job, outside the priority paths.
     elapsed_seconds: float = 0.0  # Between the previous cut and this one.
-    follows_job: bool = False
 
     @property
     def small_file_seconds(self) -> float:
@@ -37,13 +36,19 @@ class Budget(NamedTuple):
         return max(seconds, self.settings.window_budget_seconds)
 
     @property
-    def catch_up_seconds(self) -> float:
-        """A late window has more data. It may go on for this long if that makes it complete."""
+    def extension_seconds(self) -> float:
+        """A window may exceed `data_seconds` by this much if that makes it complete.
+
+        It then sends for no longer than the time that it covers, so windows cannot keep growing.
+        """
+        seconds = min(self.elapsed_seconds, _MAX_CATCH_UP_SECONDS) - self.data_seconds
+        return 0 if self.has_job else max(seconds, 0)
+
+    @property
+    def is_late(self) -> bool:
+        """Whether the window follows its predecessor by much more than the cut interval."""
         delay_seconds = self.elapsed_seconds - self.cut_interval_seconds
-        # After a job, it also has the data of the window before it. Otherwise another job follows.
-        delay_seconds *= 1 + self.follows_job
-        seconds = min(delay_seconds * _INTERVAL_SHARE, _MAX_CATCH_UP_SECONDS) - self.data_seconds
-        return 0 if self.has_job else seconds
+        return self.extension_seconds > 0 and delay_seconds * _INTERVAL_SHARE > self.data_seconds
 
     def get_inode_limit(self, pending_file_count: int) -> int:
         """A scan that ran far ahead of the link would only make the pending sets grow."""

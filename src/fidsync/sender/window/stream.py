@@ -159,7 +159,7 @@ class SpanStream:
 
     def _extend_deadline(self, now: float) -> float:
         """A job would cost a publication and two commits, and then share the link with windows."""
-        late_deadline = self._deadline + max(self._budget.catch_up_seconds, 0)
+        late_deadline = self._deadline + self._budget.extension_seconds
         if not self._copied_bytes:
             return self._deadline
         end_time = self._start_time + (
