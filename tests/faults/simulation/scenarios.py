@@ -75,7 +75,9 @@ def resume_a_superseded_job(simulation):
     open_job(simulation, "file")
     simulation.run_job_until(CommitBackfill)
     simulation.source.snapshots.clear()
+    write_blocks(simulation, "file", data_seed=2, block_count=8)  # Too many for an extended window.
     open_job(simulation, "file")
+    assert len(simulation._jobs) == 2
     simulation.finish_jobs()
     simulation.run_cycle()
 
