@@ -123,6 +123,17 @@ class View:
         rows = table.concat_rows(frames).filter(pl.col("point_id") <= self.point_id)
         return rows.sort("point_id")
 
+    def read_versions(self, table: Table, ranges: KeyRanges) -> pl.DataFrame:
+        """Like `list_versions`, for the keys in `ranges`. Other keys of their FIDs can occur."""
+        frames = [
+            rows.filter(pl.col("point_id") <= self.point_id)
+            for tier in self._run_set.get_table(self._epoch, table).tiers
+            for rows in lookup_versions(  # It would skip the tiers below a newer version.
+                self.scanner, table, [tier], ranges, self.point_id, self._check_runs
+            )
+        ]
+        return sort_versions(table, table.concat_rows(frames))
+
     def lookup_entries(self, keys: pl.DataFrame) -> pl.DataFrame:
         """Return the entries that have the `parent_fid` and `name` of a row of `keys`."""
         keys = keys.select(ENTRIES.key_columns).sort(ENTRIES.key_columns)
