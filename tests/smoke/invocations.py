@@ -28,6 +28,7 @@ INVOCATIONS = [
     ),
     Invocation("benchmarks/failback.py", "--files 50 --runs 1", "JOB_COUNT = 2"),
     Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"

@@ -4,35 +4,27 @@ A point's age is its distance from the last point on the repository clock, less 
 publication. So no wall clock can expire history, and neither can an outage.
 """
 
-import bisect
-import functools
-import itertools
 import math
-import stat
 from collections.abc import Callable, Collection, Iterable, Sequence
 
-import polars as pl
 from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.ancestors import read_ancestor_links
-from fidsync.changelog.columns import has_file_type, to_bitmap, to_series
-from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import RetentionConfig
 from fidsync.repository.commits.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.commits.epochs import list_used_epochs
 from fidsync.repository.format.manifest import Manifest, Point
-from fidsync.repository.format.tables import ENTRIES, PENDING
-from fidsync.repository.query.links import read_links
-from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.pending_paths import read_pending_paths
+from fidsync.repository.retention.version_points import select_version_points
 
 HOUR_NS = 3600 * 10**9
 DAY_NS = 24 * HOUR_NS
 
-# Expired partial points wait for this many others, because pruning them scans `pending`.
+# Expired partial points wait for this many others, because pruning them looks up each pending file.
 _MIN_PARTIAL_POINT_COUNT = 32
-_START_ID = pl.min_horizontal("changed_point_id", "point_id")  # Of a row of `pending`.
+_MAX_PARTIAL_POINT_COUNT = 1024
+_PENDING_FILES_PER_POINT = 2000  # Their lookups take about 0.1 s.
 
 
 def select_expired_points(
@@ -152,10 +144,10 @@ def _list_expired(
 def _list_prunable_ids(
     repository: Repository, manifest: Manifest, retention: RetentionConfig
 ) -> set[int]:
-    """Omit each point that precedes a change which is still pending, usually one per hour.
+    """Omit the expired points that pending paths need.
 
-    It is the newest point in which the subtree of that file is exact. A file that the source
-    cannot read keeps another point of that hour if the first lacks its last version.
+    Those are the paths of the point after the last expired one. Any other path has a version in
+    that point or is absent from it, so the many newer points need not be read.
     """
     points = repository.catalog.list_points(manifest)
     expired_ids = {point.point_id for point in _list_expired(manifest, points, retention)}
@@ -163,72 +155,22 @@ def _list_prunable_ids(
     partial_ids = {point_id for point_id in expired_ids if point_id > complete_id}
     if not partial_ids:
         return expired_ids
-    if len(partial_ids) < _MIN_PARTIAL_POINT_COUNT < points[-1].pending_file_count:
+    point_ids = BitMap64(point.point_id for point in points)
+    points = points[: point_ids.rank(max(partial_ids)) + 1]
+    # A point that an earlier pruning has kept usually lacks its successor.
+    new_count = sum(point_id + 1 in point_ids for point_id in partial_ids)
+    file_count = points[-1].pending_file_count
+    batch_count = min(file_count // _PENDING_FILES_PER_POINT, _MAX_PARTIAL_POINT_COUNT)
+    if new_count < max(batch_count, _MIN_PARTIAL_POINT_COUNT) < file_count:
         return expired_ids - partial_ids
     view = repository.open_view(manifest, points[-1].point_id)
-    start_ids, pending_fids = BitMap64(), BitMap64()
-    version_ids: dict[int, int] = {}
-    for rows in view.scan_table(PENDING):
-        for start_id, version_id in _list_unread_versions(view, rows):
-            version_ids[start_id] = max(version_id, version_ids.get(start_id, 0))
-        start_ids |= _list_start_ids(rows)
-        pending_fids |= to_bitmap(rows["fid"])
-    links, checked_ids = None, set[int]()
-    while True:
-        preceding = [
-            point
-            for point, successor in itertools.pairwise(points)
-            if start_ids.range_cardinality(point.point_id + 1, successor.point_id + 1)
-        ]
-        # Of one hour, the first is exact for all these subtrees.
-        kept_ids = {point.point_id for point in _select_last_points(reversed(preceding), HOUR_NS)}
-        if (point_id := max(kept_ids - checked_ids, default=0)) <= complete_id:
-            return expired_ids - _add_version_points(points, kept_ids, version_ids, complete_id)
-        # The same path can already be pending there, as a file that was replaced since.
-        if links is None:
-            links = read_ancestor_links(functools.partial(read_links, view), pending_fids)
-        earlier = repository.open_view(manifest, point_id)
-        start_ids |= _list_start_ids(earlier.read_rows(PENDING, _resolve_links(earlier, links)))
-        checked_ids.add(point_id)
-
-
-def _list_start_ids(pending: pl.DataFrame) -> BitMap64:
-    return BitMap64(pending.group_by("fid").agg(id=_START_ID.min())["id"].unique())
-
-
-def _list_unread_versions(view: View, pending: pl.DataFrame) -> list[tuple[int, ...]]:
-    """Pair each point at which unread files became pending with the last that had written one."""
-    unread = pending.filter(length=0).select("fid", start_id=_START_ID)
-    files = view.read_inodes(to_bitmap(unread["fid"])).filter(has_file_type(stat.S_IFREG))
-    files = files.join(unread, on="fid").filter(pl.col("point_id") < pl.col("start_id"))
-    return files.group_by("start_id").agg(pl.max("point_id")).rows()
-
-
-def _add_version_points(
-    points: list[Point], kept_ids: set[int], version_ids: dict[int, int], complete_id: int
-) -> set[int]:
-    """Extend `kept_ids` by a point from each value of `version_ids` to before its key.
-
-    The files of a failed server were all written before its failure, so they share one point.
-    """
-    point_ids, result = [point.point_id for point in points], BitMap64(kept_ids)
-    for start_id, version_id in sorted(version_ids.items()):
-        if version_id > complete_id and not result.range_cardinality(version_id, start_id):
-            result.update(point_ids[: bisect.bisect_left(point_ids, start_id)][-1:])
-    return set(result)
-
-
-def _resolve_links(view: View, links: pl.DataFrame) -> BitMap64:
-    """Return the FIDs that `view` has at the paths which the `links` of another point form."""
-    fids = BitMap64([ROOT_FID])
-    parents = to_series(fids).to_frame().select(parent_fid="fid", resolved_fid="fid")
-    while len(children := links.join(parents, on="parent_fid")):
-        links = links.join(parents, on="parent_fid", how="anti")
-        keys = children.select("name", parent_fid="resolved_fid", linked_fid="fid")
-        entries = keys.join(view.lookup_entries(keys), on=ENTRIES.key_columns)
-        parents = entries.select(parent_fid="linked_fid", resolved_fid="fid")
-        fids |= to_bitmap(entries["fid"])
-    return fids
+    paths = read_pending_paths(view, [point.point_id for point in points])
+    preceding = [points[index - 1] for index in paths.start_indexes if index]
+    # Of one hour, the first is exact for the subtrees of all these paths.
+    expired_ids -= {point.point_id for point in _select_last_points(reversed(preceding), HOUR_NS)}
+    is_kept = [point.point_id not in expired_ids for point in points]
+    indexes = select_version_points(paths.last_versions, is_kept)
+    return expired_ids - {points[index].point_id for index in indexes}
 
 
 def _list_period_ends(points: Sequence[Point], period_ns: int) -> list[Point]:
