@@ -32,6 +32,7 @@ from fidsync.source.lustre.properties import (
     write_special_project_id,
 )
 
+SPECIAL_FILE_ACTION = "create a special file"
 OWNER_ACTION = "set the owner"
 
 # The caller lacks a privilege, or the destination file system lacks a feature.

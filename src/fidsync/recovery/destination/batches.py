@@ -3,7 +3,6 @@
 Most files are of this kind, and a row for each would limit all hosts to the speed of SQLite.
 """
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import polars as pl
@@ -45,7 +44,11 @@ def list_batch_tasks(update: UpdateContext, index: DestinationIndex) -> list[Bat
 
 def write_batch(task: BatchTask) -> TaskResult:
     with open_destination(task.update, TargetDirectories) as (index, directories):
-        rows = _read_batch(index, task.batch_id).with_columns(origin=int(Origin.ABSENT)).rows()
+        rows = (
+            read_batch(index, "batches", task.batch_id)
+            .with_columns(origin=int(Origin.ABSENT))
+            .rows()
+        )
         result = write_links(task.update, index, directories, rows)
     if result.problems:  # The index cannot name these inodes.
         links = {row[0]: Link(*row[1:3]) for row in rows}
@@ -58,7 +61,7 @@ def write_batch(task: BatchTask) -> TaskResult:
 
 def remove_batch(index: DestinationIndex, task: BatchTask) -> int:
     """Return the number of its files. A mirror's index keeps their entries."""
-    rows = _read_batch(index, task.batch_id)
+    rows = read_batch(index, "batches", task.batch_id)
     if task.update.records_signatures:
         index.insert_rows("INSERT OR FAIL INTO unchanged", rows.with_columns(is_directory=0).rows())
     else:
@@ -68,20 +71,14 @@ def remove_batch(index: DestinationIndex, task: BatchTask) -> int:
     return rows.height
 
 
-def scan_written_links(index: DestinationIndex) -> Iterator[Link]:
-    for (entries,) in index.connection.execute("SELECT entries FROM written_batches"):
-        rows = decode_frame(entries)["parent_fid", "name"].sort("parent_fid")
-        yield from map(Link._make, rows.iter_rows())
-
-
 def move_batches_to_pending(index: DestinationIndex) -> None:
     for (batch_id,) in index.connection.execute("SELECT id FROM batches").fetchall():
-        rows = _read_batch(index, batch_id)
+        rows = read_batch(index, "batches", batch_id)
         rows = rows.with_columns(is_directory=0, size=0, origin=int(Origin.ABSENT))
         index.insert_rows("INSERT OR FAIL INTO pending", rows.rows())
     index.connection.execute("DELETE FROM batches")
 
 
-def _read_batch(index: DestinationIndex, batch_id: int) -> pl.DataFrame:
-    query = "SELECT entries FROM batches WHERE id = ?"
+def read_batch(index: DestinationIndex, table: str, batch_id: int) -> pl.DataFrame:
+    query = f"SELECT entries FROM {table} WHERE id = ?"
     return decode_frame(index.connection.execute(query, [batch_id]).fetchone()[0])

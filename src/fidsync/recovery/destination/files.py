@@ -14,7 +14,11 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap
 from fidsync.errors import CorruptDataError
-from fidsync.recovery.destination.attributes import AttributeWriter, restrict_access
+from fidsync.recovery.destination.attributes import (
+    SPECIAL_FILE_ACTION,
+    AttributeWriter,
+    restrict_access,
+)
 from fidsync.recovery.destination.content import (
     Content,
     discard_stale_data,
@@ -298,7 +302,7 @@ class FileWriter:
             try:
                 os.mknod(name, stat.S_IFMT(inode.mode) | 0o600, inode.device, dir_fd=parent)
             except OSError as error:
-                self.attributes.add_refusal(inode, "create a special file", error)
+                self.attributes.add_refusal(inode, SPECIAL_FILE_ACTION, error)
                 return False
         # Opening a special file has side effects, and the xattr calls take no directory descriptor.
         self.attributes.write_attributes(get_short_path(parent, name), inode)

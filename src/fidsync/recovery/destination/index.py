@@ -58,7 +58,7 @@ CREATE TABLE IF NOT EXISTS removed (
 -- Of a copy into an empty tree: the listed files that need no row, as one Arrow stream per task.
 CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, cost INTEGER, entries BLOB);
 
--- The batches that a restore has written. A resumed one checks that their files still exist.
+-- The batches that a restore has written. At its end, it checks that their files still exist.
 CREATE TABLE IF NOT EXISTS written_batches (id INTEGER PRIMARY KEY, entries BLOB);
 
 CREATE VIEW IF NOT EXISTS target AS
@@ -207,6 +207,10 @@ class DestinationIndex:
 
     def create_tables(self) -> None:
         self.connection.executescript(f"BEGIN; {_SCHEMA} COMMIT;")
+
+    def clear_plan(self) -> None:
+        for table in ("pending", "batches", "written_batches", "problems"):
+            self.connection.execute(f"DELETE FROM {table}")
 
     def commit_state(self, state: DestinationState) -> None:
         """Commit `state` together with all changes to the tables."""

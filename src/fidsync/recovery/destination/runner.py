@@ -12,6 +12,11 @@ from fidsync.recovery.destination.index import (
     DestinationState,
     ProblemKind,
 )
+from fidsync.recovery.destination.presence import (
+    find_absent_links,
+    list_presence_tasks,
+    record_absent_links,
+)
 from fidsync.recovery.destination.report import is_expected_refusal
 from fidsync.recovery.destination.result import TaskResult
 from fidsync.recovery.destination.selection import CopyPlanner
@@ -96,6 +101,15 @@ class UpdateRunner:
                     completed_cost += task.cost
                     self._report_progress(step.description, completed_cost, total_cost)
             state.step_index, state.resume_key = state.step_index + 1, FIRST_KEY
+
+    def check_presence(self) -> None:
+        """Record each written entry that the tree lacks as lost, without a commit."""
+        index, state = self._index, self._state
+        index.connection.execute("PRAGMA cache_spill = OFF")  # Workers are reading the file.
+        tasks = list(list_presence_tasks(self._update, index))
+        for count, (task, links) in enumerate(self._pool.run_tasks(find_absent_links, tasks), 1):
+            record_absent_links(index, state, task, links)
+            self._report_progress("Checking entries", count, len(tasks))
 
     def _run_with_checkpoints(
         self, function: Callable[[TaskT], TaskResult], tasks: Iterable[TaskT]

@@ -25,6 +25,7 @@ from fidsync.recovery.destination.index import (
     Problem,
     ProblemKind,
 )
+from fidsync.recovery.destination.interruptions import INTERRUPTION_REASON, is_interrupted
 from fidsync.recovery.destination.plan import add_entries, record_damaged_listings
 from fidsync.recovery.destination.result import NOT_A_DIRECTORY_REASON
 from fidsync.recovery.destination.tasks import TASK_BYTES
@@ -333,19 +334,20 @@ class CopyPlanner:
                     name, dir_fd=(parent := existing.open_directory(parent_fid))
                 ).st_mode
                 is_merged = is_directory and stat.S_ISDIR(mode)
+                is_unfinished = is_merged and is_interrupted(name, parent, stored_mode)
                 is_mountpoint = is_merged and is_writable_mount(parent, name, mount_key)
             except OSError:  # Absent, or reported when the entry is moved there.
                 continue
             if stored_mode is None and stat.S_ISDIR(mode):
                 continue
-            if is_mountpoint:
+            if is_unfinished or (is_directory and not is_merged):
+                reason = INTERRUPTION_REASON if is_unfinished else NOT_A_DIRECTORY_REASON
+                self._index.add_problems([Problem(ProblemKind.LOST, parent_fid, name, reason)])
+                self._listing.used_fids.add(parent_fid)
+            elif is_mountpoint:
                 self._index.add_problems([Problem(ProblemKind.MOUNTPOINT, parent_fid, name, "")])
                 self._listing.used_fids.add(parent_fid)
-            elif is_directory and not is_merged:
-                problem = Problem(ProblemKind.LOST, parent_fid, name, NOT_A_DIRECTORY_REASON)
-                self._index.add_problems([problem])
-                self._listing.used_fids.add(parent_fid)
-            if is_merged and not is_mountpoint:
+            if is_merged and not is_mountpoint and not is_unfinished:
                 self._listing.existing_fids.add(fid)
                 self._listing.optional_fids.add(fid)
             else:

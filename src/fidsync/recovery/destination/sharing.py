@@ -5,6 +5,7 @@ from pathlib import Path
 
 from fidsync.recovery.destination.batches import write_batch
 from fidsync.recovery.destination.drift import check_signatures
+from fidsync.recovery.destination.presence import find_absent_links
 from fidsync.recovery.destination.readability import check_ranges
 from fidsync.recovery.destination.selection import list_entries
 from fidsync.recovery.destination.staging import describe_conflict
@@ -19,6 +20,7 @@ from fidsync.recovery.workers import WorkerPool
 _TASK_FUNCTIONS: list[TaskFunction] = [
     list_entries,
     write_batch,
+    find_absent_links,
     check_signatures,
     check_ranges,
     *(step.run_task for step in [RESTRICTION_STEP, *STEPS]),

@@ -8,6 +8,7 @@ import fcntl
 import os
 import re
 import secrets
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -15,6 +16,11 @@ from pathlib import Path
 from fidsync.recovery.access import NON_OWNER_BITS
 from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_descriptor
 from fidsync.recovery.destination.index import DestinationError
+
+INDEX_NAME = "index.sqlite"  # Of a restore.
+NEW_ROOT_NAME = "command-new-root"  # A merge has created the destination.
+# Of a root that has yet to get its attributes. It outlasts the staging directory.
+UNFINISHED_MODE = stat.S_ISVTX | stat.S_IRWXU
 
 _STAGING_PREFIX = ".fidsync-staging-"
 _PATH_PATTERN = re.compile(f"/{re.escape(_STAGING_PREFIX)}[0-9a-f]+(/|$)".encode())
@@ -25,7 +31,11 @@ _CONTENT_PATTERN = re.compile(
 
 def get_staging_name(root: int) -> str:
     """Return the name by which the hosts of a restore find each other."""
-    return f"{_STAGING_PREFIX}{os.fstat(root).st_ino}"
+    return format_staging_name(os.fstat(root).st_ino)
+
+
+def format_staging_name(inode_number: int) -> str:
+    return f"{_STAGING_PREFIX}{inode_number}"
 
 
 def generate_staging_name() -> str:

@@ -2,7 +2,6 @@
 
 import errno
 import os
-import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,6 +18,7 @@ from fidsync.recovery.destination.index import (
     DestinationError,
     Problem,
 )
+from fidsync.recovery.destination.interruptions import has_unfinished_mode
 from fidsync.recovery.destination.marker_file import (
     read_marker_file,
     remove_marker_file,
@@ -29,6 +29,7 @@ from fidsync.recovery.destination.properties import (
 )
 from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.staging import (
+    UNFINISHED_MODE,
     get_descriptor_path,
     get_staging_name,
     list_staging,
@@ -41,8 +42,6 @@ from fidsync.recovery.syscalls import sync_file_system
 from fidsync.text import escape_text
 
 LOST_AND_FOUND = "lost+found"  # The root of a new ext4 file system has it.
-# Of a root that has yet to get its attributes. It outlasts the staging directory.
-UNFINISHED_MODE = stat.S_ISVTX | stat.S_IRWXU
 
 _CHECKPOINT_NAME = "command-checkpoints"  # In the staging directory. Its size is their count.
 _CHECKPOINT_XATTR = b"user.fidsync.checkpoints"  # On the root. It outlasts the staging directory.
@@ -79,8 +78,7 @@ class Destination:
 
     def has_unfinished_root(self) -> bool:
         status = os.fstat(self.descriptor)
-        mode = stat.S_IMODE(status.st_mode) & ~stat.S_ISGID  # It can be inherited.
-        return (status.st_uid, mode) == (os.geteuid(), UNFINISHED_MODE)
+        return status.st_uid == os.geteuid() and has_unfinished_mode(status.st_mode)
 
     def remove_default_acl(self) -> None:
         """Keep restored files from inheriting an ACL that they did not have."""

@@ -32,6 +32,7 @@ from fidsync.recovery.destination.index import (
     open_index,
     read_saved_state,
 )
+from fidsync.recovery.destination.interruptions import INTERRUPTION_REASON
 from fidsync.recovery.destination.merge import merge_directory, read_permissions
 from fidsync.recovery.destination.report import (
     PathProblem,
@@ -39,7 +40,6 @@ from fidsync.recovery.destination.report import (
     create_report,
     read_emptied_fids,
 )
-from fidsync.recovery.destination.resumption import clear_plan, record_deleted_entries
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import (
     CopyPlanner,
@@ -47,6 +47,7 @@ from fidsync.recovery.destination.selection import (
     create_listing,
     get_root_fid,
 )
+from fidsync.recovery.destination.staging import INDEX_NAME
 from fidsync.recovery.destination.steps import STEPS
 from fidsync.recovery.destination.update import Destination, open_root, resolve_local_path
 from fidsync.recovery.points.handle import create_handle
@@ -67,8 +68,6 @@ from fidsync.repository.store.base import compute_checksum
 from fidsync.text import escape_text
 
 NOT_EMPTY_REMEDY = "choose a new or empty directory, or pass --skip-existing"
-
-_INDEX_NAME = "index.sqlite"
 
 
 class _Marker(msgspec.Struct):
@@ -167,15 +166,12 @@ class Restore:
 
     def _add_entries(self, existing: Destination, tree: PointTree | None) -> Report:
         with existing.lock_staging(waits=self.pool.is_shared) as staging_path:
-            if (staging_path / _INDEX_NAME).exists():
-                raise DestinationError(
-                    f"{existing.path} has incomplete files of an interrupted restore; "
-                    "repeat that command"
-                )
+            if (staging_path / INDEX_NAME).exists():
+                raise DestinationError(f"{existing.path} {INTERRUPTION_REASON}")
             with open_root(staging_path / "tree") as destination:
                 if self.discards_other_restore:
                     self._discard_other_restore(destination)
-                has_index = (destination.staging_path / _INDEX_NAME).exists()
+                has_index = (destination.staging_path / INDEX_NAME).exists()
                 written = self._merge_tree(destination, tree, existing)
                 report = written.report
                 if has_index and not destination.read_marker():
@@ -194,7 +190,7 @@ class Restore:
         """Only the state has the label of its hold, which another host can have added."""
         state = None
         with suppress(DestinationError):  # The index is unusable, or has another selection.
-            state = read_saved_state(destination.staging_path / _INDEX_NAME)
+            state = read_saved_state(destination.staging_path / INDEX_NAME)
             if state and self.point_range:
                 self._check_resumption(state, "")
                 return
@@ -322,7 +318,7 @@ class Restore:
                 destination.create_staging()
                 lock = destination.lock_staging(waits=self.pool.is_shared)
                 staging_path, marker = stack.enter_context(lock), _load_marker(destination)
-            index_path = staging_path / _INDEX_NAME
+            index_path = staging_path / INDEX_NAME
             return self._continue_restore(destination, tree, existing, marker, index_path, restarts)
 
     def _continue_restore(
@@ -350,18 +346,19 @@ class Restore:
             report = _recreate_report(marker, tree, root)
         else:
             with open_index(index_path) as index:
-                is_resumed = state is not None and not existing
+                # An interrupted merge can have moved staged entries. Its second pass checks.
+                may_be_merged = bool(state and existing and not restarts)
                 if (
                     not state
                     or restarts
-                    or (is_resumed and destination.is_empty(destination.staging_path.name))
+                    or (not existing and destination.is_empty(destination.staging_path.name))
                 ):
                     state = self._plan_restore(destination, existing, index, tree, root, label)
                 # Only now can another host find the label.
                 hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
-                self._run_update(destination, existing, index, state, tree)
-                if is_resumed:
-                    record_deleted_entries(index, state, destination.descriptor)
+                runner = self._run_update(destination, existing, index, state, tree)
+                if not may_be_merged:
+                    runner.check_presence()
                 report = self._create_report(index, state, tree)
                 if existing:
                     save_deferred_flags(index, destination.descriptor, destination.path.parent)
@@ -382,7 +379,7 @@ class Restore:
     ) -> DestinationState:
         self.report_progress("Listing files", 0, None)
         index.create_tables()
-        clear_plan(index)
+        index.clear_plan()
         root_fid = get_root_fid(root)
         state = DestinationState(
             repository_id=self.manifest.repository_id,
@@ -432,7 +429,7 @@ class Restore:
         index: DestinationIndex,
         state: DestinationState,
         tree: PointTree,
-    ) -> None:
+    ) -> UpdateRunner:
         handle = create_handle(self.repository, tree.view)
         handle = handle._replace(accepts_unread=self.accepts_unread)
         runner = UpdateRunner(
@@ -442,6 +439,7 @@ class Restore:
             with self._open_planner(destination, existing, index, state, tree) as planner:
                 runner.run_walk(planner)
         runner.run_steps(STEPS)
+        return runner
 
     def _create_report(
         self, index: DestinationIndex, state: DestinationState, tree: PointTree
@@ -504,7 +502,7 @@ def can_restore_into(destination: Destination) -> bool:
     """The order of the checks is that in which a running restore makes them true."""
     return (
         destination.is_empty(destination.staging_path.name)
-        or (destination.staging_path / _INDEX_NAME).exists()
+        or (destination.staging_path / INDEX_NAME).exists()
         or destination.read_marker() is not None
     )
 
@@ -523,7 +521,7 @@ def _is_access_granted(tree: PointTree, path: bytes, actual: Permissions) -> boo
 
 def _discard_state(destination: Destination) -> None:
     destination.remove_marker()
-    (destination.staging_path / _INDEX_NAME).unlink(missing_ok=True)  # Before any journal.
+    (destination.staging_path / INDEX_NAME).unlink(missing_ok=True)  # Before any journal.
     destination.remove_staging()
 
 

@@ -16,16 +16,23 @@ from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.deferred_flags import FLAGS_FILE_NAME
 from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.destination.interruptions import (
+    INTERRUPTION_REASON,
+    check_ancestors,
+    has_unfinished_mode,
+    is_interrupted,
+)
 from fidsync.recovery.destination.report import Report
 from fidsync.recovery.destination.sharing import update_on_hosts
+from fidsync.recovery.destination.staging import NEW_ROOT_NAME, UNFINISHED_MODE
 from fidsync.recovery.destination.update import (
-    UNFINISHED_MODE,
     Destination,
     open_root,
     resolve_local_path,
 )
 from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
 from fidsync.recovery.hosts.mailbox import MailboxRemovedError
+from fidsync.recovery.points.holds import create_hold_label
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.points.tree import Inode, PathNotFoundError
 from fidsync.recovery.restore.procedure import (
@@ -39,7 +46,6 @@ from fidsync.repository.format.catalog import PointMissingError
 from fidsync.watchdog import get_watchdog
 
 _STATE_PREFIX = "command-"  # Of the files in the staging directory that last as long as a command.
-_NEW_ROOT_NAME = f"{_STATE_PREFIX}new-root"  # The command has created the destination.
 _SUPERSEDED_SUFFIX = ".superseded"
 _UNKNOWN_END_REMEDY = (
     "its staging directory has disappeared, so restore to an empty directory unless another host "
@@ -54,7 +60,7 @@ class _Merge(msgspec.Struct):
 
 
 def _is_new_root(destination: Destination) -> bool:
-    """This stands for `_NEW_ROOT_NAME` until that file exists."""
+    """This stands for `NEW_ROOT_NAME` until that file exists."""
     return destination.has_unfinished_root() and destination.is_empty(destination.staging_path.name)
 
 
@@ -75,7 +81,7 @@ class SharedRestore:
     worker_count: int | None
 
     def fill_directory(self) -> Report | None:
-        self._check_new_destination(Restore.read_root)
+        self._check_destination(Restore.read_root)
         with open_root(resolve_local_path(self.path)) as destination:
             has_joined = False
             while can_restore_into(destination):
@@ -117,7 +123,17 @@ class SharedRestore:
             except MailboxRemovedError:
                 # Otherwise this host has only just started, or a program has deleted the state.
                 if (watchdog := get_watchdog()) and watchdog.follows_pause:
+                    self._check_released_hold()
                     return None
+
+    def _check_released_hold(self) -> None:
+        """Whichever host finishes a merge releases its hold before it removes the state."""
+        label = create_hold_label("restore", resolve_local_path(self.path))
+        if label in self.restore.repository.read_manifest().holds:
+            raise DestinationError(
+                f"the restore to {self.path} is unfinished, and its staging directory was "
+                "deleted; repeat the command"
+            )
 
     def _merge_entries(
         self,
@@ -128,7 +144,7 @@ class SharedRestore:
     ) -> Report:
         state_name = _STATE_PREFIX + self._digest_command(description)
         running_name, watchdog = f"{state_name}-running", get_watchdog()
-        self._check_new_destination(read_root)
+        self._check_destination(read_root)
         with suppress(FileExistsError):
             resolve_local_path(self.path).mkdir(UNFINISHED_MODE, parents=True)
 
@@ -147,7 +163,11 @@ class SharedRestore:
         def add_entries(restore: Restore) -> _Merge:
             mark_running()
             if _is_new_root(existing):
-                write_file_atomically(staging_path / _NEW_ROOT_NAME, b"")
+                write_file_atomically(staging_path / NEW_ROOT_NAME, b"")
+            if is_interrupted(b".", existing.descriptor):
+                root = read_root(restore)
+                if not root or not has_unfinished_mode(root.mode):
+                    raise DestinationError(f"{existing.path} {INTERRUPTION_REASON}")
             if find_point_range:
                 path = staging_path / state_name
                 if watchdog and watchdog.restart_count and not path.exists():
@@ -159,7 +179,7 @@ class SharedRestore:
                 point_range = decode_msgpack(path.read_bytes(), tuple[int, ...], path.name)
                 restore = dataclasses.replace(restore, point_range=point_range)
             report = run(restore)
-            if not (staging_path / _NEW_ROOT_NAME).exists():
+            if not (staging_path / NEW_ROOT_NAME).exists():
                 return _Merge(report, None)
             selector = PointSelector(report.point_id, allows_pending=True)
             root = read_root(dataclasses.replace(restore, selector=selector))
@@ -185,7 +205,7 @@ class SharedRestore:
                             (staging_path / running_name).unlink(missing_ok=True)
                         raise
                     # A paused command with other arguments still needs its files.
-                    for prefix in (_NEW_ROOT_NAME, FLAGS_FILE_NAME, state_name):
+                    for prefix in (NEW_ROOT_NAME, FLAGS_FILE_NAME, state_name):
                         for path in staging_path.glob(f"{prefix}*"):
                             path.unlink(missing_ok=True)
                     _supersede_point_ranges(staging_path)
@@ -199,8 +219,9 @@ class SharedRestore:
             os.fsync(existing.descriptor)
         return merge.report
 
-    def _check_new_destination(self, read_root: Callable[[Restore], Inode | None]) -> None:
+    def _check_destination(self, read_root: Callable[[Restore], Inode | None]) -> None:
         """A wrong selection must not create the destination."""
+        check_ancestors(resolve_local_path(self.path))
         if not resolve_local_path(self.path).exists():
             self.restore.run_despite_losses(read_root)
 
