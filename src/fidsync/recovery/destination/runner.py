@@ -107,7 +107,9 @@ class UpdateRunner:
         index, state = self._index, self._state
         index.connection.execute("PRAGMA cache_spill = OFF")  # Workers are reading the file.
         tasks = list(list_presence_tasks(self._update, index))
-        for count, (task, links) in enumerate(self._pool.run_tasks(find_absent_links, tasks), 1):
+        # A small restore has one task of each kind, and must not start processes for them.
+        pool = self._pool if len(tasks) > 2 else WorkerPool(1)
+        for count, (task, links) in enumerate(pool.run_tasks(find_absent_links, tasks), 1):
             record_absent_links(index, state, task, links)
             self._report_progress("Checking entries", count, len(tasks))
 
