@@ -49,7 +49,7 @@ def test_overwrite_soon_after_losses_and_new_files_is_held(repository, has_no_pa
         assert clean_id in repository.read_manifest().holds.values()
 
 
-@mark_known_issue("a mass change gets no hold at the limit of unacknowledged automatic holds")
+@mark_known_issue("at the limit of automatic holds, the mass changes of one day share a hold")
 def test_mass_change_at_the_limit_holds_its_clean_point(repository, monkeypatch):
     monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 1)
     tree = Tree(repository)

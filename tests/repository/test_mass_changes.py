@@ -347,6 +347,19 @@ def test_later_changes_cannot_displace_the_first_hold(repository, monkeypatch):
     assert list(repository.read_manifest().holds.values()) == clean_ids[:2]
 
 
+def test_change_at_the_limit_shares_no_hold_that_is_over_a_day_older(repository, monkeypatch):
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 1)
+    tree, clean_ids = Tree(repository), []
+    for index, hours in enumerate([0, 13, 13, 13]):
+        tree.advance_clock(hours * 3600)
+        files = tree.create_files(b"/%d" % index, 1000)
+        clean_ids.append(tree.publish())
+        tree.apply_retention()
+        tree.publish(Tree.delete_file, files)
+        tree.apply_retention()
+    assert list(repository.read_manifest().holds.values()) == clean_ids[::2]
+
+
 def test_few_changes_list_no_directory(repository, monkeypatch):
     tree = Tree(repository)
     tree.publish(Tree.delete_file, create_project(tree)[:100])

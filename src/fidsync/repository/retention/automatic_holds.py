@@ -14,6 +14,7 @@ AUTOMATIC_LABEL_PREFIX = "mass-deletion-"
 MAX_AUTOMATIC_HOLD_COUNT = 128
 MAX_MASS_CHANGE_COUNT = 64
 
+_SHARED_HOLD_INTERVAL_NS = 86400 * 10**9  # From that count on, changes this close share a hold.
 _MAX_SEPARATE_CHANGE_COUNT = 32  # Of one subtree. A further one counts as a job's repetition.
 
 
@@ -28,16 +29,25 @@ def add_automatic_hold(
 ) -> tuple[Manifest, str]:
     """Hold a point and, if it is partial, the complete one before it. `points` is newest first.
 
-    Returns the label too. At the limit, that is of an existing hold: a later change must not
-    displace the point before the first one.
+    Returns the label too. At the limit, that is of an existing hold if one is at most a day older.
+    A later change never displaces the point before an earlier one.
     """
-    points = itertools.dropwhile(lambda point: point.point_id > point_id, points)
+    points, earlier_points = itertools.tee(
+        itertools.dropwhile(lambda point: point.point_id > point_id, points)
+    )
     complete_id = next((point.point_id for point in points if point.is_complete), point_id)
     added = {f"{AUTOMATIC_LABEL_PREFIX}{held_id}": held_id for held_id in (complete_id, point_id)}
     labels = set(list_automatic_labels(manifest))
     if len(labels | added.keys()) > MAX_AUTOMATIC_HOLD_COUNT:
-        holds = manifest.holds
-        return manifest, min(labels, key=lambda x: (holds[x] > point_id, abs(holds[x] - point_id)))
+        labels_by_id = {manifest.holds[label]: label for label in labels}
+        min_clock_ns = None
+        for point in earlier_points:
+            if min_clock_ns is None:
+                min_clock_ns = point.clock_ns - _SHARED_HOLD_INTERVAL_NS
+            if point.clock_ns < min_clock_ns:
+                break
+            if label := labels_by_id.get(point.point_id):
+                return manifest, label
     return replace(manifest, holds=manifest.holds | added), f"{AUTOMATIC_LABEL_PREFIX}{point_id}"
 
 
