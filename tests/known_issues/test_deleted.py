@@ -7,11 +7,6 @@ import pytest
 
 from fidsync.recovery.restore import procedure as restore
 from tests.known_issues.support import check_promise, parametrize_trigger
-from tests.recovery.test_deleted_history import (  # noqa: F401
-    interrupt_before_second_version,
-    interrupt_merge,
-    run_restore,
-)
 from tests.recovery.test_selection import SINCE_START, read_files
 
 
@@ -43,18 +38,3 @@ def test_repeated_command_keeps_the_staged_files_of_any_point(
         assert read_files(output) == dict.fromkeys(names, "data")
         with check_promise():
             assert os.path.samestat(os.fstat(staged_file.fileno()), (output / "earlier").stat())
-
-
-@parametrize_trigger("is_pruned", "an interrupted command holds only one of its points")
-def test_repeated_command_keeps_all_its_points(
-    model,
-    run_restore,  # noqa: F811
-    interrupt_merge,  # noqa: F811
-    is_pruned,
-):
-    point_id = interrupt_before_second_version(model, interrupt_merge)
-    if is_pruned and point_id not in model.repository.read_manifest().holds.values():
-        model.prune_points(point_id)
-    files, _ = run_restore(SINCE_START, expected_exit_code=3 * is_pruned)
-    with check_promise():
-        assert files == {"later": "data", "result": "version 2"}

@@ -8,9 +8,11 @@ import socket
 import pytest
 
 from fidsync.recovery.restore import procedure as restore
+from fidsync.repository.retention.policy import prune_points
 from tests.recovery.model import create_failure
 from tests.recovery.test_change_queries import remove_subtree
 from tests.recovery.test_selection import SINCE_START, output, read_files  # noqa: F401
+from tests.repository.model import KEEP_NOTHING
 
 MINUTE_NS = 60 * 10**9
 SINCE_THIRD_MINUTE = "--deleted-since=1970-01-01T00:03Z"
@@ -263,6 +265,14 @@ def test_pruning_during_an_interruption_is_reported(model, run_restore, interrup
     model.prune_points(interrupt_before_second_version(model, interrupt_merge))
     files, named_paths = run_restore(SINCE_START, expected_exit_code=3)
     assert (sorted(files), named_paths) == (["later", "result"], {"lost_files": ["."]})
+
+
+def test_interrupted_command_holds_all_its_points(model, run_restore, interrupt_merge):
+    interrupt_before_second_version(model, interrupt_merge)
+    later_id, _ = model.publish(), model.publish()
+    assert [point.point_id for point in prune_points(model.repository, KEEP_NOTHING)] == [later_id]
+    assert run_restore(SINCE_START) == ({"later": "data", "result": "version 2"}, {})
+    assert model.repository.read_manifest().holds == {}
 
 
 def test_file_that_only_pruned_points_had_is_ignored(model, run_restore):

@@ -11,11 +11,12 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum
 
 
-def create_hold_label(command: str, destination_path: Path) -> str:
+def create_hold_label(command: str, destination_path: Path, suffix: str = "") -> str:
     """The label tells an operator whose hold it is, and needs no quoting in a shell."""
     host = socket.gethostname()
     checksum = compute_checksum(host.encode() + bytes(destination_path))[:6]
-    label = f"{command}:{host.partition('.')[0][:24]}:{str(destination_path)[-56:]}:{checksum}"
+    path_text = str(destination_path)[len(suffix) - 56 :]
+    label = f"{command}:{host.partition('.')[0][:24]}:{path_text}:{checksum}{suffix}"
     return re.sub(r"[^\w/.:-]", "_", label, flags=re.ASCII)
 
 

@@ -32,7 +32,7 @@ from fidsync.recovery.destination.update import (
 )
 from fidsync.recovery.hosts.command import OtherCommandError, OutcomeT, digest_command
 from fidsync.recovery.hosts.mailbox import MailboxRemovedError
-from fidsync.recovery.points.holds import create_hold_label
+from fidsync.recovery.points.holds import create_hold_label, hold_point, release_point
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.points.tree import Inode, PathNotFoundError
 from fidsync.recovery.restore.procedure import (
@@ -42,10 +42,12 @@ from fidsync.recovery.restore.procedure import (
     can_restore_into,
 )
 from fidsync.recovery.workers import WorkerPool
-from fidsync.repository.format.catalog import PointMissingError
+from fidsync.repository.format.catalog import PointMissingError, get_point_ids
+from fidsync.repository.retention.holds import format_range_suffix
 from fidsync.watchdog import get_watchdog
 
 _STATE_PREFIX = "command-"  # Of the files in the staging directory that last as long as a command.
+_HOLD_SUFFIX = "-hold"  # That file has the label of the hold on a range of points.
 _SUPERSEDED_SUFFIX = ".superseded"
 _UNKNOWN_END_REMEDY = (
     "its staging directory has disappeared, so restore to an empty directory unless another host "
@@ -70,6 +72,18 @@ def _supersede_point_ranges(staging_path: Path) -> None:
         path = running_path.with_name(running_path.name.removesuffix("-running"))
         with suppress(FileNotFoundError):
             path.replace(path.with_suffix(_SUPERSEDED_SUFFIX))
+
+
+def _hold_point_range(restore: Restore, destination: Destination, label_path: Path) -> None:
+    """Keep all points of `restore.point_range` while the command is interrupted."""
+    assert restore.point_range
+    first_id, last_id, *_ = restore.point_range
+    if not label_path.exists():  # Any host can then release the hold.
+        label = create_hold_label("restore", destination.path, format_range_suffix(last_id))
+        write_file_atomically(label_path, label.encode())
+    point_ids = get_point_ids(restore.manifest)
+    first_id = point_ids[max(point_ids.rank(first_id) - 1, 0)]
+    hold_point(restore.repository, restore.manifest, label_path.read_text(), first_id, restore.warn)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -178,7 +192,12 @@ class SharedRestore:
                     write_file_atomically(path, encode_msgpack(find_point_range(restore)))
                 point_range = decode_msgpack(path.read_bytes(), tuple[int, ...], path.name)
                 restore = dataclasses.replace(restore, point_range=point_range)
+                _hold_point_range(restore, existing, staging_path / f"{state_name}{_HOLD_SUFFIX}")
             report = run(restore)
+            # The ranges of other commands are about to be superseded.
+            for path in staging_path.glob(f"{_STATE_PREFIX}*{_HOLD_SUFFIX}"):
+                release_point(restore.repository, path.read_text(), restore.warn)
+                path.unlink()
             if not (staging_path / NEW_ROOT_NAME).exists():
                 return _Merge(report, None)
             selector = PointSelector(report.point_id, allows_pending=True)

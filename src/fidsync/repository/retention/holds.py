@@ -1,11 +1,13 @@
 """Hold labels, and the automatic hold before a large loss of entries in the whole tree."""
 
 import itertools
+import re
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from fidsync.errors import ConfigurationError
+from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, MassDeletion, Point
 from fidsync.repository.retention.automatic_holds import add_automatic_hold
 
@@ -19,6 +21,19 @@ def validate_label(label: str) -> None:
         raise ConfigurationError(
             f"hold label {label!r} must have 1 to {MAX_LABEL_LENGTH} printable characters"
         )
+
+
+def format_range_suffix(last_point_id: int) -> str:
+    """Return the end of a label that also holds the later points up to `last_point_id`."""
+    return f":through-{last_point_id}"
+
+
+def list_held_ids(manifest: Manifest) -> set[int]:
+    held_ids, point_ids = set(manifest.holds.values()), get_point_ids(manifest)
+    for label, first_id in manifest.holds.items():
+        if match := re.search(r":through-([0-9]{1,18})$", label):
+            held_ids.update(point_ids[point_ids.rank(first_id) : point_ids.rank(int(match[1]))])
+    return held_ids
 
 
 def is_mass_deletion(old_entry_count: int, new_entry_count: int) -> bool:

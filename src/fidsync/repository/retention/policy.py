@@ -15,6 +15,7 @@ from fidsync.repository.commits.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.commits.epochs import list_used_epochs
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.holds import list_held_ids
 from fidsync.repository.retention.pending_paths import read_pending_paths
 from fidsync.repository.retention.version_points import select_version_points
 
@@ -129,7 +130,7 @@ def _list_expired(
 ) -> list[Point]:
     # Until a complete point follows damage, an older one may be the last that can be restored.
     complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
-    held_ids = set(manifest.holds.values())
+    held_ids = list_held_ids(manifest)
     for damage in manifest.damage:
         repaired_id = damage.repaired_point_id or math.inf
         if damage.epoch == manifest.epoch and complete_id < repaired_id:
