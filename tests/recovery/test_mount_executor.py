@@ -11,8 +11,10 @@ from fidsync.changelog.fid import format_fid
 from fidsync.errors import FidsyncError
 from fidsync.failback import posix
 from fidsync.recovery import durability
+from fidsync.recovery.destination import update
 from fidsync.recovery.destination.directories import closing_descriptor
 from fidsync.recovery.destination.properties import TargetCounts
+from fidsync.recovery.destination.update import Destination
 from fidsync.source.operations import Remove, Rename
 
 FIRST_FID = 1 << 40
@@ -80,3 +82,20 @@ def test_every_target_of_lustre_is_committed(root, monkeypatch):
     monkeypatch.setattr(os, "fsync", commit_metadata_target)
     durability.commit_targets(root)
     assert sorted(committed_targets) == ["MDT0000", "MDT0001", "OST0000", "OST0002"]
+
+
+def test_read_only_root_is_committed_through_its_staging_directory(tmp_path, root, monkeypatch):
+    def commit_each_target(directory, *_counts):
+        if directory == root:
+            raise OSError(errno.EACCES, os.strerror(errno.EACCES))
+        committed_paths.append(os.readlink(f"/proc/self/fd/{directory}"))
+
+    committed_paths, destination = [], Destination(tmp_path, root)
+    monkeypatch.setattr(update, "sync_file_system", lambda _descriptor: None)
+    monkeypatch.setattr(durability, "count_targets", lambda _: TargetCounts(storage=1, metadata=1))
+    monkeypatch.setattr(durability, "_commit_each_target", commit_each_target)
+    destination.create_staging()
+    destination.sync_writes()
+    assert committed_paths == [str(destination.staging_path)]
+    with pytest.raises(PermissionError):
+        durability.commit_targets(root)

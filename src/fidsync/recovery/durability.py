@@ -10,7 +10,7 @@ import os
 import secrets
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 
 from fidsync.recovery.destination.properties import call_despite_flags, count_targets
@@ -24,12 +24,13 @@ _THREAD_COUNT = 32  # Each `fsync` waits for a commit.
 
 
 def commit_targets(directory: int) -> None:
-    """If the open `directory` is on Lustre, commit what `syncfs` has sent to the servers."""
+    """If the open `directory` is on Lustre, commit what `syncfs` has sent to the servers.
+
+    Raises `PermissionError` if this user cannot create a file in `directory`.
+    """
     if counts := count_targets(directory):
-        # Another host can have given the directory its final mode, which only root overrides.
-        with suppress(PermissionError):
-            commit = partial(_commit_each_target, directory, counts.metadata, counts.storage)
-            call_despite_flags(commit, [directory], restores_flags=True)
+        commit = partial(_commit_each_target, directory, counts.metadata, counts.storage)
+        call_despite_flags(commit, [directory], restores_flags=True)
 
 
 def _commit_each_target(directory: int, metadata_count: int, storage_count: int) -> None:

@@ -194,7 +194,14 @@ class Destination:
     def sync_writes(self) -> None:
         """Make the writes of this host durable."""
         sync_file_system(self.descriptor)
-        commit_targets(self.descriptor)
+        try:
+            commit_targets(self.descriptor)
+        except PermissionError:  # The root can already have its final mode.
+            with (
+                suppress(FileNotFoundError),  # Another host has ended the update.
+                open_private_directory(self.descriptor, self.staging_path.name) as staging,
+            ):
+                commit_targets(staging)
 
     def _write_attributes(self, inode: Inode) -> list[Problem]:
         problems: list[Problem] = []
