@@ -88,6 +88,8 @@ def captured_node(tmp_path, monkeypatch):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(value)
     mounts = node.parse_mounts(read_capture("mounts.txt"))
+    mounts += node.parse_mounts("selinuxfs /sys/fs/selinux selinuxfs rw 0 0")
+    monkeypatch.setattr(setup, "list_mounts", lambda: mounts)
     monkeypatch.setattr(node, "_PARAMETER_ROOTS", [tmp_path])
     monkeypatch.setattr(node, "list_mounts", lambda: mounts)
     monkeypatch.setattr(setup, "run_tool", lambda *_: "sa\n")
@@ -146,6 +148,21 @@ def test_xattr_on_means_sa_only_since_openzfs_2_3(
     (tmp_path / "zfs/version").write_text(version)
     monkeypatch.setattr(setup, "run_tool", lambda *_: "on\n")
     assert bool(list_setup_problems(start_agents(captured_node.handlers))) == is_refused
+
+
+@pytest.mark.parametrize("value", ["0", "1"])
+def test_check_warns_of_cached_writes(start_agents, captured_node, tmp_path, value):
+    (directory := tmp_path / "llite/lab-ffff8f2a").mkdir(parents=True)
+    (directory / "sync_on_close").write_text(value)
+    problems = list_setup_problems(start_agents(captured_node.handlers))
+    findings = [("sync_on_close=1" in problem.remedy, problem.is_fatal) for problem in problems]
+    assert findings == [(True, False)] * (value == "0")
+
+
+def test_check_warns_of_a_client_that_cannot_see_labels(start_agents, captured_node):
+    captured_node.mounts.pop()
+    [problem] = list_setup_problems(start_agents(captured_node.handlers))
+    assert "SELinux" in problem.description and not problem.is_fatal
 
 
 def test_check_refuses_a_mask_that_hides_changes(start_agents, captured_node):

@@ -9,11 +9,18 @@ from fidsync.changelog.fid import ROOT_FID, format_fid
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
 from fidsync.source.lustre.agent.metadata import REQUIRED_MASK, read_changelog_users
-from fidsync.source.lustre.agent.node import Node, find_parameters, read_parameter, run_tool
+from fidsync.source.lustre.agent.node import (
+    Node,
+    find_parameters,
+    list_mounts,
+    read_parameter,
+    run_tool,
+)
 from fidsync.source.lustre.agent.sequences import list_sequence_ranges
 from fidsync.source.lustre.messages import MGS, ROOT_TARGET, SetupProblem
 
 _ZFS_MODULE_DIRECTORY = Path("/sys/module/zfs")
+_LABEL_FILE_SYSTEMS = {"selinuxfs", "smackfs"}  # Mounted while their security module is active.
 _MIN_VERSION = (2, 15)  # Older change log users have no name and no mask.
 
 # Parameter, effect of a value other than 0, and whether that effect is fatal.
@@ -117,6 +124,7 @@ def _check_nodemaps() -> Iterator[SetupProblem]:
 def _check_client(node: Node) -> Iterator[SetupProblem]:
     if not (mount := node.find_client_mount()):
         return
+    yield from _check_client_settings(node)
     try:
         llapi.load_library()
     except OSError as error:
@@ -129,6 +137,22 @@ def _check_client(node: Node) -> Iterator[SetupProblem]:
                 f"root on {os.uname().nodename} lacks the role {role} for {mount.path}",
                 f"give the client's nodemap admin=1 and trusted=1, and add {role} to its rbac",
             )
+
+
+def _check_client_settings(node: Node) -> Iterator[SetupProblem]:
+    name = f"llite.{node.file_system}-*.sync_on_close"
+    if any(path.read_text().strip() == "0" for path in find_parameters(name.replace(".", "/"))):
+        yield SetupProblem(
+            f"{name} is 0: a point can lack the data of a file that was closed before its cut",
+            f"run `lctl set_param -P '{name}=1'` on the MGS, or call fsync in the jobs",
+            is_fatal=False,
+        )
+    if not _LABEL_FILE_SYSTEMS & {mount.type for mount in list_mounts()}:
+        yield SetupProblem(
+            f"{os.uname().nodename} runs neither SELinux nor Smack: points omit their labels",
+            "if files have such labels, enable that module on each client that has an agent",
+            is_fatal=False,
+        )
 
 
 def _open_by_fid(node: Node) -> None:
