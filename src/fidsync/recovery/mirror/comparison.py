@@ -1,0 +1,211 @@
+"""A read-only comparison of a mirror's whole tree with its point.
+
+An entry with its recorded signature is unmodified. The mirror's own renames can outdate a
+signature, so any other entry is compared with the backup.
+"""
+
+import errno
+import os
+import stat
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from pyroaring import BitMap64
+
+from fidsync.errors import ConfigurationError
+from fidsync.recovery.access import ACL_NAMES
+from fidsync.recovery.destination.directories import (
+    DIRECTORY_FLAGS,
+    Directories,
+    closing_descriptor,
+)
+from fidsync.recovery.destination.index import DestinationIndex, compute_signature, open_index
+from fidsync.recovery.destination.properties import get_short_path
+from fidsync.recovery.destination.update import LOST_AND_FOUND, resolve_local_path
+from fidsync.recovery.mirror.index import lock_index, read_mirror_state
+from fidsync.recovery.points.handle import (
+    ViewHandle,
+    create_handle,
+    open_cached_repository,
+    open_cached_view,
+)
+from fidsync.recovery.points.reader import read_extents
+from fidsync.recovery.points.tree import Inode, Link, iterate_inodes
+from fidsync.recovery.progress import ReportProgress, ignore_progress
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
+from fidsync.repository.repository import Repository
+
+_DIRECTORIES_PER_TASK = 200
+
+
+class Differences(msgspec.Struct):
+    """Paths are relative. The entries of a missing or unexpected directory are not listed."""
+
+    modified_files: list[bytes] = []
+    missing_files: list[bytes] = []
+    unexpected_files: list[bytes] = []
+
+
+class _Task(NamedTuple):
+    view: ViewHandle
+    destination_path: Path
+    index_path: Path
+    root_fid: int
+    directory_fids: BitMap64
+    compares_owners: bool  # Only root can restore them.
+
+
+def compare_mirror(
+    repository: Repository,
+    destination_path: Path,
+    index_path: Path,
+    worker_count: int | None = None,
+    report_progress: ReportProgress = ignore_progress,
+) -> Differences:
+    """Compare a stopped mirror with the point of its last finished update."""
+    destination_path, result = resolve_local_path(destination_path), Differences()
+    with (
+        lock_index(index_path, destination_path, waits=False),
+        repository.pin_manifest() as manifest,
+        WorkerPool(worker_count) as pool,
+    ):
+        state = read_mirror_state(index_path)
+        if state.repository_id != manifest.repository_id:
+            raise ConfigurationError(f"{index_path} belongs to repository {state.repository_id}")
+        if state.target or not state.base:
+            raise ConfigurationError("the mirror's update is unfinished; run `mirror --once` first")
+        with open_index(index_path) as index:
+            fids = index.select_fids("SELECT fid FROM unchanged WHERE is_directory")
+        fids.add(state.base.root_fid)
+        view = create_handle(repository, repository.open_view(manifest, state.base.point_id))
+        paths = destination_path, index_path.absolute()
+        compares_owners = index_path.stat().st_uid == 0
+        tasks = (
+            _Task(
+                view,
+                *paths,
+                state.base.root_fid,
+                fids[i : i + _DIRECTORIES_PER_TASK],
+                compares_owners,
+            )
+            for i in range(0, len(fids), _DIRECTORIES_PER_TASK)
+        )
+        for task, part in pool.run_tasks(_compare_directories, tasks):
+            result.modified_files += part.modified_files
+            result.missing_files += part.missing_files
+            result.unexpected_files += part.unexpected_files
+            report_progress(
+                "Comparing directories", fids.rank(task.directory_fids.max()), len(fids)
+            )
+    return Differences(*map(sorted, msgspec.structs.astuple(result)))
+
+
+def _compare_directories(task: _Task) -> Differences:
+    result, suspects = Differences(), list[tuple[int, Link]]()
+    with (
+        open_index(task.index_path) as index,
+        closing_descriptor(os.open(task.destination_path, DIRECTORY_FLAGS)) as root,
+        closing(Directories(index, task.root_fid, root)) as directories,
+    ):
+        index.connection.execute("BEGIN")  # Otherwise each query locks and validates the file.
+        if task.root_fid in task.directory_fids:
+            suspects.append((task.root_fid, Link(task.root_fid, b".")))
+        for fid in task.directory_fids:
+            try:
+                directory = directories.open_directory(fid)
+            except (FileNotFoundError, NotADirectoryError):  # The listing of an ancestor shows it.
+                continue
+            suspects += _compare_listing(index, directory, fid, result)
+        rows = open_cached_view(task.view).read_inodes(BitMap64(fid for fid, _ in suspects))
+        inodes = {inode.fid: inode for inode in iterate_inodes(rows)}
+        for fid, link in suspects:
+            path = get_short_path(directories.open_directory(link.parent_fid), link.name)
+            if fid not in inodes or not _is_equal(task, path, inodes[fid]):
+                result.modified_files.append(index.get_path(link))
+    with suppress(ValueError):
+        result.unexpected_files.remove(LOST_AND_FOUND.encode())
+    return result
+
+
+def _compare_listing(
+    index: DestinationIndex, directory: int, parent_fid: int, result: Differences
+) -> list[tuple[int, Link]]:
+    """Add the differing names to `result`. Return the entries that lack their signature."""
+    names, suspects = set(map(os.fsencode, os.listdir(directory))), []
+    query = (
+        "SELECT fid, name, signature FROM unchanged LEFT JOIN signatures USING (fid) "
+        "WHERE parent_fid = ?"
+    )
+    for fid, name, signature in index.connection.execute(query, [parent_fid]).fetchall():
+        if name not in names:
+            result.missing_files.append(index.get_path(Link(parent_fid, name)))
+        elif compute_signature(os.lstat(name, dir_fd=directory)) != signature:
+            suspects.append((fid, Link(parent_fid, name)))
+        names.discard(name)
+    result.unexpected_files += (index.get_path(Link(parent_fid, name)) for name in names)
+    return suspects
+
+
+def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
+    status = os.lstat(path)
+    mode = stat.S_IFMT(inode.mode) if inode.is_excluded else inode.mode
+    if stat.S_ISLNK(mode):
+        mode = stat.S_IFLNK | stat.S_IMODE(status.st_mode)  # Linux cannot set it.
+    if (status.st_mode, status.st_mtime_ns) != (mode, inode.mtime_ns):
+        return False
+    if task.compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
+        return False
+    if _read_xattrs(path) != {n: v for n, v in inode.decode_xattrs().items() if _is_compared(n)}:
+        return False
+    if stat.S_ISLNK(mode):
+        return os.readlink(path) == inode.symlink_target
+    if not stat.S_ISREG(mode):
+        return True
+    if inode.is_excluded:
+        return status.st_size == 0
+    return status.st_size == inode.size and _has_equal_data(task.view, path, inode)
+
+
+def _is_compared(xattr_name: bytes) -> bool:
+    """The destination's kernel or fidsync itself can write the others."""
+    is_user = xattr_name.startswith(b"user.") and not xattr_name.startswith(b"user.fidsync.")
+    return is_user or xattr_name in ACL_NAMES
+
+
+def _read_xattrs(path: bytes) -> dict[bytes, bytes]:
+    try:
+        names = filter(_is_compared, map(os.fsencode, os.listxattr(path, follow_symlinks=False)))
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return {}
+    return {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
+
+
+def _has_equal_data(view: ViewHandle, path: bytes, inode: Inode) -> bool:
+    store, position = open_cached_repository(view.url).store, 0
+    pages = open_cached_view(view).scan_table(CHUNKS, (inode.fid, 0), (inode.fid, inode.size))
+    with closing_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)) as file:
+        for extent in (extent for rows in pages for extent in read_extents(store, rows)):
+            data = extent.get_intact_data()[: inode.size - extent.offset]
+            if not _is_zero(file, position, extent.offset):
+                return False
+            if os.pread(file, len(data), extent.offset) != data:
+                return False
+            position = extent.offset + len(data)
+        return _is_zero(file, position, inode.size)
+
+
+def _is_zero(file: int, start: int, end: int) -> bool:
+    try:
+        while start < end and (start := os.lseek(file, start, os.SEEK_DATA)) < end:
+            if os.pread(file, min(end - start, BLOCK_BYTES), start).strip(b"\0"):
+                return False
+            start += BLOCK_BYTES
+    except OSError as error:
+        if error.errno != errno.ENXIO:  # Only a hole follows.
+            raise
+    return True
