@@ -12,4 +12,4 @@ of a file was renamed: the removal of the staged link changes the inode's change
 Existing indexes have such signatures, so a signature can say that a file must be copied, but not that another program wrote
 it. The change was reverted.
 
-**State.** Open. `test_mirror_that_reports_a_point_equals_it` in `tests/known_issues/test_restore.py` is an expected failure.
+**State.** [`mirror --check`](check-of-a-mirror.md) finds the modifications. `--status` still does not: `test_mirror_that_reports_a_point_equals_it` in `tests/known_issues/test_restore.py` is an expected failure.

@@ -21,8 +21,10 @@ from fidsync.cli.recovery_options import (
     open_repository,
     show_progress,
     warn_of_omissions,
+    warn_of_paths,
 )
 from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.recovery.mirror.comparison import Differences, compare_mirror
 from fidsync.recovery.mirror.index import (
     check_mirror_tree,
 )
@@ -33,6 +35,7 @@ from fidsync.recovery.mirror.procedure import (
     read_mirror_status,
 )
 from fidsync.recovery.mirror.shared import SharedMirror
+from fidsync.repository.repository import Repository
 
 _POLL_INTERVAL_SECONDS = 0.5
 
@@ -54,6 +57,9 @@ def run_command(
     is_status: Annotated[
         bool, typer.Option("--status", help="Only print the point that DESTINATION equals.")
     ] = False,
+    is_check: Annotated[
+        bool, typer.Option("--check", help="Like --status, but first compare every entry.")
+    ] = False,
     index_path: Annotated[
         Path | None,
         typer.Option(
@@ -73,7 +79,10 @@ def run_command(
     run the same command share the work.
     """
     index_path = index_path or get_default_index_path(destination)
-    if is_status:
+    if is_check:
+        repository = open_repository(config_path, url)
+        _print_differences(repository, destination, index_path, worker_count, as_json)
+    if is_status or is_check:
         _print_status(destination, index_path, as_json)
         return
     if as_json and not is_once:
@@ -124,6 +133,31 @@ def _update_mirror(mirror: Mirror, as_json: bool) -> None:
         f"removed: {report.removed_entry_count:,}).",
         flush=True,
     )
+
+
+def _print_differences(
+    repository: Repository,
+    destination: Path,
+    index_path: Path,
+    worker_count: int | None,
+    as_json: bool,
+) -> None:
+    """Exit if there are any."""
+    if read_mirror_status(index_path).point_id is None:
+        return
+    check_mirror_tree(destination, index_path)
+    with show_progress() as report_progress:
+        found = compare_mirror(repository, destination, index_path, worker_count, report_progress)
+    if found == Differences():
+        return
+    warn_of_paths("modified", found.modified_files)
+    warn_of_paths("missing", found.missing_files)
+    warn_of_paths("not in the backup", found.unexpected_files)
+    if as_json:
+        print_json(found)
+    else:
+        print_line("Another program has modified the mirror, so it equals no point.")
+    raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
 def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
