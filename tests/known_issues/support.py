@@ -1,4 +1,4 @@
-"""Strict expected failures for the bugs that the README lists under "Known issues".
+"""Strict expected failures for the bugs that docs/known-issues.md lists.
 
 Each test asserts the promised behavior within `check_promise`. A failure outside that block is an
 ordinary failure, and so is a pass. Once a bug is fixed, remove the marker and `check_promise`, and

@@ -82,7 +82,7 @@ def test_expired_host_does_not_overwrite_newer_data(model, output, monkeypatch, 
         assert {path.read_bytes() for path in paths} == {b"newer"}
 
 
-@parametrize_trigger("is_deleted", "a paused host takes a deleted staging directory for the end")
+@parametrize_trigger("is_deleted", "without a hold, a deleted staging directory means the end")
 def test_paused_merge_succeeds_only_with_its_files(
     model, run_command, output, monkeypatch, is_deleted
 ):
