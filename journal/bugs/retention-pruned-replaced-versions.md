@@ -23,9 +23,11 @@ one: a path that is exact there needs no older point, so the hour of recent poin
 **Limit.** Files that are each replicated for one window and then stay pending need one point each, so there is a limit of 512. Above it,
 the versions that lasted the fewest points go first, which are mostly the first bytes of a growing file. Those with an unreadable
 successor go last. Below a directory that replaced another and cannot be listed, only the last point before that is kept.
+A file that a complete point excludes counts as deleted, so its earlier data expires even if the file is pending later.
 
 **Cost.** `benchmarks/retention.py` with 2 million files, of which 100,000 at random are pending since 200 different points: one cold pruning
 took 4.1 s on two shared cores, and kept 21 points. In a profile, two thirds of it were lookups. The former rule took 0.04 s and kept 2, because it
 read no link within the first hour. Expired partial points now wait for a batch of one per 2,000 pending files, from 32 to 1,024. Nothing larger was measured.
 
-**Tests.** `tests/repository/test_retention_of_pending_paths.py`, which includes random histories with compaction.
+**Tests.** `tests/repository/test_retention_of_pending_paths.py`, which includes random histories with compaction. Once, the fault simulation also ran with
+a check after each publication that resolved every pending path in every point. Of about 1,000 such paths it found two without a kept version, and both had been excluded in between.
