@@ -31,17 +31,14 @@ from fidsync.sim.stats import read_stats
 
 BUCKET = "backup"
 STORE_TEST_SECONDS = 2
-STORE_TEST_PROCESS_COUNT = 4
-STORE_TEST_THREAD_COUNT = 12
+STORE_TEST_THREAD_COUNT = 48
 TRACE_DELAY_SECONDS = 0.3  # Until the nodes have written their last spans.
 
 
 def write_capacity(testbed, output_directory):
     """Measure the store through the proxy. The link emulator delivers its settings."""
     link = testbed.get_link_settings()
-    capacity = measure_store(
-        BUCKET, STORE_TEST_SECONDS, STORE_TEST_PROCESS_COUNT, STORE_TEST_THREAD_COUNT
-    )
+    capacity = measure_store(BUCKET, STORE_TEST_SECONDS, STORE_TEST_THREAD_COUNT)
     capacity |= {"link_bytes_per_s": link.bytes_per_second, "round_trip_s": link.rtt_seconds}
     (output_directory / "host.capacity.json").write_text(json.dumps(capacity))
 
@@ -120,6 +117,7 @@ def run_benchmark(
     storage_nodes: int = 6,
     senders: int = 6,
     receivers: int = 5,
+    workers: Annotated[int, typer.Option(help="Of each sender and receiver.")] = 0,
     directory: Annotated[Path | None, typer.Option(help="Parent of all data.")] = None,
     output: Annotated[Path | None, typer.Option(help="Keeps the traces and logs.")] = None,
 ):
@@ -127,7 +125,11 @@ def run_benchmark(
     sys.stdout.reconfigure(line_buffering=True)
     workload = WorkloadSettings(profile=profile, job_count=max(10, rate // 40))
     options = ClusterOptions(
-        shards=shards, storage_nodes=storage_nodes, senders=senders, receivers=receivers
+        shards=shards,
+        storage_nodes=storage_nodes,
+        senders=senders,
+        receivers=receivers,
+        workers=workers,
     )
     with print_summary() as summary, contextlib.ExitStack() as stack:
         summary["verified"] = False
