@@ -30,4 +30,4 @@ took 4.1 s on two shared cores, and kept 21 points. In a profile, two thirds of 
 read no link within the first hour. Expired partial points now wait for a batch of one per 2,000 pending files, from 32 to 1,024. Nothing larger was measured.
 
 **Tests.** `tests/repository/test_retention_of_pending_paths.py`, which includes random histories with compaction. Once, the fault simulation also ran with
-a check after each publication that resolved every pending path in every point. Of about 1,000 such paths it found two without a kept version, and both had been excluded in between.
+a check after each publication that resolved every pending path in every point. Of over 500 such paths it found two without a kept version, and both had been excluded in between.
