@@ -23,6 +23,7 @@ Count = Annotated[int, msgspec.Meta(gt=0)]
 NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 
 KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
+MAX_BASE_FILE_COUNT = 10_000_000_000
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 
 # A relative value of these keys starts at the directory of the configuration file.
@@ -70,6 +71,16 @@ class SimulatorNodeConfig(Section, frozen=True):
     retired: bool = False  # The entry stays, because a server's index is its position.
 
 
+class BaseConfig(Section, frozen=True):
+    """Files that the simulator computes. No key can change once the servers are formatted."""
+
+    file_count: Annotated[int, msgspec.Meta(gt=0, le=MAX_BASE_FILE_COUNT)]
+    # The numbers of servers that the file system is formatted with. Added ones have no base files.
+    metadata_server_count: Count
+    storage_server_count: Count
+    seed: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] = 0
+
+
 class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     identity: str
     metadata_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
@@ -80,12 +91,16 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     barrier_stops_storage: bool = True
     barrier_seconds: SecondsOrZero = 0.0  # Time to establish the barrier.
     snapshot_mount_seconds: SecondsOrZero = 0.0
+    base: BaseConfig | None = None
 
     def __post_init__(self) -> None:
         if self.metadata_servers[0].retired:
             raise ConfigurationError(
                 "the first metadata server has the root, and cannot be retired"
             )
+        if self.base:
+            _check_base_servers(self.metadata_servers, self.base.metadata_server_count, "metadata")
+            _check_base_servers(self.storage_servers, self.base.storage_server_count, "storage")
 
     def count_retired_shards(self) -> int:
         return sum(node.retired for node in self.metadata_servers)
@@ -95,6 +110,16 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
 
     def list_shard_indexes(self) -> list[int]:
         return [index for index, node in enumerate(self.metadata_servers) if not node.retired]
+
+
+def _check_base_servers(nodes: list[SimulatorNodeConfig], base_count: int, role: str) -> None:
+    if base_count > len(nodes):
+        raise ConfigurationError(
+            f"base.{role}_server_count is {base_count}, but {role}_servers has {len(nodes)}"
+        )
+    for node in nodes[:base_count]:
+        if node.retired:
+            raise ConfigurationError(f"{node.name} has a part of the base, and cannot be retired")
 
 
 class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):

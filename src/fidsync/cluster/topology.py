@@ -40,6 +40,8 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     backlog_cap: int | None = None
     repository: str | None = None
     retired_names: tuple[str, ...] = ()
+    base_files: int | None = None
+    base_seed: int | None = None
     source_settings: Settings = {}  # Keys of `SimulatorConfig`.
 
 
@@ -95,7 +97,18 @@ def create_settings(directory: Path, options: ClusterOptions, addresses: Iterato
         "receivers": DEFAULT_RECEIVER_COUNT,
     }
     unset = {key: value for key, value in defaults.items() if getattr(options, key) is None}
-    return apply_options(directory, settings, msgspec.structs.replace(options, **unset), addresses)
+    options = msgspec.structs.replace(options, **unset)
+    if options.base_files:
+        base = {
+            "file_count": options.base_files,
+            "metadata_server_count": options.shards,
+            "storage_server_count": options.storage_nodes,
+            "seed": options.base_seed or 0,
+        }
+        options = msgspec.structs.replace(
+            options, source_settings=options.source_settings | {"base": base}
+        )
+    return apply_options(directory, settings, options, addresses)
 
 
 def apply_options(
@@ -117,9 +130,23 @@ def apply_options(
     if options.backlog_cap is not None:
         settings.setdefault("replication", {})["backlog_cap_records"] = options.backlog_cap
     settings["source"] |= options.source_settings
+    _check_base_options(settings["source"].get("base", {}), options)
     if options.repository is not None:
         settings["repository"] = resolve_location(options.repository, Path.cwd())
     return settings
+
+
+def _check_base_options(base: Settings, options: ClusterOptions) -> None:
+    for option, value, key in [
+        ("--base-files", options.base_files, "file_count"),
+        ("--base-seed", options.base_seed, "seed"),
+    ]:
+        if value not in (None, base.get(key, 0)):
+            raise ConfigurationError(
+                f"cannot apply {option} {value}: a base is set once, by --base-files for a new "
+                f"cluster, and this cluster has {base.get('file_count', 0):,} base files with "
+                f"seed {base.get('seed', 0)}"
+            )
 
 
 def _apply_server_options(
