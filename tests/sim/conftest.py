@@ -12,9 +12,13 @@ def create_file_system(create_cluster, monkeypatch):
     monkeypatch.setattr(server, "TASK_INTERVAL_SECONDS", 0.05)
     with contextlib.ExitStack() as stack:
 
-        def create(shards=3, storage_nodes=3, **source_settings):
+        def create(shards=3, storage_nodes=3, base_files=None, **source_settings):
             cluster = create_cluster(
-                {"source": source_settings}, start=False, shards=shards, storage_nodes=storage_nodes
+                {"source": source_settings},
+                start=False,
+                shards=shards,
+                storage_nodes=storage_nodes,
+                base_files=base_files,
             )
             return stack.enter_context(contextlib.closing(FileSystem(cluster.config)))
 

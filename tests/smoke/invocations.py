@@ -88,6 +88,7 @@ INVOCATIONS = [
         "benchmarks/simulator.py",
         "--files 200 --rates 200 --duration 5 --shards 2 --storage-nodes 1",
     ),
+    Invocation("benchmarks/simulator_base.py", "--read-files 20000 --shards 2 --storage-nodes 1"),
     Invocation(
         "benchmarks/slow_cuts.py",
         "--files 200 --rate 50 --duration 2 --barrier-seconds 0.01 --mount-seconds 0.1"

@@ -92,11 +92,12 @@ class Site:
         self.config = replace(config, replication=replication)
         self.source = open_source(self.config)
         self.client = client
+        self.parent_path = ""  # Of new directories.
         for shard in self.source.shards:
             shard.register_consumer(self.consumer)
 
     def create_directory(self):
-        path = f"/{self.consumer}-{secrets.token_hex(4)}"
+        path = f"{self.parent_path}/{self.consumer}-{secrets.token_hex(4)}"
         self.client.mkdir(path, shard_index=0)
         return path
 
@@ -164,6 +165,14 @@ def simulator_site(create_module_cluster):
 
 
 @pytest.fixture(scope="module")
+def simulator_with_base_site(create_module_cluster):
+    config = create_module_cluster(senders=0, receivers=0, base_files=2_000_000_000).config
+    with SimulatorClient(config) as client, closing(Site(config, client)) as site:
+        site.parent_path = "/base/run01"
+        yield site
+
+
+@pytest.fixture(scope="module")
 def lustre_site():
     if "FIDSYNC_LUSTRE_CONFIG" not in os.environ:
         pytest.skip("FIDSYNC_LUSTRE_CONFIG is not set")
@@ -183,6 +192,6 @@ def deployment(lustre_site, tmp_path_factory):
         assert not deployment.list_log_events("full comparison required")
 
 
-@pytest.fixture(scope="module", params=["simulator", "lustre"])
+@pytest.fixture(scope="module", params=["simulator", "simulator_with_base", "lustre"])
 def site(request):
     return request.getfixturevalue(f"{request.param}_site")

@@ -6,6 +6,7 @@ from fidsync.cli.options import ClusterArgument
 from fidsync.cli.output import print_line
 from fidsync.cluster import topology
 from fidsync.cluster.launcher import LocalCluster
+from fidsync.config import MAX_BASE_FILE_COUNT
 from fidsync.text import parse_duration
 
 
@@ -57,6 +58,18 @@ def run_command(
     snapshot_mount_time: Annotated[
         str | None, typer.Option(metavar="DURATION", help="Time until a snapshot is readable.")
     ] = None,
+    base_files: Annotated[
+        int | None,
+        typer.Option(
+            metavar="N",
+            min=0,
+            max=MAX_BASE_FILE_COUNT,
+            help="Give a new cluster N computed files below /base.",
+        ),
+    ] = None,
+    base_seed: Annotated[
+        int | None, typer.Option(metavar="N", min=0, help="Seed of those files.", show_default="0")
+    ] = None,
 ) -> None:
     """Create a cluster in DIR, or start its nodes that are down. Returns when they are ready.
 
@@ -84,6 +97,8 @@ def run_command(
             receivers=receivers,
             backlog_cap=backlog_cap,
             repository=repository,
+            base_files=base_files,
+            base_seed=base_seed,
             source_settings=settings,
         )
     )

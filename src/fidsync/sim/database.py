@@ -109,11 +109,13 @@ class Database:
     def require_snapshot(self, name: str) -> None:
         self.snapshots[name]
 
-    async def read_snapshot(self, name: str, items: Iterable[T]) -> AsyncIterator[list[T]]:
+    async def read_snapshot(
+        self, name: str, items: Iterable[T], items_per_slice: int = _ROWS_PER_SLICE
+    ) -> AsyncIterator[list[T]]:
         """Yield `items` in slices, and fail if the snapshot is destroyed between two of them."""
         if (delay_seconds := self._mount_times.get(name, 0) - time.monotonic()) > 0:
             await asyncio.sleep(delay_seconds)
-        async for page in self.slicer.iterate_pages(items, _ROWS_PER_SLICE):
+        async for page in self.slicer.iterate_pages(items, items_per_slice):
             self.require_snapshot(name)
             yield page
         self.require_snapshot(name)

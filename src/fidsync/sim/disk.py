@@ -27,8 +27,14 @@ class Checkpoint(msgspec.Struct):
 def format_label(source: SimulatorConfig, node: SimulatorNodeConfig) -> str:
     """Identify the server. The counts in the label of shard 0 define the initial membership."""
     index = (source.metadata_servers + source.storage_servers).index(node)
+    identity = source.identity
+    if base := source.base:
+        identity += (
+            f" with {base.file_count} base files of seed {base.seed} on "
+            f"{base.metadata_server_count}+{base.storage_server_count} servers"
+        )
     return (
-        f"server {index} of file system {source.identity} ({len(source.metadata_servers)} "
+        f"server {index} of file system {identity} ({len(source.metadata_servers)} "
         f"metadata and {len(source.storage_servers)} storage servers)"
     )
 
@@ -48,6 +54,13 @@ def format_disk(source: SimulatorConfig, node: SimulatorNodeConfig) -> None:
     directory = Path(node.data_directory)
     if is_formatted(directory):
         raise ConfigurationError(f"data directory {directory} is already formatted")
+    # The label of shard 0 determines where clients look for the objects of the base.
+    base, storage_count = source.base, len(source.storage_servers)
+    if base and node == source.metadata_servers[0] and base.storage_server_count != storage_count:
+        raise ConfigurationError(
+            f"base.storage_server_count is {base.storage_server_count}, but {node.name} would be "
+            f"formatted with {storage_count} storage servers"
+        )
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     sync_directory(directory.parent)
     write_checkpoint(directory, Checkpoint(format_label(source, node), 0, []))

@@ -14,8 +14,8 @@ MAX_FILE_BYTES = 1 << 62
 _SHARD_SEQUENCE_BITS = 30
 _FIRST_SEQUENCE = 0x200000400
 _OBJECTS_PER_SEQUENCE = 1 << 17
-_SHARD_SHIFT = OBJECT_ID_BITS + _SHARD_SEQUENCE_BITS
-_FIRST_SHARD_PREFIX = ROOT_FID >> _SHARD_SHIFT
+SHARD_SHIFT = OBJECT_ID_BITS + _SHARD_SEQUENCE_BITS
+_FIRST_SHARD_PREFIX = ROOT_FID >> SHARD_SHIFT
 
 # The low two bits of a sequence give the file type; 3 stands for FIFOs, sockets and devices.
 _TYPE_CODES = {stat.S_IFREG: 0, stat.S_IFDIR: 1, stat.S_IFLNK: 2}
@@ -33,11 +33,11 @@ def get_layout_index(fid: int) -> int:
 
 
 def get_shard_index(fid: int) -> int:
-    return (fid >> _SHARD_SHIFT) - _FIRST_SHARD_PREFIX
+    return (fid >> SHARD_SHIFT) - _FIRST_SHARD_PREFIX
 
 
 def get_shard_start_fid(shard_index: int) -> int:
-    return (_FIRST_SHARD_PREFIX + shard_index) << _SHARD_SHIFT
+    return (_FIRST_SHARD_PREFIX + shard_index) << SHARD_SHIFT
 
 
 def choose_directory_shard(parent_fid: int, name: bytes, shard_indexes: list[int]) -> int:

@@ -234,9 +234,12 @@ class LookupRootEntry(CrossSiteRequest[int | None]):
     name: bytes
 
 
+VariableFields = tuple[int, bytes | None, bytes | None]  # FID, symlink target, xattrs.
+
+
 class InodeRows(msgspec.Struct):
     rows: bytes  # INODE_COLUMNS
-    variable_fields: list[tuple[int, bytes | None, bytes | None]]  # FID, symlink target, xattrs.
+    variable_fields: list[VariableFields]
 
 
 class ReadInodes(CrossSiteRequest[InodeRows]):

@@ -45,6 +45,11 @@ class Service(abc.ABC):
         self.barrier = ServerBarrier()
         self.stats = ServerStats()
         self.barrier_seconds = source.barrier_seconds
+        self.base_config = None  # Set if this server has a part of the base.
+        if (base := source.base) and (
+            -base.storage_server_count <= peers.server_id < base.metadata_server_count
+        ):
+            self.base_config = base
         self._last_batches = database.add_table("batches", Table[int, _LastBatch](int, _LastBatch))
         # The generations of all past snapshots, as the first of each consecutive range by its last.
         self._generation_ranges = database.add_table("generations", Table[int, int](int, int))
@@ -157,6 +162,9 @@ class Service(abc.ABC):
         await self.peers.retire_server()
 
     async def _wait_until_empty(self) -> None:
+        if self.base_config:
+            name = self.peers.node.name
+            raise FidsyncError(f"{name} has a part of the base, and cannot be retired")
         deadline = time.monotonic() + _RETIREMENT_TIMEOUT_SECONDS
         while count := self.count_files() or sum(c.locked() for c in self._client_locks.values()):
             if time.monotonic() > deadline:

@@ -4,17 +4,33 @@ A snapshot starts empty, and receives the old value of each key at its first cha
 immutable, and None means absent.
 """
 
-from collections.abc import Iterable, Mapping
-from typing import Any, Generic, TypeVar
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Generic, Protocol, TypeVar
 
 from fidsync.source_errors import SnapshotMissingError
 
 K = TypeVar("K")
 V = TypeVar("V")
+KeyT_contra = TypeVar("KeyT_contra", contravariant=True)
 SnapshotT = TypeVar("SnapshotT")
 
 # A directory's FID and a name, for example. The rows of one FID can be listed.
 GroupKey = tuple[int, K]
+
+
+class Rows(Protocol[KeyT_contra, V]):
+    """A table, a snapshot of it, or a view of either."""
+
+    def get(self, key: KeyT_contra, /) -> V | None: ...
+
+    def put(self, key: KeyT_contra, value: V | None, /) -> None: ...
+
+
+class Groups(Rows[GroupKey[K], V], Protocol[K, V]):
+    def get_group(self, fid: int) -> Mapping[K, V]: ...
+
+    def has_members(self, fid: int) -> bool: ...
 
 
 class Snapshots(dict[str, SnapshotT]):
@@ -44,6 +60,10 @@ class Table(Generic[K, V]):
 
     def copy_rows(self) -> Iterable[tuple[K, V]]:
         return self.rows.copy().items()
+
+    def iterate_keys(self) -> Iterator[K]:
+        """Yield at least once each key that has a row in this table or in a snapshot."""
+        return itertools.chain(self.rows, *(each.overrides for each in self.snapshots.values()))
 
     def create_snapshot(self, name: str) -> None:
         self.snapshots[name] = TableSnapshot(self.rows)
@@ -78,6 +98,13 @@ class GroupTable(Generic[K, V]):
 
     def get_group(self, fid: int) -> Mapping[K, V]:
         return self._groups.get(fid, {})
+
+    def has_members(self, fid: int) -> bool:
+        return fid in self._groups
+
+    def iterate_fids(self) -> Iterator[int]:
+        """Yield at least once each FID that has a row in this table or in a snapshot."""
+        return itertools.chain(self._groups, *(each.overrides for each in self.snapshots.values()))
 
     def put(self, key: GroupKey[K], value: V | None) -> None:
         fid, member = key
@@ -120,6 +147,9 @@ class GroupTableSnapshot(Generic[K, V]):
             else:
                 group[member] = value
         return group
+
+    def has_members(self, fid: int) -> bool:
+        return bool(self.get_group(fid))
 
     def put(self, key: GroupKey[K], value: V | None) -> None:
         self.overrides.setdefault(key[0], {})[key[1]] = value

@@ -18,6 +18,7 @@ from fidsync.sim.tables import Table
 V = TypeVar("V", Inode, StoredObject)
 
 FIDS_PER_PAGE = 2_000_000
+TOMBSTONE_VERSION = -1  # Of a row that hides a deleted inode or object of the base.
 
 
 class VersionedTable(Table[int, V]):
@@ -28,7 +29,7 @@ class VersionedTable(Table[int, V]):
         database.add_table(name, self, in_snapshots=True)
 
     def load_state(self) -> None:
-        """Sort the recovered versions. Later ones arrive in ascending order."""
+        """Sort the recovered versions. Later ones ascend, except for that of tombstones."""
         self._fids_by_version = defaultdict(BitMap64, sorted(self._fids_by_version.items()))
 
     def put(self, key: int, value: V | None) -> None:
@@ -43,9 +44,14 @@ class VersionedTable(Table[int, V]):
                 self._fids_by_version[value.version].add(key)
         Table.put(self, key, value)
 
+    def count_tombstones(self) -> int:
+        return len(self._fids_by_version.get(TOMBSTONE_VERSION, ()))
+
     async def list_changed_fids(self, request: ListChangedFids) -> ChangedFids:
         fids = BitMap64()
         for version in reversed(self._fids_by_version):
+            if version == TOMBSTONE_VERSION:
+                continue
             if version < request.generation:
                 break
             fids |= self._fids_by_version[version]

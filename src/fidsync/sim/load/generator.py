@@ -16,7 +16,7 @@ from functools import partial
 
 import msgspec
 
-from fidsync.config import Config
+from fidsync.config import BaseConfig, Config
 from fidsync.errors import ConfigurationError
 from fidsync.sim.client.driver import Task
 from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
@@ -68,9 +68,10 @@ class LoadGenerator(ClientPool):
         super().__init__(config, len(partitions))
         self.progress_counters[:] = [_NOT_READY] * len(partitions)
         self._futures = []
+        base = get_simulator_config(config).base
         for index, job_indexes in enumerate(partitions):
             rates = {job_index: job_rates[job_index] for job_index in job_indexes}
-            function = partial(_run_jobs, settings, index, rates, duration_seconds)
+            function = partial(_run_jobs, settings, base, index, rates, duration_seconds)
             self._futures.append(self.submit(function))
 
     def get_change_count(self) -> int:
@@ -127,6 +128,7 @@ def _populate_jobs(
 
 def _run_jobs(
     settings: WorkloadSettings,
+    base: BaseConfig | None,
     index: int,
     job_rates: dict[int, float],
     duration_seconds: float,
@@ -155,7 +157,7 @@ def _run_jobs(
         stack.enter_context(workload.hold_logs_open(jobs))
         if is_lab:
             projects = range(index, PROJECT_COUNT, len(worker.progress_counters))
-            lab = LabWorkload(workload, jobs, sum(job_rates.values()), projects)
+            lab = LabWorkload(workload, jobs, sum(job_rates.values()), projects, base)
             stack.enter_context(lab.hold_files_open())
             changes = lab.generate_changes(changes)
         gc.freeze()  # Collections that traverse the file lists would count as latency.

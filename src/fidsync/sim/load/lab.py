@@ -11,8 +11,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.config import BaseConfig
+from fidsync.sim.base.tree import BaseTree
 from fidsync.sim.client.driver import Task
 from fidsync.sim.client.fid_api import Handle
 from fidsync.sim.load.workload import File, Job, Workload
@@ -37,6 +40,7 @@ _MIN_LARGE_FILE_BYTES = 64 << 10
 _MAX_OUTPUT_BYTES = 256 << 20
 _MAX_OLD_FILE_WRITE_BYTES = 4096
 _MAX_CONCURRENT_SETUPS = 200
+_MAX_BASE_FILE_ATTEMPTS = 10
 _OLD_FILE_CHANGES = {"append": 6, "overwrite": 6, "utime": 3, "chmod": 3, "unlink": 2}
 
 
@@ -51,7 +55,12 @@ class _OpenFile:
 
 class LabWorkload:
     def __init__(
-        self, workload: Workload, jobs: list[Job], rate: float, project_indexes: range
+        self,
+        workload: Workload,
+        jobs: list[Job],
+        rate: float,
+        project_indexes: range,
+        base: BaseConfig | None,
     ) -> None:
         """`rate` is this client's part of the total."""
         self._workload = workload
@@ -59,6 +68,7 @@ class LabWorkload:
         self._random = workload.random
         self._settings = workload.settings
         self._jobs = jobs
+        self._base = BaseTree(base) if base else None
         self._scale = rate / LAB_RATE
         self._project_indexes = project_indexes
         # The files with no change in progress.
@@ -92,8 +102,11 @@ class LabWorkload:
             self._append_to_history: _HISTORY_COUNT // _HISTORY_INTERVAL_SECONDS,
             self._write_output: _OUTPUT_WRITE_RATE,
             self._change_archived_file: _OLD_FILE_CHANGE_RATE // 2,
-            self._change_job_file: _OLD_FILE_CHANGE_RATE // 2,
         }
+        if self._base:  # The archive keeps its rate, because no base file is large.
+            rates[partial(self._change_base_file, self._base)] = _OLD_FILE_CHANGE_RATE
+        else:
+            rates[self._change_job_file] = _OLD_FILE_CHANGE_RATE // 2
         rates[job_changes.__next__] = LAB_RATE - sum(rates.values())
         schedule = [
             ((i + 0.5) / rate, change) for change, rate in rates.items() for i in range(rate)
@@ -169,6 +182,15 @@ class LabWorkload:
             yield from self._change_old_file(job.idle_files)
         else:
             yield from self._workload.create_file(job)
+
+    def _change_base_file(self, base: BaseTree) -> Task[None]:
+        for _ in range(_MAX_BASE_FILE_ATTEMPTS):
+            fid = base.choose_regular_file(self._random)
+            with contextlib.suppress(FileNotFoundError):  # An earlier change has deleted it.
+                inode = yield from self._fids.get_inode(fid)
+                yield from self._change_old_file([(inode.parent_fid, inode.name, fid)])
+                return
+        yield from self._change_job_file()
 
     def _change_archived_file(self) -> Task[None]:
         # A deleted file is replaced, so that the number of large candidates stays constant.

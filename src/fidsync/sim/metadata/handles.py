@@ -7,14 +7,14 @@ from pyroaring import BitMap64
 from fidsync.sim.database import Database
 from fidsync.sim.layout import is_regular_file
 from fidsync.sim.operations import Inode
-from fidsync.sim.tables import Table
+from fidsync.sim.tables import Rows, Table
 
 HandleKey = tuple[int, int]  # Client ID and handle ID.
 _Handle = tuple[int, bool]  # FID, and whether the handle is writable.
 
 
 class Handles:
-    def __init__(self, database: Database, inodes: Table[int, Inode]) -> None:
+    def __init__(self, database: Database, inodes: Rows[int, Inode]) -> None:
         self.open_fids = BitMap64()  # Like Lustre's list, it does not tell readers from writers.
         self._handle_counts: Counter[int] = Counter()
         # Files whose data the storage servers still have.
@@ -52,7 +52,7 @@ class Handles:
         _add_count(self.client_counts, key[0], -1)
         if not _add_count(self._handle_counts, fid, -1):
             self.open_fids.remove(fid)
-        if not self._inodes.rows[fid].link_count:
+        if (inode := self._inodes.get(fid)) and not inode.link_count:
             self.release_inode(fid)
         return fid if is_writable and not _add_count(self._writer_counts, fid, -1) else None
 

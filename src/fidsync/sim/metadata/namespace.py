@@ -10,6 +10,7 @@ tables can receive them in different orders, and no record would cover the diffe
 import errno
 import itertools
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import force_setattr, replace
 
@@ -24,7 +25,7 @@ from fidsync.sim.operations import (
     Rename,
     create_os_error,
 )
-from fidsync.sim.tables import GroupTable, GroupTableSnapshot, Table, TableSnapshot
+from fidsync.sim.tables import Groups, Rows
 
 _MAX_NAME_BYTES = 255
 _SLASH = ord("/")
@@ -32,22 +33,21 @@ _SLASH = ord("/")
 Entry = tuple[int, bytes]  # Parent FID and name.
 
 
+class NamespaceTables(NamedTuple):
+    inodes: Rows[int, Inode]
+    entries: Groups[bytes, int]
+    other_links: Groups[Entry, bool]  # The links of a file besides the one in its inode.
+
+
 class Namespace:
     """Works on the live tables or on a snapshot of them."""
 
     def __init__(
-        self,
-        shard_index: int,
-        inodes: Table[int, Inode] | TableSnapshot[int, Inode],
-        entries: GroupTable[bytes, int] | GroupTableSnapshot[bytes, int],
-        other_links: GroupTable[Entry, bool] | GroupTableSnapshot[Entry, bool],
-        release_inode: Callable[[int], None],
+        self, shard_index: int, tables: NamespaceTables, release_inode: Callable[[int], None]
     ) -> None:
         """`release_inode` is called with the FID of each inode that loses its last link."""
         self.version = 0  # Of the inodes that change from now on.
-        self.inodes = inodes
-        self.entries = entries
-        self._other_links = other_links  # The links of a file besides the one in its inode.
+        self.inodes, self.entries, self._other_links = tables
         self._release_inode = release_inode
         self._start_fid = get_shard_start_fid(shard_index)
         self._end_fid = get_shard_start_fid(shard_index + 1)
@@ -142,7 +142,7 @@ class Namespace:
             raise create_os_error(error_number)
 
     def _check_empty(self, fid: int) -> None:
-        if self.entries.get_group(fid):
+        if self.entries.has_members(fid):
             raise create_os_error(errno.ENOTEMPTY)
 
     def _check_rename(self, operation: Rename) -> None:

@@ -21,11 +21,19 @@ ENTRIES_PER_PAGE = 100_000
 _CURSOR_TIMEOUT_SECONDS = 3600.0
 _INODE_ROW = struct.Struct(f"{len(messages.INODE_COLUMNS)}q")
 
+EntryChunk = tuple[bytes, list[bytes], bytes]  # Packed parent FIDs, names and packed FIDs.
 
-class _Listing(msgspec.Struct):
+
+class Listing(msgspec.Struct):
     snapshot_name: str
     entries: Iterator[tuple[int, bytes, int]]
+    chunks: Iterator[EntryChunk] | None = None  # Further entries, which come from the base.
     expiry_time: float = 0.0
+
+
+def check_variable_bytes(request: messages.ReadInodes, byte_count: int) -> None:
+    if byte_count > request.max_variable_bytes and (fid_count := len(request.fids) // 8) > 1:
+        raise BatchTooLargeError(f"the xattrs of {fid_count} inodes are too large")
 
 
 class ShardReader:
@@ -33,7 +41,7 @@ class ShardReader:
         self._database = database
         self._shard = shard
         self._stats = stats
-        self._listings: dict[int, _Listing] = {}
+        self._listings: dict[int, Listing] = {}
 
     async def read_inodes(self, request: messages.ReadInodes) -> InodeRows:
         rows = bytearray()
@@ -61,15 +69,14 @@ class ShardReader:
                     xattrs = msgspec.msgpack.encode(inode.xattrs) if inode.xattrs else None
                     variable_fields.append((fid, inode.symlink_target, xattrs))
                     variable_bytes += len(inode.symlink_target or b"") + len(xattrs or b"")
-                    if variable_bytes > request.max_variable_bytes and len(fids) > 1:
-                        raise BatchTooLargeError(f"the xattrs of {len(fids)} inodes are too large")
+                    check_variable_bytes(request, variable_bytes)
         self._stats.inodes_read += len(fids)
         return InodeRows(bytes(rows), variable_fields)
 
     async def list_links(self, request: messages.ListLinks) -> EntryPage:
         namespace = self._shard.open_snapshot(request.snapshot_name)
         links = namespace.iterate_links(array("q", request.fids))
-        return await self._read_page(_Listing(request.snapshot_name, links))
+        return await self._read_page(Listing(request.snapshot_name, links))
 
     async def start_listing(self, request: messages.ListEntries) -> EntryPage:
         table = self._shard.open_snapshot(request.snapshot_name).entries
@@ -78,7 +85,7 @@ class ShardReader:
             for parent_fid in array("q", request.fids)
             for name, fid in table.get_group(parent_fid).items()
         )
-        return await self._read_page(_Listing(request.snapshot_name, entries))
+        return await self._read_page(Listing(request.snapshot_name, entries))
 
     async def continue_listing(self, request: messages.ContinueListing) -> EntryPage:
         self._database.require_snapshot(request.snapshot_name)
@@ -93,7 +100,7 @@ class ShardReader:
             if has_expired or listing.snapshot_name not in self._database.snapshots:
                 self._listings.pop(cursor, None)
 
-    async def _read_page(self, listing: _Listing) -> EntryPage:
+    async def _read_page(self, listing: Listing) -> EntryPage:
         parent_fids, names, fids = array("q"), [], array("q")
         entries = itertools.islice(listing.entries, ENTRIES_PER_PAGE)
         async for page in self._database.read_snapshot(listing.snapshot_name, entries):
@@ -101,8 +108,16 @@ class ShardReader:
                 parent_fids.append(parent_fid)
                 names.append(name)
                 fids.append(fid)
+        while listing.chunks and len(names) < ENTRIES_PER_PAGE:
+            await self._database.slicer.yield_if_due()
+            self._database.require_snapshot(listing.snapshot_name)
+            if not (chunk := next(listing.chunks, None)):
+                break
+            parent_fids.frombytes(chunk[0])
+            names += chunk[1]
+            fids.frombytes(chunk[2])
         cursor = None
-        if len(names) == ENTRIES_PER_PAGE:
+        if len(names) >= ENTRIES_PER_PAGE:
             cursor = secrets.randbits(63)
             listing.expiry_time = time.monotonic() + _CURSOR_TIMEOUT_SECONDS
             self._listings[cursor] = listing

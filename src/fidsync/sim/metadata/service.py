@@ -24,7 +24,7 @@ from fidsync.sim.metadata.shard import Shard
 from fidsync.sim.metadata.state_store import StateStore
 from fidsync.sim.operations import Close, Query
 from fidsync.sim.peers import Peers
-from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
+from fidsync.sim.service import Outcomes, PeriodicTask, Service
 
 logger = logging.getLogger(__name__)
 
@@ -42,8 +42,16 @@ class MetadataService(Service):
         super().__init__(database, source, peers)
         clock_skew_seconds = source.metadata_servers[peers.server_id].clock_skew_seconds
         self._emergency_record_limit = source.emergency_record_limit
-        self._shard = Shard(database, peers, clock_skew_seconds)
-        self._reader = ShardReader(database, self._shard, self.stats)
+        self._shard: Shard
+        self._reader: ShardReader
+        if self.base_config:
+            from fidsync.sim.base.shard import BaseShard, BaseShardReader
+
+            self._shard = BaseShard(database, peers, clock_skew_seconds, self.base_config)
+            self._reader = BaseShardReader(database, self._shard, self.stats)
+        else:
+            self._shard = Shard(database, peers, clock_skew_seconds)
+            self._reader = ShardReader(database, self._shard, self.stats)
         self._state_store = StateStore(database)
         self._idle_intervals: dict[int, int] = {}
         self._boot_id = secrets.token_hex(8)
@@ -100,7 +108,7 @@ class MetadataService(Service):
         self._shard.changelog.enforce_limits(self._emergency_record_limit)
 
     async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
-        results = [try_query(self._shard.execute_query, query) for query in queries]
+        results = await self._shard.execute_queries(queries)
         await self.database.commit()
         return results
 

@@ -3,7 +3,7 @@
 import errno
 import stat
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from fidsync.changelog.fid import ROOT_FID, unpack_fid
@@ -16,10 +16,11 @@ from fidsync.sim.metadata import attributes
 from fidsync.sim.metadata.changelog import Changelog
 from fidsync.sim.metadata.coordinator import Coordinator, Transaction
 from fidsync.sim.metadata.handles import Handles
-from fidsync.sim.metadata.namespace import Entry, Namespace
+from fidsync.sim.metadata.namespace import Entry, Namespace, NamespaceTables
 from fidsync.sim.metadata.participant import Participant
 from fidsync.sim.operations import Inode, NamespaceOperation, Query, create_os_error
 from fidsync.sim.peers import Peers
+from fidsync.sim.service import try_query
 from fidsync.sim.tables import GroupTable, Table
 from fidsync.sim.versions import VersionedTable
 
@@ -49,10 +50,9 @@ class Shard:
         # The ID of the client that first used each FID sequence.
         self._sequence_owners = database.add_table("sequence_owners", Table[int, int](int, int))
         self.changelog = Changelog(database, clock_skew_seconds)
-        self.handles = Handles(database, self._inodes)
-        self.namespace = Namespace(
-            shard_index, self._inodes, self._entries, self._other_links, self.handles.release_inode
-        )
+        tables = self.create_views(NamespaceTables(self._inodes, self._entries, self._other_links))
+        self.handles = Handles(database, tables.inodes)
+        self.namespace = Namespace(shard_index, tables, self.handles.release_inode)
         self.participant = Participant(database, self.namespace, peers)
         self.coordinator = Coordinator(database, peers)
         self._handlers: dict[type, Callable[[Any, ExecuteBatch], int | None]] = {
@@ -67,6 +67,10 @@ class Shard:
             operations.GrantSequence: self._grant_sequence,
         }
 
+    def create_views(self, tables: NamespaceTables) -> NamespaceTables:
+        """Return what operations see of `tables`. That differs if the shard has a base."""
+        return tables
+
     def load_state(self) -> None:
         """Rebuild what is derived from the recovered tables."""
         self._inodes.load_state()
@@ -79,19 +83,21 @@ class Shard:
         if self.namespace.is_local(ROOT_FID) and not self._inodes.rows:
             now_ns = time.time_ns()
             root = Inode(stat.S_IFDIR | 0o755, 0, 0, 2, 0, now_ns, now_ns, now_ns, ROOT_FID, b"")
-            self._inodes.put(ROOT_FID, root)
+            self.create_root(root)
+
+    def create_root(self, root: Inode) -> None:
+        self._inodes.put(ROOT_FID, root)
 
     def count_inodes(self) -> int:
         return len(self._inodes.rows)
 
     def open_snapshot(self, name: str) -> Namespace:
-        return Namespace(
-            self._shard_index,
+        tables = NamespaceTables(
             self._inodes.snapshots[name],
             self._entries.snapshots[name],
             self._other_links.snapshots[name],
-            release_inode=lambda _fid: None,
         )
+        return Namespace(self._shard_index, self.create_views(tables), lambda _fid: None)
 
     def complete_snapshot(self, request: CreateSnapshot) -> None:
         snapshot = self.open_snapshot(request.name)
@@ -109,7 +115,10 @@ class Shard:
             return None
         return await self._inodes.list_changed_fids(request)
 
-    def execute_query(self, query: Query) -> object:
+    async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
+        return [try_query(self._execute_query, query) for query in queries]
+
+    def _execute_query(self, query: Query) -> object:
         match query:
             case operations.Lookup(parent_fid, name):
                 if (parent_fid, name) in self.participant.exclusive_locks:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fidsync.sim.database import Database
 from fidsync.sim.segments import OFFSET_BITS
-from fidsync.sim.storage.extents import HOLE, Extent, Extents, StoredObject
+from fidsync.sim.storage.extents import COMPUTED, HOLE, Extent, Extents, StoredObject
 from fidsync.sim.tables import Table
 
 _MAX_LIVE_FRACTION = 0.5
@@ -39,7 +39,7 @@ class Cleaner:
 
     def account_extents(self, fid: int, removed_extents: Extents, added_extents: Extents) -> None:
         for extent in removed_extents:
-            if extent.address != HOLE:
+            if extent.address not in (HOLE, COMPUTED):
                 segment, length = extent.address >> OFFSET_BITS, extent.end - extent.start
                 self._live_bytes[segment] -= length
                 if length >= _MIN_HOLE_BYTES:

@@ -6,6 +6,8 @@ from operator import attrgetter
 from fidsync.sim.operations import Row
 
 HOLE = -1
+COMPUTED = -2  # The address of the only extent of an unchanged base file. It is never stored.
+FIRST_DATA_VERSION = 1  # Of the base, and of the changes before the first snapshot.
 
 _get_start = attrgetter("start")
 _get_end = attrgetter("end")

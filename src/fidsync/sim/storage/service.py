@@ -30,6 +30,8 @@ from fidsync.sim.peers import Peers
 from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
 from fidsync.sim.storage.cleaner import Cleaner
 from fidsync.sim.storage.extents import (
+    COMPUTED,
+    FIRST_DATA_VERSION,
     HOLE,
     Extent,
     Extents,
@@ -38,7 +40,7 @@ from fidsync.sim.storage.extents import (
     find_overlap,
     replace_extents,
 )
-from fidsync.sim.tables import Table
+from fidsync.sim.tables import Rows, Table
 from fidsync.sim.versions import VersionedTable
 from fidsync.source_errors import UnreadableFileError
 
@@ -59,12 +61,20 @@ class StorageService(Service):
         database.recover_tables()
         self._objects.load_state()
         self._cleaner = Cleaner(database, self._objects)
-        self._data_version = database.counters.get("data_version", 1)
+        self._data_version = database.counters.get("data_version", FIRST_DATA_VERSION)
+        self._base = None
+        if self.base_config:
+            from fidsync.sim.base.objects import BaseObjects
+
+            self._base = BaseObjects(database, self.base_config, ~peers.server_id, self.stats)
+            self._base.changed_fids.add_fids(self._objects.iterate_keys())
+            self._base.unreadable_fids.add_fids(self._unreadable_fids.rows)
+        self._live_objects = self._create_view(self._objects)
         self.barrier.blocks_changes = source.barrier_stops_storage
         self.barrier.last_generation = self._data_version
 
     def get_handlers(self) -> Handlers:
-        return {
+        handlers: Handlers = {
             **super().get_handlers(),
             messages.RelayRequest: self._relay_request,
             messages.EvictClient: lambda request: self.evict_client(request.client_id),
@@ -74,6 +84,14 @@ class StorageService(Service):
             messages.ListChangedFids: self._objects.list_changed_fids,
             messages.ReadData: self._read_data,
             messages.HashTails: self._hash_tails,
+        }
+        if not (base := self._base):
+            return handlers
+        return {
+            **handlers,
+            messages.ReadObjects: functools.partial(base.read_objects, self._read_objects),
+            messages.ListRanges: functools.partial(base.list_ranges, self._list_ranges),
+            messages.ReadData: functools.partial(base.read_data, self._read_data),
         }
 
     def list_periodic_tasks(self) -> list[PeriodicTask]:
@@ -86,7 +104,7 @@ class StorageService(Service):
 
     async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
         objects = {
-            query.fid: self._objects.get(query.fid, _EMPTY_OBJECT)
+            query.fid: self._live_objects.get(query.fid) or _EMPTY_OBJECT
             for query in queries
             if isinstance(query, StorageOperation)
         }
@@ -101,6 +119,7 @@ class StorageService(Service):
 
     def get_stats(self) -> messages.ServerStats:
         self.stats.data_bytes = self._cleaner.count_live_bytes()
+        self.stats.data_bytes += self._base.estimate_bytes() if self._base else 0
         return super().get_stats()
 
     def get_frozen_state(self) -> FrozenState:
@@ -109,6 +128,12 @@ class StorageService(Service):
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
         self._data_version = max(self._data_version, request.generation)
         self.database.counters.put("data_version", self._data_version)
+
+    def _create_view(self, table: Rows[int, StoredObject]) -> Rows[int, StoredObject]:
+        return self._base.create_view(table) if self._base else table
+
+    def _open_snapshot(self, name: str) -> Rows[int, StoredObject]:
+        return self._create_view(self._objects.snapshots[name])
 
     async def _relay_request(self, relayed: messages.RelayRequest) -> messages.RelayReply:
         request: Request[Any] = relayed.request
@@ -131,12 +156,21 @@ class StorageService(Service):
             case operations.Read(fid, offset, length):
                 if fid in self._unreadable_fids.rows:
                     raise create_os_error(errno.EIO)
-                return self._read_range(objects[fid], offset, length)
+                return self._read_range(fid, objects[fid], offset, length)
         raise create_os_error(errno.EOPNOTSUPP)
 
     def _modify_object(self, operation: StorageOperation, time_ns: int) -> int:
         fid = operation.fid
-        stored = self._objects.get(fid, _EMPTY_OBJECT)
+        if isinstance(operation, operations.SetUnreadable):
+            self._unreadable_fids.put(fid, operation.is_unreadable or None)
+            if self._base:
+                self._base.unreadable_fids.add_fid(fid)
+            return 0
+        stored = self._live_objects.get(fid) or _EMPTY_OBJECT
+        if self._base and stored.extents and stored.extents[0].address == COMPUTED:
+            address = self.database.log.append_payload(self._base.compute_data(fid, stored.size))
+            stored = replace(stored, extents=(replace(stored.extents[0], address=address),))
+            self._cleaner.account_extents(fid, (), stored.extents)
         extents, version = stored.extents, self._data_version
         if isinstance(operation, operations.Write):
             extents = self._insert_extent(fid, extents, self._store_data(extents, operation))
@@ -146,19 +180,16 @@ class StorageService(Service):
             if extents and size < min(stored.size, extents[-1].end):
                 hole = Extent(size, extents[-1].end, HOLE, version)
                 extents = self._insert_extent(fid, extents, hole)
-        elif isinstance(operation, operations.SetUnreadable):
-            self._unreadable_fids.put(fid, operation.is_unreadable or None)
-            return 0
         else:
             if not stored.is_striped:
                 stored = replace(stored, is_striped=True, version=version, striped_version=version)
-                self._objects.put(fid, stored)
+                self._live_objects.put(fid, stored)
             return 0
         time_ns = max(time_ns, stored.write_time_ns + 1)
         stored = StoredObject(
             size, version, time_ns, stored.is_striped, extents, stored.striped_version
         )
-        self._objects.put(fid, stored)
+        self._live_objects.put(fid, stored)
         return int(stored.is_striped)
 
     def _insert_extent(self, fid: int, extents: Extents, extent: Extent) -> Extents:
@@ -188,12 +219,14 @@ class StorageService(Service):
             start, data = previous.start, bytes(log.read_payload(previous.address, length)) + data
         return Extent(start, start + len(data), log.append_payload(data), self._data_version)
 
-    def _read_range(self, stored: StoredObject | None, start: int, length: int) -> Buffer:
+    def _read_range(self, fid: int, stored: StoredObject | None, start: int, length: int) -> Buffer:
         extents, end = (stored or _EMPTY_OBJECT).extents, start + length
         if extents and end > extents[0].end:
             extents = extents[find_overlap(extents, start, end)]
         if extents:
             first = extents[0]
+            if first.address == COMPUTED and self._base:
+                return self._base.compute_data(fid, first.end)[start:end].ljust(length, b"\0")
             if first.start <= start and end <= first.end and first.address != HOLE:
                 return self.database.log.read_payload(first.address + start - first.start, length)
         data = bytearray(length)
@@ -211,18 +244,18 @@ class StorageService(Service):
         async for page in slicer.iterate_pages(request.fids, _DESTRUCTIONS_PER_SLICE):
             await self.barrier.wait_for_thaw()
             for fid in page:
-                stored = self._objects.get(fid)
+                stored = self._live_objects.get(fid)
                 if stored and stored.is_striped:
                     striped_fids.append(fid)
                 if stored and (request.includes_striped or not stored.is_striped):
-                    self._objects.put(fid, None)
+                    self._live_objects.put(fid, None)
                     self._cleaner.account_extents(fid, stored.extents, ())
         await self.database.commit()
         return striped_fids
 
     async def _read_objects(self, request: messages.ReadObjects) -> Buffer:
         rows = bytearray()
-        get_object = self._objects.snapshots[request.snapshot_name].get
+        get_object = self._open_snapshot(request.snapshot_name).get
         fids = array("q", request.fids)
         async for page in self.database.read_snapshot(request.snapshot_name, fids):
             for fid in page:
@@ -235,7 +268,7 @@ class StorageService(Service):
     async def _list_ranges(self, request: messages.ListRanges) -> Ranges:
         ranges = bytearray()
         striped_versions = []
-        get_object = self._objects.snapshots[request.snapshot_name].get
+        get_object = self._open_snapshot(request.snapshot_name).get
         versions = struct.iter_unpack("2q", request.versions)
         async for page in self.database.read_snapshot(request.snapshot_name, versions):
             for fid, version in page:
@@ -272,13 +305,13 @@ class StorageService(Service):
         """Yield each row, which starts with a FID, an offset and a length, with its data."""
         await self.database.log.sync_frames(self.database.snapshots[snapshot_name])
         slice_bytes = 0
-        get_object = self._objects.snapshots[snapshot_name].get
+        get_object = self._open_snapshot(snapshot_name).get
         async for page in self.database.read_snapshot(snapshot_name, rows):
             for row in page:
                 fid, offset, length = row[:3]
                 if fid in self._unreadable_fids.rows:
                     raise UnreadableFileError(f"cannot read file {format_fid(fid)}: I/O error")
-                yield row, self._read_range(get_object(fid), offset, length)
+                yield row, self._read_range(fid, get_object(fid), offset, length)
                 self.stats.bytes_read += length
                 if (slice_bytes := slice_bytes + length) >= _BYTES_PER_SLICE:
                     slice_bytes = 0
