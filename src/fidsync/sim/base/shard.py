@@ -1,8 +1,9 @@
 """A shard whose tables have a base below them, and the bulk reads of its snapshots."""
 
+import functools
 import itertools
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -166,9 +167,10 @@ class BaseShardReader(ShardReader):
             if fid
         )
         changed_chunks = split_chunks(self._base.select_reserved(other_fids))
+        get_group = functools.lru_cache(1)(table.get_group)  # A directory can span many chunks.
         computed = itertools.chain(
             self._iterate_entries(chunks),
-            (_omit_overridden(table, each) for each in self._iterate_entries(changed_chunks)),
+            (_omit_overridden(get_group, each) for each in self._iterate_entries(changed_chunks)),
         )
         return await self._read_page(Listing(request.snapshot_name, stored, _pack_chunks(computed)))
 
@@ -192,12 +194,15 @@ def _iterate_directory(base: BaseNamespace, fid: int) -> Iterator[Iterable[tuple
             yield zip(names, fids.tolist(), strict=True)
 
 
-def _omit_overridden(table: Groups[bytes, int], columns: EntryColumns) -> EntryColumns:
+def _omit_overridden(
+    get_group: Callable[[int], Mapping[bytes, int]], columns: EntryColumns
+) -> EntryColumns:
     parent_fids, names, fids = columns
-    keys = zip(parent_fids.tolist(), names, strict=True)
-    is_kept = [value is None for value in map(table.get, keys)]
-    mask = np.array(is_kept, np.bool_)
-    return parent_fids[mask], list(itertools.compress(names, is_kept)), fids[mask]
+    starts, is_overridden = np.flatnonzero(np.diff(parent_fids, prepend=0)).tolist(), bytearray()
+    for start, end in itertools.pairwise([*starts, len(names)]):
+        is_overridden.extend(map(get_group(parent_fids.item(start)).__contains__, names[start:end]))
+    is_kept = ~np.frombuffer(is_overridden, np.bool_)
+    return parent_fids[is_kept], list(itertools.compress(names, is_kept.data)), fids[is_kept]
 
 
 def _pack_chunks(chunks: Iterable[EntryColumns]) -> Iterator[EntryChunk]:

@@ -54,6 +54,7 @@ class BaseTree:
 
         sizes = _compute_directory_sizes(self.key)
         self._position_starts = sizes.cumsum() - sizes
+        self._positions = np.arange(_PERIOD).repeat(np.append(sizes[:-1], 1))  # By slot offset.
         period_count = self.count_slots(0) // int(sizes.sum()) + 3
         max_extra_slots = min(_MAX_EXTRA_SLOTS, config.file_count // max(32, 2 * shard_count))
         ranks = np.arange(1, period_count * shard_count + 1).reshape(-1, shard_count).T
@@ -130,7 +131,8 @@ class BaseTree:
     def find_directories(self, shard_index: int, slots: Values) -> tuple[Values, Values]:
         """Return the index of each slot's directory, and the slot's number in that directory."""
         periods, offsets = _find_intervals(self._period_starts[shard_index], slots)
-        positions, numbers = _find_intervals(self._position_starts, offsets)
+        positions = take_values(self._positions, _clip_values(offsets, len(self._positions) - 1))
+        numbers = offsets - take_values(self._position_starts, positions)
         return periods * _PERIOD + positions - _FIRST_POSITION, numbers
 
     def count_subdirectories(self, shard_index: int, indexes: Values) -> Values:

@@ -6,6 +6,7 @@ from functools import cached_property
 
 import numpy as np
 import polars as pl
+import pyarrow as pa
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import (
@@ -33,6 +34,8 @@ from fidsync.source.simulator.servers import Servers
 from fidsync.source_errors import BatchTooLargeError, create_oversize_error
 
 _BYTES_PER_REQUEST = 8 << 20  # Well below the frame limit.
+# Below this mean length, an additional copy of the data is faster than a Python step per range.
+_MAX_VECTORIZED_RANGE_BYTES = 1024
 
 _VARIABLE_FIELD_SCHEMA = {name: INODE_SCHEMA[name] for name in ("fid", "symlink_target", "xattrs")}
 
@@ -73,9 +76,9 @@ class SimulatorSnapshot:
             raise BatchTooLargeError(f"the xattrs of {len(fids)} inodes are too large")
         write_time_ns = pl.col("write_time_ns")
         return (
-            pl.LazyFrame(columns)
-            .cast({"fid": pl.UInt64})
-            .join(variable_fields.lazy(), on="fid", how="left", maintain_order="left")
+            pl.DataFrame(columns)
+            .hstack(_align_rows(variable_fields, columns["fid"]))
+            .lazy()
             .with_columns(
                 size=pl.when(has_file_type(stat.S_IFDIR))
                 .then(messages.DIRECTORY_BYTES)
@@ -185,6 +188,9 @@ class SimulatorSnapshot:
         )
         if len(replies) == 1:
             return replies[0]
+        if lengths.sum() < len(lengths) * _MAX_VECTORIZED_RANGE_BYTES:
+            order = np.concatenate([indexes for _, indexes in groups])
+            return _restore_order(b"".join(replies), order, lengths)
         data = memoryview(np.empty(lengths.sum(), np.uint8).data)
         positions = lengths.cumsum() - lengths
         for (_, indexes), reply in zip(groups, replies, strict=True):
@@ -272,6 +278,23 @@ def _to_arrays(frame: pl.DataFrame) -> list[Integers]:
 def _unpack_columns(buffers: Iterable[Buffer], names: Sequence[str]) -> dict[str, Integers]:
     rows = np.frombuffer(b"".join(buffers), np.int64).reshape(-1, len(names))
     return dict(zip(names, rows.T.copy(), strict=True))
+
+
+def _align_rows(rows: pl.DataFrame, fids: Integers) -> pl.DataFrame:
+    """Return the other columns of `rows` for each of the sorted `fids`. A join is slower."""
+    indexes = pl.repeat(None, len(fids), dtype=pl.UInt32, eager=True)
+    positions = fids.searchsorted(rows["fid"].cast(pl.Int64).to_numpy())
+    indexes.scatter(positions, np.arange(len(rows), dtype=np.uint32))
+    return rows.select(pl.exclude("fid").gather(indexes))
+
+
+def _restore_order(data: bytes, order: Integers, lengths: Integers) -> Buffer:
+    """Return the ranges with these `lengths` by index. `data` has them as `order` lists them."""
+    bounds, positions = np.append(0, lengths[order].cumsum()), np.empty_like(order)
+    positions[order] = np.arange(len(order))
+    buffers = [None, pa.py_buffer(bounds.data), pa.py_buffer(data)]
+    ranges = pa.LargeBinaryArray.from_buffers(pa.large_binary(), len(order), buffers)
+    return memoryview(ranges.take(positions).buffers()[2] or b"").cast("B")
 
 
 def _split_runs(values: Integers, keys: Integers) -> list[Integers]:
