@@ -151,3 +151,19 @@ def test_appends_through_two_hard_links_are_kept(mountpoint):
         for index, file in enumerate([first, second] * 3):
             file.write(b"%d" % index)
         assert [os.pread(file.fileno(), 10, 0) for file in (first, second)] == [b"012345"] * 2
+
+
+def test_base_files_can_be_found_and_changed(create_cluster, tmp_path):
+    cluster = create_cluster(senders=0, receivers=0, base_files=2000)
+    with start_fidsync("sim", "mount", "-c", cluster.config_path, tmp_path):
+        wait_until(tmp_path.is_mount)
+        paths = run_shell("find . -type f", tmp_path).decode().split()
+        symlink_paths = run_shell("find . -type l", tmp_path).split()
+        assert (len(paths), len(symlink_paths)) == (2000 - 2 + 14, 2)  # With the second links.
+        data = (tmp_path / paths[0]).read_bytes()
+        run_shell(f"echo new >> {paths[0]}; ln {paths[0]} link; mv {paths[0]} moved", tmp_path)
+        assert (tmp_path / "link").read_bytes() == data + b"new\n"
+        run_shell("rm -r base/run04", tmp_path)
+        remaining_paths = {path for path in paths[1:] if not path.startswith("./base/run04/")}
+        assert len(remaining_paths) < len(paths) - 1
+        assert set(run_shell("find ./base -type f", tmp_path).decode().split()) == remaining_paths

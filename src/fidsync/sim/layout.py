@@ -66,6 +66,13 @@ def is_symlink(fid: int) -> bool:
     return fid & FID_TYPE_MASK == 2 << OBJECT_ID_BITS
 
 
+def get_file_type(fid: int) -> int:
+    """Return the type bits of the mode, or 0 for a FIFO, a socket or a device."""
+    if is_directory(fid):
+        return stat.S_IFDIR
+    return stat.S_IFREG if is_regular_file(fid) else stat.S_IFLNK if is_symlink(fid) else 0
+
+
 def split_range(servers: Sequence[int], offset: int, length: int) -> Iterator[tuple[int, int, int]]:
     """Yield the server, offset and length of each part within one stripe."""
     end = offset + length

@@ -20,7 +20,7 @@ from fidsync.errors import FidsyncError
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.client.driver import T, Task
 from fidsync.sim.client.fid_api import Handle
-from fidsync.sim.layout import STRIPE_BYTES
+from fidsync.sim.layout import STRIPE_BYTES, get_file_type
 from fidsync.sim.operations import Inode, create_os_error
 
 _RENAME_NOREPLACE = 1
@@ -114,7 +114,8 @@ class SimulatorOperations:
         entries = {b".": fid, b"..": self._run_task(self._fids.lookup(fid, b".."))}
         entries |= self._run_task(self._fids.listdir(fid))
         return [
-            (os.fsdecode(name), {"st_ino": _flatten_fid(fid)}, 0) for name, fid in entries.items()
+            (os.fsdecode(name), {"st_ino": _flatten_fid(fid), "st_mode": get_file_type(fid)}, 0)
+            for name, fid in entries.items()
         ]
 
     def readlink(self, path: str) -> str:
