@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fidsync import telemetry
+from fidsync.background import ErrorSet
 from fidsync.changelog.indexes import IndexRange
 from fidsync.config import (
     Config,
@@ -17,7 +18,7 @@ from fidsync.config import (
 )
 from fidsync.control.progress import RepositoryProgress
 from fidsync.control.state import Controls, Publication, RecordLoss, WalkProgress
-from fidsync.errors import UnreachableError
+from fidsync.errors import UnreachableError, UnrestorableError
 from fidsync.monitoring import observer
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.model import NodeStatus, PointSummary, SyncProgress
@@ -237,6 +238,32 @@ def test_initial_sync_estimate_counts_the_copied_bytes(walk, pending_bytes):
     )
     assert status.sync_progress.estimated_seconds_left == pytest.approx(540)
     assert "initial sync: 100.0 kB of about 1.0 MB" in format_status(status)
+
+
+@pytest.mark.parametrize(
+    ("walk", "expected_bytes", "expected_seconds"),
+    [(replace(WALK, visited_inode_count=500, visited_bytes=2000), 4000, 180), (None, None, 10)],
+)
+def test_initial_sync_estimate_omits_excluded_data(
+    monkeypatch, walk, expected_bytes, expected_seconds
+):
+    monkeypatch.setitem(globals(), "CONFIG", replace(CONFIG, paths=PathsConfig(["/scratch"])))
+    pending = PendingStatus(file_count=1, byte_count=1000, bytes_per_second=100)
+    progress = build_status(
+        backup=BackupStatus(is_initial_sync=True, walk=walk, pending=pending),
+        source=SourceObservation(PUBLICATION, Controls(), totals=(1000, 10**9)),
+    ).sync_progress
+    assert progress.estimated_bytes == expected_bytes
+    assert progress.estimated_seconds_left == pytest.approx(expected_seconds)
+
+
+def test_receiver_that_cannot_read_the_newest_point_makes_the_state_damaged():
+    reports = []
+    errors = ErrorSet(reports.append)
+    errors.set_error("compaction", "another error")
+    errors.set_error("data scrub", str(UnrestorableError("InvalidObjectState")))
+    status = build_status(nodes=[SENDER, replace(RECEIVER, errors=reports[-1:])])
+    assert (status.state, [alert.name for alert in status.alerts]) == ("damaged", ["point_damaged"])
 
 
 def test_unreachable_source_servers_are_named():

@@ -46,6 +46,11 @@ class EncryptedStore(Store):
         self.keyring = Keyring(store, key_path)
         self._store = store
 
+    @property
+    def backend(self) -> Store:
+        """The store of the ciphertext and the key slots."""
+        return self._store
+
     def initialize(self) -> None:
         self._store.initialize()
         self.keyring.initialize()
@@ -74,6 +79,18 @@ class EncryptedStore(Store):
 
     def get(self, key: str) -> bytes:
         return self._decrypt_object(key, self._store.get(key))
+
+    def is_encrypted_with(self, key: str, master_key: bytes) -> bool:
+        """Unlike a read, this never makes the process adopt another master key."""
+        stored = self._store.get(key)[len(ENCRYPTION_MAGIC) :]
+        salt = stored[:_SALT_BYTES]
+        ciphertext = stored[_SALT_BYTES : _get_segment_bytes(key) + _OVERHEAD_BYTES]
+        try:
+            cipher = self._create_cipher(master_key, key, salt)
+            cipher.decrypt(bytes(_NONCE_BYTES), ciphertext, salt)
+        except InvalidTag:
+            return False
+        return True
 
     def get_immutable(self, key: str) -> bytes:
         return self._decrypt_object(key, self._store.get_immutable(key))
