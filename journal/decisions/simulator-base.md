@@ -25,7 +25,7 @@ much cheaper than the replicator. A stored file costs the servers about 60 µs t
 ## Rates
 
 `benchmarks.simulator_base`, on three shared cores of a machine with a load average of 50 to 220.
-Equal code varied by a factor of 1.5 between runs, so small gains could not be resolved.
+Equal code varied by a factor of 2 between runs, so small gains could not be resolved.
 [The simulator's page](../../docs/simulator.md#what-the-base-makes-cheaper) has the final table.
 
 The limit is the transport. In a profile, TLS, socket calls and message encoding were 35% of a metadata
@@ -67,8 +67,16 @@ of all servers in µs:
 | Inode read | 3.16, 2.78, 3.01 | 3.01, 3.16, 3.16 |
 | File read | 7.3, 7.8, 7.8 | 6.4, 6.7, 6.9 |
 
-Changes and listings were slower in two of three pairs. The differences are smaller than the drift
-between the pairs, and the loop of a listing is unchanged, but these runs cannot exclude a few percent.
+Changes were slower in all three pairs and listings in two, but the machine drifted by more than that.
+Both versions then ran at the same time on the same cores, at 2,500 changes/s, and were equal:
+
+| | Before | After |
+|---|---|---|
+| File created | 37.8, 34.6, 33.6 | 37.8, 34.3, 32.7 |
+| Change under load | 346, 317, 250 | 343, 320, 254 |
+| Entry listed | 0.73, 1.27, 1.75 | 0.68, 0.73, 1.80 |
+| Inode read | 1.56, 1.65, 3.26 | 1.26, 1.36, 3.31 |
+| File read | 4.4, 4.1, 8.7 | 4.9, 4.1, 8.8 |
 
 ## Wrong guesses
 
