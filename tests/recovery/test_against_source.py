@@ -35,6 +35,11 @@ def cluster(create_module_cluster):
     )
 
 
+@pytest.fixture(autouse=True)
+def export_config_path(cluster, monkeypatch):
+    monkeypatch.setenv(compare.CONFIG_PATH_VARIABLE, str(cluster.config_path))
+
+
 def create_writer(location=None):
     initial = Checkpoint(repository_id="", point_id=None, comparison=Comparison())
     return CheckpointWriter(location, initial)
@@ -147,7 +152,7 @@ def test_comparison_resumes_and_continues_in_newer_snapshots(
         if (count := next(hold_counts)) % 3 == 2:
             raise KeyboardInterrupt
         name = "destroyed" if count == 0 else reply.snapshot_name
-        return nullcontext((old_id, compare.SnapshotHandle(cluster.config_path, name)))
+        return nullcontext((old_id, compare.SnapshotHandle(name)))
 
     with hold_snapshot(cluster.config, 120) as reply:
         for _ in range(50):
@@ -211,7 +216,7 @@ def test_comparison_outlasts_many_lost_snapshots(cluster):
 
     def hold_next_snapshot():
         name = names.pop() if names else reply.snapshot_name
-        return nullcontext((reply.point_id, compare.SnapshotHandle(cluster.config_path, name)))
+        return nullcontext((reply.point_id, compare.SnapshotHandle(name)))
 
     with hold_snapshot(cluster.config, 120) as reply:
         comparer = compare.SourceComparer(writer := create_writer(), WorkerPool(1), ignore_progress)

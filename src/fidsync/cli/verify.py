@@ -1,5 +1,6 @@
 """`fidsync verify`."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -32,7 +33,11 @@ from fidsync.recovery.verification.checkpoint import (
     CheckpointWriter,
     Comparison,
 )
-from fidsync.recovery.verification.compare import SnapshotHandle, SourceComparer
+from fidsync.recovery.verification.compare import (
+    CONFIG_PATH_VARIABLE,
+    SnapshotHandle,
+    SourceComparer,
+)
 from fidsync.recovery.verification.resync import resync_inodes
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.sharing import verify_on_hosts
@@ -88,6 +93,8 @@ def run_command(
     if is_repair and (location := url or (config_path and load_config(config_path).repository)):
         _supersede_lost_manifest(location)
     repository = open_repository(config_path, url)
+    if config_path:
+        os.environ[CONFIG_PATH_VARIABLE] = str(config_path)
     point_id = select_point(repository, point_id, time_text)
     repository_id = repository.chain.read_newest().repository_id
     deleted_sequence = find_deleted_sequence(repository)
@@ -107,7 +114,7 @@ def run_command(
             )
         report_progress("Waiting for a new point", 0, None)
         with hold_snapshot(load_config(config_path), timeout_seconds) as reply:
-            yield reply.point_id, SnapshotHandle(config_path, reply.snapshot_name)
+            yield reply.point_id, SnapshotHandle(reply.snapshot_name)
 
     def verify_backup(pool: WorkerPool, location: CheckpointLocation | None) -> Verification:
         comparison = Comparison() if is_against_source else None

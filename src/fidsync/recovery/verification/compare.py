@@ -9,6 +9,7 @@ proceeds in FID order, and continues with a new point and its snapshot every few
 
 import functools
 import itertools
+import os
 import stat
 import time
 from collections import Counter, defaultdict
@@ -54,6 +55,8 @@ from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot, Source
 from fidsync.source_errors import SnapshotMissingError, UnreadableFileError
 
+# Each host has its own configuration file, so workers inherit its path, and tasks lack it.
+CONFIG_PATH_VARIABLE = "FIDSYNC_VERIFY_CONFIG"
 SNAPSHOT_SECONDS = 300.0
 UNREADABLE_DESCRIPTION = "unreadable at the source, so not compared"
 
@@ -67,11 +70,10 @@ _COMPARED_COLUMNS = [
 
 
 class SnapshotHandle(NamedTuple):
-    config_path: Path
     name: str
 
     def open_snapshot(self) -> Snapshot:
-        return _open_cached_snapshot(self)
+        return _open_cached_snapshot(Path(os.environ[CONFIG_PATH_VARIABLE]), self.name)
 
 
 # Waits for a new point, and yields its ID while it keeps its snapshot.
@@ -178,8 +180,8 @@ def _open_cached_source(config_path: Path) -> Source:
 
 
 @functools.lru_cache(maxsize=1)
-def _open_cached_snapshot(handle: SnapshotHandle) -> Snapshot:
-    return _open_cached_source(handle.config_path).open_snapshot(handle.name)
+def _open_cached_snapshot(config_path: Path, name: str) -> Snapshot:
+    return _open_cached_source(config_path).open_snapshot(name)
 
 
 def compare_inodes(task: _CompareTask) -> Problems:
