@@ -193,3 +193,15 @@ def change_path(model, generator, path, other_path):
     else:
         for old_name, new_name in [("run", "moved"), ("spare", "run"), ("moved", "spare")]:
             model.rename(old_name, new_name)
+
+
+def test_replaced_version_stays_if_an_ancestor_is_renamed(model):
+    model.add_directory("run/job")
+    model.add_file("run/job/checkpoint", b"confirmed")
+    exact_id = model.publish()
+    model.pending[model.add_file("run/job/checkpoint", b"next")] = 4
+    model.publish()
+    model.rename("run", "finished")
+    model.publish()
+    prune_points(model.repository, KEEP_NOTHING)
+    assert exact_id in list_point_ids(model.repository)

@@ -79,12 +79,17 @@ class _History:
         """Return the lifetime of each `fid` that a path of one of `fids` has had.
 
         `path_id` identifies the path, and `linked_fid` is its present inode. Each of `fids` also
-        counts as a path that has always had this inode.
+        counts as a path that has always had this inode, and each of their directory entries as one
+        that has followed the renames of its ancestors.
         """
+        links = read_ancestor_links(functools.partial(read_links, self._view), fids)
+        links = links.rename({"fid": "linked_fid"}).with_row_index("link_index")
         frames = [self._create_lifetimes(fids).with_columns(linked_fid="fid", link_index=-1)]
-        frames += (
-            rows.filter(is_in_bitmap(fids, "linked_fid")) for rows in self._resolve_links(fids)
-        )
+        is_selected = is_in_bitmap(fids, "linked_fid")
+        frames += (rows.filter(is_selected) for rows in self._resolve_links(links))
+        keys = links.filter(is_selected).with_columns(pl.col("link_index") + links.height)
+        entries = keys.join(self._read_entry_lifetimes(keys), on=ENTRIES.key_columns)
+        frames.append(entries.select(*RANGE_SCHEMA, "linked_fid", "link_index"))
         paths = pl.concat(frames, how="vertical_relaxed").sort("linked_fid", "link_index")
         path_id = pl.struct("linked_fid", "link_index").rle_id().cast(pl.UInt64)
         return paths.with_columns(path_id=path_id)
@@ -125,10 +130,8 @@ class _History:
             start_index=start_index.otherwise("start_index"), point_count="length"
         )
 
-    def _resolve_links(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
-        """Yield the rows of `resolve_paths` for `fids` and their ancestors, one level at a time."""
-        links = read_ancestor_links(functools.partial(read_links, self._view), fids)
-        links = links.rename({"fid": "linked_fid"}).with_row_index("link_index")
+    def _resolve_links(self, links: pl.DataFrame) -> Iterator[pl.DataFrame]:
+        """Yield the rows of `resolve_paths` for `links`, one level at a time from the root."""
         rows = self._create_lifetimes(BitMap64([ROOT_FID])).with_columns(linked_fid="fid")
         while len(
             rows := rows.join(links, left_on="linked_fid", right_on="parent_fid", how="semi")
