@@ -1,5 +1,6 @@
 """A path's last replicated version stays until a later one is replicated or the path is deleted."""
 
+import functools
 import random
 import stat
 
@@ -205,3 +206,21 @@ def test_replaced_version_stays_if_an_ancestor_is_renamed(model):
     model.publish()
     prune_points(model.repository, KEEP_NOTHING)
     assert exact_id in list_point_ids(model.repository)
+
+
+def test_concurrent_prunings_do_not_remove_each_others_version_point(model):
+    fid = model.add_file("run/result", b"confirmed")
+    held_id = model.publish()
+    model.publish()
+    model.pending[fid] = 9
+    model.publish()
+    model.repository.add_hold("label", held_id)
+
+    def prune_after_release(_point_id):
+        """Runs between the scan and the commit of the outer pruning."""
+        model.repository.release_hold("label")
+        prune_points(model.repository, KEEP_NOTHING)
+        return True
+
+    prune_points(model.repository, KEEP_NOTHING, may_prune=functools.cache(prune_after_release))
+    assert prune_and_find_exact_id(model.repository, b"/run/result") >= held_id

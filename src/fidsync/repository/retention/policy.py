@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 from fidsync.config import RetentionConfig
 from fidsync.repository.commits.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.commits.epochs import list_used_epochs
+from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.holds import list_held_ids
@@ -90,9 +91,10 @@ def prune_points(
     catalog = repository.catalog
     expired: list[Point] = []
     # The scan is outside the commit, which a publication could otherwise repeat forever.
-    _, allowed_ids = repository.chain.apply_to_newest(
+    scanned, allowed_ids = repository.chain.apply_to_newest(
         lambda manifest: _list_prunable_ids(repository, manifest, retention)
     )
+    kept_ids = get_point_ids(scanned) - BitMap64(allowed_ids)
 
     def update(manifest: Manifest) -> Manifest:
         nonlocal expired
@@ -100,6 +102,9 @@ def prune_points(
         expired = [
             p for p in _list_expired(manifest, points, retention) if p.point_id in allowed_ids
         ]
+        if not kept_ids.issubset(get_point_ids(manifest)):
+            # A concurrent pruning can have chosen other partial points for the same versions.
+            expired = [p for p in expired if p.point_id < _get_complete_id(manifest)]
         if not expired or dry_run:
             return manifest
         manifest = catalog.remove_points(manifest, BitMap64(point.point_id for point in expired))
@@ -125,11 +130,15 @@ def prune_points(
     return expired
 
 
+def _get_complete_id(manifest: Manifest) -> int:
+    return manifest.newest_point.point_id if manifest.newest_point else 0
+
+
 def _list_expired(
     manifest: Manifest, points: list[Point], retention: RetentionConfig
 ) -> list[Point]:
     # Until a complete point follows damage, an older one may be the last that can be restored.
-    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    complete_id = _get_complete_id(manifest)
     held_ids = list_held_ids(manifest)
     for damage in manifest.damage:
         repaired_id = damage.repaired_point_id or math.inf
@@ -152,7 +161,7 @@ def _list_prunable_ids(
     """
     points = repository.catalog.list_points(manifest)
     expired_ids = {point.point_id for point in _list_expired(manifest, points, retention)}
-    complete_id = manifest.newest_point.point_id if manifest.newest_point else 0
+    complete_id = _get_complete_id(manifest)
     partial_ids = {point_id for point_id in expired_ids if point_id > complete_id}
     if not partial_ids:
         return expired_ids
