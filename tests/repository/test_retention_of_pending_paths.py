@@ -11,7 +11,7 @@ from fidsync.repository.query.pending import find_exact_point
 from fidsync.repository.retention import policy, version_points
 from fidsync.repository.retention.policy import prune_points
 from tests.recovery.model import Model
-from tests.repository.model import KEEP_NOTHING, create_maintenance
+from tests.repository.model import KEEP_NOTHING, Window, create_maintenance
 from tests.repository.test_mass_changes import Tree
 
 
@@ -224,3 +224,13 @@ def test_concurrent_prunings_do_not_remove_each_others_version_point(model):
 
     prune_points(model.repository, KEEP_NOTHING, may_prune=functools.cache(prune_after_release))
     assert prune_and_find_exact_id(model.repository, b"/run/result") >= held_id
+
+
+def test_last_point_with_exact_paths_stays_while_a_server_is_unchecked(model, monkeypatch):
+    model.add_file("run/result", b"confirmed")
+    exact_id = model.publish()
+    publish = functools.partialmethod(Window.publish, unchecked_servers=["storage0"])
+    monkeypatch.setattr(Window, "publish", publish)
+    for _ in range(3):
+        model.publish()
+        assert prune_and_find_exact_id(model.repository, b"/run/result") == exact_id

@@ -148,6 +148,8 @@ def _list_expired(
         held_ids.add(manifest.adopted_point_id)
     if manifest.backfill:
         held_ids.add(manifest.backfill.point_id)
+    # No path is exact in a point with `unchecked_servers`, although none need be pending.
+    held_ids.add(next((p.point_id for p in reversed(points) if not p.unchecked_servers), 0))
     return select_expired_points(points, held_ids, retention)
 
 
