@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from fidsync.cli import receiver as receiver_command
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, UnrestorableError
 from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.encrypted import EncryptedStore
@@ -256,3 +257,44 @@ def test_slots_that_cannot_be_rewritten_are_reported(store, backend, tmp_path, m
         SlotRepair(store).repair_slots()
     with pytest.raises(FidsyncError, match="is encrypted, but all its key slots"):
         open_encrypted(backend, tmp_path / "key").get(MANIFEST_KEYS[0])
+
+
+def test_repair_copies_no_slot_from_another_repository(store, backend, mount_repository, tmp_path):
+    other_store = open_encrypted(open_store(str(tmp_path / "other")), tmp_path / "key")
+    for name in ("shared", "foreign"):
+        create_key_file(tmp_path / name)
+        other_store.keyring.add_key_file(tmp_path / name)
+    store.keyring.add_key_file(tmp_path / "shared")
+    for item in (store, other_store):
+        write_manifests(item)
+    (repair := SlotRepair(store)).repair_slots()
+    expected = read_slots(backend)
+    mount_repository()
+    with contextlib.suppress(StoreError):
+        repair.repair_slots()
+    (tmp_path / "store").rename(tmp_path / "other")
+    (tmp_path / "hidden").rename(tmp_path / "store")
+    backend.delete(KeyFile(tmp_path / "shared").slot_key)
+
+    repair.repair_slots()
+    assert read_slots(backend) == expected
+
+
+def test_new_leader_rewrites_the_valid_slot_instead_of_its_revoked_one(
+    store, backend, new_keyring, tmp_path, monkeypatch
+):
+    write_manifests(store)
+    new_keyring.remove_other_key_files()
+    leadership, start_loop = Mock(is_leader=False), Mock()
+    monkeypatch.setattr(receiver_command, "start_loop", start_loop)
+    receiver = Mock(repository=Mock(store=store), leadership=leadership)
+    receiver_command._start_slot_repair(receiver, Mock())
+    (check_slots := start_loop.call_args.args[1])()
+    delete_key_objects(backend)
+    check_slots()
+    assert not read_slots(backend)
+
+    leadership.is_leader = True
+    check_slots()
+    slot_key = KeyFile(tmp_path / "new").slot_key
+    assert read_slots(backend).keys() == {slot_key, f"copies/{slot_key}"}

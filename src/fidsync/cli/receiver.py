@@ -63,8 +63,7 @@ def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:
     repair, name = SlotRepair(store), "key slot check"
 
     def check_slots() -> None:
-        if receiver.leadership.is_leader:
-            repair.repair_slots()
+        repair.repair_slots(is_leader=receiver.leadership.is_leader)
 
     start_loop(
         name,

@@ -21,8 +21,11 @@ class SlotRepair:
         self._master_key: bytes | None = None
         self._slots: dict[str, bytes] = {}  # Those that were last seen valid, by key.
 
-    def repair_slots(self) -> None:
-        """Check both copies of each slot. Raise `UnrestorableError` if none is left intact."""
+    def repair_slots(self, *, is_leader: bool = True) -> None:
+        """Check both copies of each slot. Raise `UnrestorableError` if none is left intact.
+
+        Without `is_leader`, only record new slots and revocations, for a later repair.
+        """
         master_key = self._store.keyring.get_master_key()
         own_key, own_slot = self._store.keyring.create_own_slot(master_key)
         if self._master_key != master_key:
@@ -36,21 +39,26 @@ class SlotRepair:
         revoked_keys = {key.removesuffix(MARKER_SUFFIX) for key in marker_keys}
         for key in revoked_keys:  # The next loss can include its marker.
             self._slots.pop(key, None)
+        known_keys = self._slots.keys()
+        keys = listed_keys | known_keys if is_leader else listed_keys - known_keys
         copies: dict[str, bytes | None] = {}
         intact_keys = set()
-        for key in sorted((listed_keys | self._slots.keys()) - marker_keys - revoked_keys):
+        for key in sorted(keys - marker_keys - revoked_keys):
             pair = {item: _read_slot(self._backend, item) for item in (key, get_copy_key(key))}
             versions = set(filter(None, pair.values()))
             if key == own_key:
                 self._slots[key] = own_slot
             elif len(versions) == 1 and (key not in self._slots or all(pair.values())):
-                [self._slots[key]] = versions  # Only its key file could decide between two.
+                [slot] = versions  # Only its key file could decide between two.
+                if slot != self._slots.get(key) and self._is_own_repository(master_key):
+                    self._slots[key] = slot
             if expected := self._slots.get(key):
                 copies |= pair
                 intact_keys |= {item for item, data in pair.items() if data == expected}
-        if not (damaged_keys := sorted(copies.keys() - intact_keys)):
+        if not (is_leader and (damaged_keys := sorted(copies.keys() - intact_keys))):
             return
-        self._require_own_repository(master_key)
+        if not self._is_own_repository(master_key):
+            raise StoreError(f"no manifest in {self._store.url} is encrypted with the master key")
         try:
             for key in damaged_keys:
                 self._rewrite_slot(key, copies[key])
@@ -63,13 +71,13 @@ class SlotRepair:
                 "do not stop this receiver, which has the master key in memory"
             ) from error
 
-    def _require_own_repository(self, master_key: bytes) -> None:
-        """An empty mount point, or another repository at the same path, also lacks the slots."""
+    def _is_own_repository(self, master_key: bytes) -> bool:
+        """The path can also have an empty mount point, or a repository with other slots."""
         for key in reversed(self._backend.list_keys(MANIFEST_PREFIX)):
             with contextlib.suppress(ObjectMissingError):
                 if self._store.is_encrypted_with(key, master_key):
-                    return
-        raise StoreError(f"no manifest in {self._store.url} is encrypted with the master key")
+                    return True
+        return False
 
     def _rewrite_slot(self, key: str, damaged_data: bytes | None) -> None:
         backend, slot_key = self._backend, key.removeprefix(COPY_PREFIX)
