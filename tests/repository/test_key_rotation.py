@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import Counter
+from unittest import mock
 
 import polars as pl
 import pytest
@@ -10,7 +11,7 @@ from fidsync.repository import pins
 from fidsync.repository.maintenance.scrub_cursor import PassCursor, PassState
 from fidsync.repository.mass_changes.counters import read_state_object, write_state_object
 from fidsync.repository.store import rotation
-from fidsync.repository.store.base import ObjectMissingError
+from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.factory import open_store
 from fidsync.repository.store.rotation import WRITES_PER_KEY, read_rotated, write_rotated
 
@@ -97,3 +98,16 @@ def test_collector_that_pauses_after_its_listing_finds_a_moved_pin(
     with repository.pin_manifest() as manifest:
         monkeypatch.setattr(store, "get", get_after_pause)
         assert pins.PinMonitor(store).list_pinned_sequences() == {manifest.sequence}
+
+
+def test_pin_keeps_its_previous_key_after_failed_renewals(repository, write_counts, renewals):
+    store = repository.store
+    with repository.pin_manifest():
+        [old_key] = store.list_keys(pins.PIN_PREFIX)
+        for _ in range(WRITES_PER_KEY - write_counts[old_key]):
+            renewals[0]()
+        with mock.patch.object(store, "put", side_effect=StoreError("no space")):
+            for _ in range(10):
+                renewals[0]()
+        renewals[0]()  # A running listing can have passed the position of the new key.
+        assert old_key in store.list_keys(pins.PIN_PREFIX)

@@ -46,14 +46,18 @@ class Pin(msgspec.Struct, frozen=True):
 def pin_newest_manifest(store: Store, chain: ManifestChain) -> Iterator[Manifest]:
     keys: list[str] = []
     renewal_counts = itertools.count()
+    stored_count = 0  # Successful writes to the last of `keys`.
 
     def write_pin(sequence: int | None) -> None:
+        nonlocal stored_count
         if (renewal_count := next(renewal_counts)) % WRITES_PER_KEY == 0:
             keys.append(f"{PIN_PREFIX}{secrets.token_hex(16)}.json")
+            stored_count = 0
         try:
             store.put(keys[-1], encode_json(Pin(sequence, renewal_count)))
+            stored_count += 1
             # The previous key remains until a listing that lacks its successor has long ended.
-            while len(keys) > 1 and renewal_count % WRITES_PER_KEY >= _OVERLAPPING_RENEWAL_COUNT:
+            while len(keys) > 1 and stored_count > _OVERLAPPING_RENEWAL_COUNT:
                 store.delete(keys[0])
                 del keys[0]
         except StoreError as error:  # A read-only or full repository must stay restorable.
