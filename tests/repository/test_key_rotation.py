@@ -111,3 +111,17 @@ def test_pin_keeps_its_previous_key_after_failed_renewals(repository, write_coun
                 renewals[0]()
         renewals[0]()  # A running listing can have passed the position of the new key.
         assert old_key in store.list_keys(pins.PIN_PREFIX)
+
+
+def test_writers_of_two_generations_do_not_delete_both(repository, monkeypatch):
+    store, delete = repository.store, repository.store.delete
+    write_rotated(store, "state", WRITES_PER_KEY - 2, b"first")
+
+    def delete_after_other_write(key):
+        monkeypatch.setattr(store, "delete", delete)
+        write_rotated(store, "state", WRITES_PER_KEY - 1, b"delayed")
+        delete(key)
+
+    monkeypatch.setattr(store, "delete", delete_after_other_write)
+    write_rotated(store, "state", WRITES_PER_KEY, b"last")
+    assert read_rotated(store, "state") == b"last"

@@ -33,6 +33,9 @@ def write_rotated(store: Store, name: str, write_index: int, data: Buffer) -> No
     store.put(key, data)
     for old_key in old_keys:
         store.delete(old_key)
+    # Concurrent writers of two generations can have deleted each other's key.
+    if old_keys and not list_rotated_keys(store, name):
+        store.put(key, data)
 
 
 def list_rotated_keys(store: Store, name: str) -> list[str]:
