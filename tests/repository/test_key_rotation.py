@@ -1,6 +1,7 @@
 """No key receives more than `WRITES_PER_KEY` writes, which a versioned bucket would all keep."""
 
 import contextlib
+import json
 from collections import Counter
 from unittest import mock
 
@@ -125,3 +126,15 @@ def test_writers_of_two_generations_do_not_delete_both(repository, monkeypatch):
     monkeypatch.setattr(store, "delete", delete_after_other_write)
     write_rotated(store, "state", WRITES_PER_KEY, b"last")
     assert read_rotated(store, "state") == b"last"
+
+
+@pytest.mark.parametrize(
+    ("position_type", "start", "position"),
+    [(str, "", "data/1/a.parquet"), (tuple[int, int, int], (0, 0, 0), (1, 2**64 - 1, 5))],
+)
+def test_scrub_continues_at_the_position_of_an_earlier_release(
+    repository, position_type, start, position
+):
+    repository.store.put("scrub/test.json", json.dumps(position).encode())
+    cursor = PassCursor(repository.store, "test", PassState[position_type], start, 86400)
+    assert cursor.read_state().position == position

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar, get_args
 
 import msgspec
 
@@ -35,14 +35,17 @@ class PassCursor(Generic[T]):
         period_seconds: float,
     ) -> None:
         self.start = start
-        self._store, self._key, self._state_type = store, f"scrub/{name}.json", state_type
+        self._store, self._key = store, f"scrub/{name}.json"
+        # Earlier releases store only the position.
+        self._stored_type: Any = state_type | get_args(state_type)[0]
         self._period_seconds = period_seconds
         self._unsaved_state: PassState[T] | None = None
 
     def read_state(self) -> PassState[T]:
         state = PassState(self.start)
         with contextlib.suppress(*LOSS_ERRORS):
-            state = decode_json(read_rotated(self._store, self._key), self._state_type, self._key)
+            stored = decode_json(read_rotated(self._store, self._key), self._stored_type, self._key)
+            state = stored if isinstance(stored, PassState) else PassState(stored)
         unsaved = self._unsaved_state
         return unsaved if unsaved and unsaved.write_count > state.write_count else state
 
