@@ -8,14 +8,17 @@ import os
 import shutil
 
 import pytest
+from typer.testing import CliRunner
 
+from fidsync.cli.main import create_app
 from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.restore import procedure
 from fidsync.recovery.restore import shared as shared_restore
 from fidsync.recovery.restore.procedure import Restore
+from fidsync.repository.repository import Repository
 from fidsync.watchdog import Watchdog
-from tests.recovery.model import create_failure
+from tests.recovery.model import Model, create_failure
 from tests.recovery.test_resumption import interrupt_restore, output, run_restore  # noqa: F401
 from tests.recovery.test_selection import SINCE_START
 
@@ -104,3 +107,63 @@ def test_paused_merge_fails_if_its_staged_files_were_deleted(
     monkeypatch.setattr(shared_restore, "get_watchdog", lambda: Watchdog(0, restart_count=1))
     with pytest.raises(DestinationError, match="is unfinished"):
         run_restore("--skip-existing")
+
+
+@pytest.mark.parametrize("command", [["restore", "--workers=1"], ["mirror", "--once"]])
+def test_destination_below_a_restored_directory_with_mode_1700_is_accepted(
+    model, run_restore, run_command, output, command
+):
+    model["run"].mode = model["run"].mode & ~0o7777 | 0o1700
+    model.publish()
+    run_command(*command, "--path=/run", output)
+    (output / "deep/c").unlink()
+    run_command("restore", "--path=/run/deep", "--skip-existing", output / "deep")
+    assert (output / "deep/c").read_bytes() == b"first"
+
+
+@pytest.mark.parametrize("name", ["..", ".", "deep"])
+def test_mode_1700_that_a_user_has_set_is_no_interruption(run_restore, output, name):
+    run_restore()
+    (output / "deep/c").unlink()
+    (output / name).chmod(0o1700)
+    run_restore("--skip-existing")
+    assert (output / "deep/c").read_bytes() == b"first"
+
+
+def test_interruption_is_found_if_the_backup_has_mode_1700_too(
+    model, run_restore, interrupt_restore, output
+):
+    model["run"].mode = model["run"].mode & ~0o7777 | 0o1700
+    model.publish()
+    interrupt_restore(Restore, "_create_report")
+    shutil.rmtree(*output.glob(".fidsync-staging-*"))
+    with pytest.raises(DestinationError, match="incomplete files of an interrupted restore"):
+        run_restore("--skip-existing")
+
+
+def test_mode_1700_shows_an_interruption_without_extended_attributes(
+    run_restore, run_command, interrupt_restore, output, monkeypatch
+):
+    for name in ("getxattr", "setxattr"):
+        monkeypatch.setattr(os, name, create_failure(errno.ENOTSUP))
+    interrupt_restore(Restore, "_create_report")
+    shutil.rmtree(*output.glob(".fidsync-staging-*"))
+    with pytest.raises(DestinationError, match="incomplete files of an interrupted restore"):
+        run_command("restore", "--path=/run/deep", "--skip-existing", output / "deep")
+
+
+@pytest.mark.parametrize("options", [[], ["--skip-existing"]])
+def test_restrictive_modes_cause_no_loss_without_root(unprivileged_directory, options):
+    model = Model(Repository.open(str(unprivileged_directory / "repository"), create=True))
+    for mode in (0, 0o100, 0o300, 0o400, 0o500, 0o1700):
+        for path in (f"{mode:o}", f"{mode:o}/inner"):
+            model.add_directory(path, mode)
+            model.add_file(f"{path}/file", b"data", mode)
+    model.publish()
+    (destination := unprivileged_directory / "parent/output").mkdir(parents=True)
+    destination.parent.chmod(0o100)
+    arguments = ["restore", "--workers=1", "--json", "--repository", model.repository.store.url]
+    arguments += [*options, str(destination)]
+    result = CliRunner().invoke(create_app(arguments), arguments, catch_exceptions=False)
+    assert (result.exit_code, list_lost_paths(result)) == (0, [])
+    assert json.loads(result.stdout)["written_entry_count"] == 24

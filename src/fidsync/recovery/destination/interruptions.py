@@ -1,16 +1,19 @@
 """Recognizing the root of an unfinished restore, whose files can have their size but no data."""
 
+import errno
 import os
 import stat
 from contextlib import suppress
 from pathlib import Path
 
 from fidsync.recovery.destination.index import DestinationError
+from fidsync.recovery.destination.properties import get_short_path
 from fidsync.recovery.destination.staging import (
     INDEX_NAME,
     NEW_ROOT_NAME,
     UNFINISHED_MODE,
     format_staging_name,
+    format_unfinished_xattr,
 )
 
 INTERRUPTION_REASON = (
@@ -22,7 +25,8 @@ INTERRUPTION_REASON = (
 def is_interrupted(path: bytes, parent: int | None = None, expected_mode: int = 0) -> bool:
     """Return whether a restore has yet to finish the files below the directory `path`.
 
-    The mode outlasts a deleted staging directory. It proves nothing if it is `expected_mode`.
+    The mode and an extended attribute outlast a deleted staging directory. Where that attribute
+    is unreadable, the mode alone counts, unless it is `expected_mode`.
     """
     status = os.lstat(path, dir_fd=parent)
     staging_path = os.path.join(path, format_staging_name(status.st_ino).encode())
@@ -33,7 +37,14 @@ def is_interrupted(path: bytes, parent: int | None = None, expected_mode: int = 
                 with suppress(OSError):  # A merge, which has the second, adds only whole files.
                     os.lstat(os.path.join(staging_path, name.encode()), dir_fd=parent)
                     return result
-    return has_unfinished_mode(status.st_mode) and not has_unfinished_mode(expected_mode)
+    if not has_unfinished_mode(status.st_mode):
+        return False
+    try:
+        short_path = path if parent is None else get_short_path(parent, path)
+        os.getxattr(short_path, format_unfinished_xattr(status.st_ino), follow_symlinks=False)
+    except OSError as error:
+        return error.errno != errno.ENODATA and not has_unfinished_mode(expected_mode)
+    return True
 
 
 def has_unfinished_mode(mode: int) -> bool:

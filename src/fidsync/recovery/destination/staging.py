@@ -38,6 +38,11 @@ def format_staging_name(inode_number: int) -> str:
     return f"{_STAGING_PREFIX}{inode_number}"
 
 
+def format_unfinished_xattr(inode_number: int) -> bytes:
+    """Return the name that tells `UNFINISHED_MODE` from a user's. It applies to no copy."""
+    return b"user.fidsync.unfinished-%d" % inode_number
+
+
 def generate_staging_name() -> str:
     """Return a name that no existing point contains."""
     return _STAGING_PREFIX + secrets.token_hex(12)

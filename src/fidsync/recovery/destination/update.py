@@ -30,6 +30,7 @@ from fidsync.recovery.destination.properties import (
 from fidsync.recovery.destination.report import PathProblem, Report
 from fidsync.recovery.destination.staging import (
     UNFINISHED_MODE,
+    format_unfinished_xattr,
     get_descriptor_path,
     get_staging_name,
     list_staging,
@@ -75,6 +76,8 @@ class Destination:
             os.chown(self.descriptor, os.geteuid(), -1)
         with suppress(OSError):
             os.chmod(self.descriptor, UNFINISHED_MODE)
+        with suppress(OSError):  # `write_root_attributes` removes it.
+            os.setxattr(self.descriptor, format_unfinished_xattr(self.inode_number), b"")
 
     def has_unfinished_root(self) -> bool:
         status = os.fstat(self.descriptor)

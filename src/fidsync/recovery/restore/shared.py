@@ -19,7 +19,6 @@ from fidsync.recovery.destination.index import DestinationError
 from fidsync.recovery.destination.interruptions import (
     INTERRUPTION_REASON,
     check_ancestors,
-    has_unfinished_mode,
     is_interrupted,
 )
 from fidsync.recovery.destination.report import Report
@@ -180,7 +179,7 @@ class SharedRestore:
                 write_file_atomically(staging_path / NEW_ROOT_NAME, b"")
             if is_interrupted(b".", existing.descriptor):
                 root = read_root(restore)
-                if not root or not has_unfinished_mode(root.mode):
+                if is_interrupted(b".", existing.descriptor, root.mode if root else 0):
                     raise DestinationError(f"{existing.path} {INTERRUPTION_REASON}")
             if find_point_range:
                 path = staging_path / state_name
