@@ -3,12 +3,17 @@
 import json
 import os
 import shutil
+import stat
 
 import pytest
 
 from fidsync.recovery.destination.index import open_index
+from fidsync.recovery.mirror.comparison import Differences, compare_mirror
 from fidsync.recovery.mirror.procedure import get_default_index_path
 from fidsync.repository.format.tables import BLOCK_BYTES
+from fidsync.repository.repository import Repository
+from tests.recovery.model import ACL_755, Model
+from tests.recovery.test_mirror import update_mirror
 from tests.recovery.test_selection import output  # noqa: F401
 from tests.support.trees import read_tree
 
@@ -59,3 +64,29 @@ def test_differences_are_named_and_stay(run_command, mirror_path):
         "unexpected_files": ["job-output"],
     }
     assert read_tree(mirror_path) == expected
+
+
+@pytest.mark.parametrize("has_signatures", [True, False])
+def test_permissions_that_a_user_cannot_restore_are_no_difference(
+    unprivileged_directory, has_signatures
+):
+    model = Model(Repository.open(str(unprivileged_directory / "repository"), create=True))
+    owner, acl = {"uid": 1234, "gid": 4321}, {b"system.posix_acl_access": ACL_755}
+    model[""].mode, model[""].gid = stat.S_IFDIR | 0o2770, owner["gid"]
+    model.add_directory("drop-box", 0o300)
+    model.add_directory("shared", 0o755, xattrs=acl, **owner)
+    model.add_file("shared/tool", b"data", 0o4750, **owner)
+    model.add_file("shared/own-group", b"data", 0o4750, uid=owner["uid"])
+    model.add_file("shared/other", b"data", 0o755, xattrs=acl, **owner)
+    model.publish()
+    update_mirror(model, destination := unprivileged_directory / "mirror")
+    index_path = get_default_index_path(destination)
+    if not has_signatures:
+        with open_index(index_path) as index:
+            index.connection.execute("UPDATE signatures SET signature = 0")
+            index.connection.commit()
+    assert compare_mirror(model.repository, destination, index_path, 1) == Differences()
+
+    (destination / "shared/tool").chmod(0o777)
+    differences = compare_mirror(model.repository, destination, index_path, 1)
+    assert differences == Differences(modified_files=[b"shared/tool"])

@@ -15,7 +15,7 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.access import ACL_NAMES
+from fidsync.recovery.access import ACL_NAMES, limit_mode_for_other_group, limit_mode_without_acls
 from fidsync.recovery.destination.directories import (
     DIRECTORY_FLAGS,
     Directories,
@@ -152,13 +152,22 @@ def _compare_listing(
 def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
     status = os.lstat(path)
     mode = stat.S_IFMT(inode.mode) if inode.is_excluded else inode.mode
+    xattrs = {name: value for name, value in inode.decode_xattrs().items() if _is_compared(name)}
+    if not task.compares_owners:  # Expect what `AttributeWriter` sets without root.
+        if stat.S_ISDIR(mode):
+            mode |= stat.S_IRUSR | stat.S_IXUSR
+        elif (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
+            mode &= ~(stat.S_ISUID | stat.S_ISGID)
+        if status.st_gid != inode.gid:
+            mode = limit_mode_for_other_group(limit_mode_without_acls(mode, xattrs))
+            xattrs = {name: xattrs[name] for name in xattrs.keys() - ACL_NAMES}
     if stat.S_ISLNK(mode):
         mode = stat.S_IFLNK | stat.S_IMODE(status.st_mode)  # Linux cannot set it.
     if (status.st_mode, status.st_mtime_ns) != (mode, inode.mtime_ns):
         return False
     if task.compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
         return False
-    if _read_xattrs(path) != {n: v for n, v in inode.decode_xattrs().items() if _is_compared(n)}:
+    if _read_xattrs(path) != xattrs:
         return False
     if stat.S_ISLNK(mode):
         return os.readlink(path) == inode.symlink_target
