@@ -7,15 +7,18 @@ from types import SimpleNamespace
 
 import pytest
 
+from fidsync.config import ScrubConfig
 from fidsync.errors import UnrestorableError
 from fidsync.repository.maintenance import scrub, scrub_cursor
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 from fidsync.repository.store.directory import DirectoryStore
+from fidsync.sim.client import SimulatorClient
 from tests.repository.model import Window
 from tests.repository.test_scrub import list_pack_keys
+from tests.support.waiting import wait_until
 
-FILE_BYTES, PERIOD_SECONDS = 100_000, 30 * 86400
+FILE_BYTES, PERIOD_SECONDS = 100_000, ScrubConfig().period_seconds
 
 
 class ObservedStore(DirectoryStore):
@@ -151,3 +154,13 @@ def test_archived_pack_of_an_older_point_is_only_an_error(repository, store, clo
     scrubber = create_scrub(store)
     for _ in range(3):
         assert [type(error) for error in run_steps(scrubber, clock, 60)] == [StoreError]
+
+
+def test_receiver_with_default_settings_finds_deleted_packs_between_passes(cluster):
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("file", random.Random(0).randbytes(FILE_BYTES))
+    cluster.run("sync")
+    store = Repository.open(cluster.config.repository).store
+    wait_until(lambda: store.list_keys("scrub/packs"))  # The next pass is due in 30 days.
+    store.delete_objects(list_pack_keys(store))
+    wait_until(lambda: Repository(store).read_manifest().damage)
