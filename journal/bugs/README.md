@@ -9,24 +9,29 @@ Each entry gives a bug, its cause and its fix.
 - [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
 - [Appends hid a gradual overwrite](appends-during-mass-change.md)
+- [The state was ok while the packs were archived](archived-objects-were-ok.md)
 - [`mount --all` served the attributes and symlinks of a directory that had become private](attributes-in-mount.md)
 - [`status` did not name the audit](audit-in-status.md)
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
 - [A backfill job stalls on a slow link that keeps failing](backfill-on-a-flapping-link.md)
+- [A stalled log reader stopped replication](blocked-log.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
 - [Two commands depend on changes that pruning discards](changes-in-pruned-points.md)
+- [Nothing could tell whether a mirror was modified](check-of-a-mirror.md)
 - [A time that the destination cannot store was not reported](clamped-times.md)
 - [The record of a rename was cleared while its subtree was pending](clear-beside-a-missing-subtree.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
 - [A command's commit set the repository clock back](clock-after-command.md)
+- [A restore onto Lustre silently skipped its commit](commit-below-a-read-only-root.md)
 - [Receivers committed to a store that they had refused](commits-to-refused-store.md)
 - [`verify --against-source` kept its position after a failback to a new source](comparison-across-epochs.md)
 - [The comparison of a rolled-back shard walked the subtrees of others](comparison-walked-other-shards.md)
 - [Two clusters that started together could choose the same port](concurrent-port-choice.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
+- [A lost manifest counted as confirmed](confirmation-of-a-lost-manifest.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy of a rolled-back repository undid a key rotation](copy-after-key-rollback.md)
 - [A copy discarded commits of its destination](copy-and-concurrent-commits.md)
@@ -40,6 +45,7 @@ Each entry gives a bug, its cause and its fix.
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
+- [A failed thread start ended a node's work for good](dead-loops.md)
 - [A deep tree that left `paths.exclude` delayed every point](deep-tree-delayed-points.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
 - [`--deleted-since` missed files that were moved before their deletion](deleted-after-a-move.md)
@@ -58,6 +64,7 @@ Each entry gives a bug, its cause and its fix.
 - [`--deleted-since` mixed the files of rotated directories](deleted-since-rotated-directory.md)
 - [`--deleted-since` restored its own staging files](deleted-since-staging-files.md)
 - [`restore` exited with 0 after its staging directory was deleted](deleted-staging-directory.md)
+- [`restore` succeeded although its files were deleted meanwhile](deletion-during-a-restore.md)
 - [`deregister` silently left the snapshots of a stopped server](deregister-beside-a-stopped-server.md)
 - [Any reader of a destination could block its recovery](destination-lock.md)
 - [`diff` and `history` omitted data that a resync had repaired](diff-of-repaired-data.md)
@@ -68,7 +75,9 @@ Each entry gives a bug, its cause and its fix.
 - [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [The entry count stayed wrong after a lost run](entry-count-after-a-lost-run.md)
+- [The error of an abandoned job stayed in the status](error-of-an-abandoned-job.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
+- [The estimate of an initial sync included excluded data](estimate-ignores-exclusions.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
 - [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
@@ -117,12 +126,15 @@ Each entry gives a bug, its cause and its fix.
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
 - [Keys from the primary site were trusted](forged-pack-keys.md)
+- [The primary site could remove a compaction's run](forged-run-of-a-compaction.md)
 - [A new coordinator ignores what its predecessor has frozen](frozen-time-after-restart.md)
 - [A gateway's 404 counted as a lost object](gateway-404.md)
 - [`mount --all` lost the groups of a caller in another PID namespace](groups-across-pid-namespaces.md)
 - [A refused `hold --at` locked one of its points](half-applied-hold.md)
 - [An invalid range of a missing S3 object was retried for 100 s](head-of-a-missing-object.md)
 - [A later error hid a shard's rollback](hidden-cut-errors.md)
+- [An interrupted `--deleted-since` lost the points that it had not reached](hold-on-a-range-of-points.md)
+- [The scrub downloaded an idle repository every few seconds](idle-scrub.md)
 - [An ignored SIGCHLD hid the exit codes of child processes](ignored-sigchld.md)
 - [A subtree that became included during a resync lacked data in complete points](inclusion-during-a-resync.md)
 - [A deleted file stayed in the backup after the loss of its entry](inode-of-a-lost-entry.md)
@@ -139,6 +151,7 @@ Each entry gives a bug, its cause and its fix.
 - [A lock omitted the partial hold](lock-of-partial-hold.md)
 - [A resumed plan read the log of a restored shard](log-of-a-restored-shard.md)
 - [A lone receiver created a repository in its mount point](lone-receiver-without-mount.md)
+- [Lost key slots left a backup that nobody could read](lost-key-slots.md)
 - [A lost manifest undid a promotion or a hold](lost-manifest-undid-commands.md)
 - [A lost manifest undid a publication](lost-manifest-undid-publication.md)
 - [A lost rebuilt run looked like an empty directory](lost-rebuilt-entries.md)
@@ -163,10 +176,12 @@ Each entry gives a bug, its cause and its fix.
 - [A revocation does not change the master key](master-key-rotation.md)
 - [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
+- [`--skip-existing` succeeded over half-written files](merge-into-an-interrupted-restore.md)
 - [`--skip-existing` and `--deleted-since` omitted the immutable and append flags](merge-locking-flags.md)
 - [A merge refused a stricter ACL](merge-with-stricter-acl.md)
 - [`restore --skip-existing` counted directories that it had not written](merged-directory-count.md)
 - [A mirror applied a point from before its output was copied](mirror-after-a-manual-copy.md)
+- [One store error ended a running mirror](mirror-exits-after-store-error.md)
 - [A mirror took another file system for its own](mirror-identity.md)
 - [A failback from a point resumed a mirror that it had not copied](mirror-index-without-a-copy.md)
 - [A mirror equalled a point whose ACL it lacked](mirror-rejected-attributes.md)
@@ -176,6 +191,7 @@ Each entry gives a bug, its cause and its fix.
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
+- [From 128 automatic holds on, no mass change got one](no-hold-at-the-limit.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
 - [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
 - [An outage outlasted the point before a mass overwrite](outage-outlasted-base-of-a-counter.md)
@@ -184,6 +200,7 @@ Each entry gives a bug, its cause and its fix.
 - [Hard links and long renames in a writable mount](overlay-limits.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
+- [A few keys were overwritten without a bound](overwritten-keys.md)
 - [The parent index lacked a name after the loss of an `entries` run](parent-index-after-a-lost-removal.md)
 - [A partial promotion was refused after a failback to an idle source](partial-promotion-after-an-idle-failback.md)
 - [A partial promotion omitted a confirmed file after a chmod](partial-promotion-after-chmod.md)
@@ -227,6 +244,7 @@ Each entry gives a bug, its cause and its fix.
 - [A repeated last pass took an unchanged writable mount for changed](repeated-failback-from-a-mount.md)
 - [A repeated last pass did not record the completion on the source](repeated-failback-left-its-markers.md)
 - [A repeated last pass missed writes through a mapping on tmpfs](repeated-failback-on-tmpfs.md)
+- [A window built on a publication that another had replaced](replaced-publication.md)
 - [A restriction did not protect a version that `rename` had replaced](replaced-version-in-mount.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
@@ -244,6 +262,7 @@ Each entry gives a bug, its cause and its fix.
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
+- [Retention pruned confirmed versions whose successor was pending](retention-pruned-replaced-versions.md)
 - [Retention pruned the only copy of a file on a failed server](retention-pruned-version-of-unread-file.md)
 - [Retiring a rolled-back server resumed publication](retirement-after-rollback.md)
 - [A mirror took a reused point ID for its own point](reused-point-ids-in-mirrors.md)
@@ -265,6 +284,7 @@ Each entry gives a bug, its cause and its fix.
 - [An untouched mirror was refused as modified by jobs](signature-after-a-renamed-link.md)
 - [Appends through two hard links overwrote each other](sim-mount-appends.md)
 - [A restored shard granted the FIDs of a running client](sim-repeated-grants.md)
+- [One slow confirmation deferred all later ones](slow-confirmation.md)
 - [An overwrite in small batches gets no hold](slow-mass-change.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
 - [A receiver encrypted uploads with the master key of another repository](stale-master-key.md)
@@ -282,6 +302,8 @@ Each entry gives a bug, its cause and its fix.
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
 - [Each saved task result had a thread](threads-for-saved-results.md)
+- [`check --time-cut` collided with the coordinator's barrier](trial-cut-collides.md)
+- [Three messages hid their cause](unclear-messages.md)
 - [A directory with damaged entries stopped all points](unlistable-directory.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
@@ -290,6 +312,7 @@ Each entry gives a bug, its cause and its fix.
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
 - [A rename out of an excluded path, beside a shard restart during initial sync](unrecorded-rename-during-walk.md)
 - [Further automatic holds were in no alert](unreported-automatic-holds.md)
+- [`check` was silent about cached writes and hidden labels](unreported-lustre-client-settings.md)
 - [The first overwrites could precede the held point](unsampled-first-overwrites.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)

@@ -21,6 +21,11 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Adding and retiring source servers](server-changes.md)
 - [A source that is restored from an older copy](source-rollback.md)
 - [Point age under the fault of one node](failover.md)
+- [Membership and one hedging rule](membership.md)
+- [Packages that show the design](package-layout.md)
+- [Few store requests in sequence](store-rounds.md)
+- [Tracing](tracing.md)
+- [One process per core, behind one address](workers.md)
 
 ## Repository
 
@@ -35,6 +40,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Encryption at rest](encryption.md)
 - [MinIO and create-if-absent](minio-conditional-writes.md)
 - [Moving a repository](seeding.md)
+- [Hedged requests](hedged-requests.md)
 
 ## Recovery and monitoring
 
@@ -68,3 +74,4 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [The load generator and trace replay](load-generator.md)
 - [The lab workload, and the simulator under it](lab-workload.md)
 - [The local cluster and its link](local-cluster.md)
+- [A computed base below the simulator's tables](simulator-base.md)

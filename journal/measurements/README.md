@@ -9,6 +9,9 @@ Each entry gives a run or a check, its method and what it found.
 - [Configuring the other tools](peers.md)
 - [Two sites on separate hosts](two-site-cluster.md)
 - [Many machines](many-machines.md)
+- [Initial sync of a base](initial-sync-of-a-base.md)
+- [The window before 0.4](window-before-0.4.md)
+- [The window on separate machines, after steps 1 to 3](window-on-separate-machines.md)
 
 ## Checks
 
