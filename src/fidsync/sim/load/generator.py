@@ -22,6 +22,7 @@ from fidsync.sim.client.driver import Task
 from fidsync.sim.client.pool import DEFAULT_PROCESS_LIMIT, ClientPool, Worker, partition_by_weight
 from fidsync.sim.connections import broadcast_request, get_simulator_config
 from fidsync.sim.load.lab import PROJECT_COUNT, LabWorkload
+from fidsync.sim.load.overwrites import OverwriteWorkload
 from fidsync.sim.load.workload import Profile, Workload, WorkloadSettings
 from fidsync.sim.messages import GetStats
 
@@ -138,6 +139,8 @@ def _run_jobs(
     listed_seconds = math.inf if is_lab else duration_seconds
     jobs = workload.open_jobs({job: rate * listed_seconds for job, rate in job_rates.items()})
     changes = workload.generate_changes(jobs, list(job_rates.values()))
+    if settings.profile == Profile.OVERWRITES:
+        changes = OverwriteWorkload(workload, sum(job_rates.values()), index).generate_changes()
     changes_per_tick = sum(job_rates.values()) * _TICK_SECONDS
     result = _WorkerResult()
 

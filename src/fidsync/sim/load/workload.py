@@ -37,6 +37,7 @@ _MIN_NUMPY_BYTES = 1024  # NumPy generates bytes faster than `random`, but a cal
 class Profile(enum.StrEnum):
     SMALL_FILES = "small-files"
     LAB = "lab"
+    OVERWRITES = "overwrites"
 
 
 class WorkloadSettings(msgspec.Struct, frozen=True, kw_only=True):
