@@ -28,6 +28,12 @@ INVOCATIONS = [
     ),
     Invocation("benchmarks/failback.py", "--files 50 --runs 1", "JOB_COUNT = 2"),
     Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation(
+        "benchmarks/overwrites.py",
+        "sizes --case header --case 4096:large:skewed:unaligned --duration 1 --rate 10"
+        " && windows --count 2 --writes 200 && mix --duration 2 --phases 2 --rate 10",
+        "FILES = {'small': (2, 1 << 17), 'large': (1, 1 << 21), 'header': (2, 4096)}",
+    ),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"

@@ -63,7 +63,7 @@ def clip_ranges(rows: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
     range_fids, range_starts, range_ends = _get_bounds(ranges)
     first_indexes = _count_preceding(range_fids, range_ends, fids, starts)
     end_indexes = _count_preceding(range_fids, range_starts, fids, ends - 1)
-    row_indexes, range_indexes = _enumerate_indexes(first_indexes, end_indexes)
+    row_indexes, range_indexes = enumerate_indexes(first_indexes, end_indexes)
     offsets = np.maximum(starts[row_indexes], range_starts[range_indexes])
     return rows[row_indexes].with_columns(
         offset=offsets,
@@ -76,7 +76,7 @@ def clip_ranges(rows: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
 def split_ranges(rows: pl.DataFrame, block_bytes: int) -> pl.DataFrame:
     """Split `rows` at the multiples of `block_bytes`, keeping their order and other columns."""
     _, starts, ends = _get_bounds(rows)
-    indexes, blocks = _enumerate_indexes(starts // block_bytes, (ends - 1) // block_bytes + 1)
+    indexes, blocks = enumerate_indexes(starts // block_bytes, (ends - 1) // block_bytes + 1)
     offsets = np.maximum(starts[indexes], blocks * block_bytes)
     lengths = np.minimum(ends[indexes] - offsets, block_bytes - offsets % block_bytes)
     return rows[indexes].with_columns(offset=offsets, length=lengths)
@@ -107,7 +107,7 @@ def _count_preceding(
     return counts[len(sorted_fids) :]
 
 
-def _enumerate_indexes(starts: Integers, ends: Integers) -> tuple[Integers, Integers]:
+def enumerate_indexes(starts: Integers, ends: Integers) -> tuple[Integers, Integers]:
     """Return each pair of `i` and `j` with `starts[i] <= j < ends[i]`, as two arrays."""
     counts = np.maximum(ends - starts, 0)
     rows = np.repeat(np.arange(len(counts)), counts)

@@ -7,12 +7,13 @@ import polars as pl
 from blake3 import blake3
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.changelog.ranges import END, align_ranges, clip_ranges, subtract_ranges
+from fidsync.changelog.ranges import END, align_ranges, clip_ranges, split_ranges, subtract_ranges
 from fidsync.protocol.frames import HASHED_RANGE_SCHEMA, decode_frame, encode_frame
 from fidsync.protocol.receiver import HashRanges, ListEmptyRanges, LookupIntactChunks, ReplaceChunks
 from fidsync.protocol.results import TaskOutput, TaskResult
 from fidsync.repository.commits.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.patches import describe_slices
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.view import View
@@ -79,19 +80,19 @@ def list_empty_ranges(repository: Repository, request: ListEmptyRanges) -> bytes
 
 
 def replace_chunks(repository: Repository, request: ReplaceChunks) -> TaskResult:
+    """Store the new chunks, and the holes over stored data, as patches."""
     cleared, added = decode_frame(request.cleared), decode_frame(request.chunks)
-    view = repository.open_plan_view(request.window.plan_id)
-    old = view.read_chunks(align_ranges(cleared, BLOCK_BYTES))
-    # Every row of a changed block is written again. The result is then the same if a concurrent
-    # compaction coalesces the block's older rows.
-    old = _clip_chunks(old, align_ranges(clip_ranges(old, cleared), BLOCK_BYTES))
-    kept = _clip_chunks(old, subtract_ranges(old, cleared))
-    live_keys = pl.concat([rows.select(CHUNKS.key_columns) for rows in (kept, added)])
-    deleted_keys = old.select(CHUNKS.key_columns).join(live_keys, CHUNKS.key_columns, "anti")
+    holes = subtract_ranges(cleared, added)
+    if holes.height:  # A hole can reach far past the end of the file.
+        old = repository.open_plan_view(request.window.plan_id).read_chunks(holes)
+        holes = clip_ranges(holes, align_ranges(old, BLOCK_BYTES))
+        stored = clip_ranges(old, holes := split_ranges(holes, BLOCK_BYTES))
+        holes = holes[stored["range_index"].unique()]
     output = TaskOutput(
         request.window, lambda key, data: put_redundant(repository.store, key, data)
     )
-    output.write_rows(CHUNKS, kept, added, deleted_keys.with_columns(deleted=True))
+    patches = added.with_columns(is_patch=~pl.col("resets_file"))
+    output.write_rows(CHUNKS, patches, holes.with_columns(deleted=True, is_patch=True))
     return TaskResult(output.runs)
 
 
@@ -113,13 +114,7 @@ def _clip_chunks(chunks: pl.DataFrame, ranges: pl.DataFrame) -> pl.DataFrame:
     parts = clip_ranges(chunks.with_columns(chunk_length=_CHUNK_LENGTH), ranges)
     # The parts of overlapping rows are out of order, which would hide the overlap.
     parts = parts.sort(CHUNKS.key_columns, maintain_order=True)
-    is_slice = pl.col("length") < pl.col("chunk_length")
-    offset_in_chunk = pl.col("offset_in_chunk").fill_null(0) + pl.col("skipped_bytes")
-    return parts.with_columns(
-        chunk_length=pl.when(is_slice).then("chunk_length"),
-        offset_in_chunk=pl.when(is_slice).then(offset_in_chunk),
-        resets_file=False,
-    ).drop("skipped_bytes")
+    return describe_slices(parts).with_columns(resets_file=False)
 
 
 def _read_chunks(repository: Repository, chunks: pl.DataFrame) -> Iterator[bytes | None]:

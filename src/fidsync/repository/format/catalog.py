@@ -30,6 +30,7 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS, get_redundant, put_
 
 POINTS_PER_PAGE = 32
 RUNS_PER_PAGE = 256
+PATCHES_FEATURE = "patches"  # The column `is_patch`, and lookup blocks without history.
 
 _CACHED_PAGE_COUNT = 1024
 
@@ -165,6 +166,8 @@ class Catalog:
             writes.append(functools.partial(write_page, runs[:RUNS_PER_PAGE]))
             del runs[:RUNS_PER_PAGE]
         pages = manifest.run_pages + self._store.call_concurrently(*writes)
+        if added_runs and PATCHES_FEATURE not in (features := manifest.required_features):
+            manifest = replace(manifest, required_features=[*features, PATCHES_FEATURE])
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
     def remove_runs(self, manifest: Manifest, keys: Set[str]) -> Manifest:

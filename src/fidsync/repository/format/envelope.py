@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
+from fidsync.repository.format.catalog import PATCHES_FEATURE
 from fidsync.repository.format.fid_sets import FidSetReader, FidSetWriter, LostFids
 from fidsync.repository.format.manifest import (
     FORMAT_VERSION,
@@ -20,7 +21,7 @@ from fidsync.repository.store.base import (
 )
 from fidsync.repository.store.redundancy import COPY_PREFIX
 
-SUPPORTED_FEATURES: frozenset[str] = frozenset()
+SUPPORTED_FEATURES = frozenset([PATCHES_FEATURE])
 
 
 class _Envelope(msgspec.Struct, forbid_unknown_fields=True):

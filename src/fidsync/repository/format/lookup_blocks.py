@@ -35,6 +35,7 @@ from fidsync.repository.format.tables import ENTRIES, Key, Table
 BLOCK_ROWS = 64
 
 _CRC_BYTES = 4
+_FLAG_COLUMN = "is_patch"  # It has no field. Its bit of `null_flags` is its value.
 _DECODED_BATCH_BYTES = 1 << 20
 _MAX_BLOCK_BYTES = 256 << 20
 _INDEX_HEADER = np.dtype([(name, "<u4") for name in ("seed", "key_count", "key_width")])
@@ -139,7 +140,9 @@ def decode_blocks(table: Table, blocks: Sequence[bytes], fids: NDArray[np.uint64
     columns = []
     for index, (name, dtype) in enumerate(table.schema.items()):
         null_indexes = (records["null_flags"] & 1 << index).nonzero()[0]
-        if len(null_indexes) == len(records):
+        if name == _FLAG_COLUMN:
+            columns.append(pl.Series(name, records["null_flags"] & 1 << index != 0))
+        elif len(null_indexes) == len(records):
             columns.append(pl.Series(name, dtype=dtype).clear(len(records)))
         elif name in variable_names:
             arrays = [values[name] for _, values in results if values]
@@ -163,6 +166,7 @@ def _get_layout(table: Table) -> tuple[np.dtype[np.void], list[str]]:
     fields = [
         (column.name, "<u4" if column.name in variable_names else column.to_numpy().dtype)
         for column in table.schema.to_frame()
+        if column.name != _FLAG_COLUMN
     ]
     return np.dtype([*fields, ("null_flags", "<u4")]), variable_names
 
@@ -173,6 +177,9 @@ def _encode_rows(table: Table, rows: pl.DataFrame) -> list[bytes]:
     parts: list[Any] = [planes]
     fields, null_flags = [], np.zeros(rows.height, "<u4")
     for index, column in enumerate(rows):
+        if column.name == _FLAG_COLUMN:
+            null_flags |= column.to_numpy() * np.uint32(1 << index)
+            continue
         if column.has_nulls():
             null_flags |= column.is_null().to_numpy() * np.uint32(1 << index)
         if column.name in variable_names:

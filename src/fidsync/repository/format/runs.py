@@ -24,7 +24,8 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, decode_msgpack, encode_json, encode_msgpack
 from fidsync.errors import CorruptDataError
-from fidsync.repository.format.arrays import split_by_size
+from fidsync.repository.format.arrays import Fids, split_by_size
+from fidsync.repository.format.history import omit_history
 from fidsync.repository.format.lookup_blocks import BlockWriter
 from fidsync.repository.format.search_keys import encode_row_keys
 from fidsync.repository.format.sections import Section, read_sections
@@ -99,6 +100,7 @@ class Run(Bounds, frozen=True, kw_only=True):
     pack_usage: Section | None = None
     block_index: Section | None = None
     key_filter: Section | None = None
+    history_fids: Section | None = None  # The FIDs whose older rows the lookup blocks omit.
     epoch: int = 0  # Assigned on publication.
     level: int = 0
     clock_ns: int = 0  # Repository clock when the run was published or last compacted.
@@ -137,6 +139,7 @@ class RunWriter:
         self._groups: list[RowGroup] = []
         self._pack_usage: list[pl.DataFrame] = []
         self._fids: BitMap64 | None = BitMap64()
+        self._history_fids: list[Fids] = []
         self._blocks = BlockWriter(table) if adds_lookup_blocks else None
         encodings: dict[str, Any] = {
             name: "DELTA_BINARY_PACKED" if dtype.is_integer() else "DELTA_BYTE_ARRAY"
@@ -183,7 +186,9 @@ class RunWriter:
                 )
             )
         if self._blocks:
-            self._blocks.write_rows(rows)
+            block_rows, history_fids = omit_history(self._table, rows)
+            self._blocks.write_rows(block_rows)
+            self._history_fids.append(history_fids.copy())
         self.row_count += rows.height
         if self._fids is not None:
             self._fids = _extend_fid_set(self._fids, rows.to_series(0).to_numpy())
@@ -198,7 +203,7 @@ class RunWriter:
         # Nothing in a Parquet file refers to the footer's offset, so sections can precede it.
         footer = bytes(self._buffer.getbuffer()[groups_end:])
         self._buffer.seek(groups_end)
-        pack_key_range = pack_usage = block_index = key_filter = None
+        pack_key_range = pack_usage = block_index = key_filter = history_fids = None
         if self._pack_usage:
             usage, *others = self._pack_usage
             usage = (sum_pack_usage(self._pack_usage) if others else usage).sort("pack_key")
@@ -209,6 +214,8 @@ class RunWriter:
             blocks, *sections = self._blocks.finish_blocks(self._buffer.tell())
             self._buffer.write(blocks)
             block_index, key_filter = map(self._write_section, sections)
+            if len(fids := np.concat(self._history_fids)):
+                history_fids = self._write_section(fids.astype("<u8").tobytes())
         self._buffer.write(footer)
         data = self._buffer.getvalue()
         run = Run(
@@ -229,6 +236,7 @@ class RunWriter:
             pack_usage=pack_usage,
             block_index=block_index,
             key_filter=key_filter,
+            history_fids=history_fids,
         )
         return run, data
 
@@ -287,7 +295,7 @@ class RunReader:
             raise CorruptDataError(
                 f"run {self.run.object_key} lacks the schema of table {self.run.table}"
             )
-        rows = self._table.conform_rows(rows)  # Format 1 has fewer columns.
+        rows = self._table.conform_rows(rows)  # Older releases wrote fewer columns.
         if "point_id" in rows:
             point_ids = rows["point_id"].to_numpy()
             if not (

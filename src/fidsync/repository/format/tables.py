@@ -4,6 +4,9 @@ A row is one version of its key, written by the window `point_id`. The state at 
 newest version of each key that is not newer than the point, unless that version is a tombstone
 (`deleted`). A row with `resets_file` also hides every older row of its FID.
 
+A `chunks` row with `is_patch` is no version of its key. It hides the bytes that it covers, in all
+older rows of its file; see `patches`.
+
 Only a `pending` key can have two versions with one point ID: a backfill job gives its rows the
 ID of an earlier window. Such a key is written once and then deleted, so the tombstone is the newer.
 """
@@ -63,6 +66,8 @@ class Table:
 
     def conform_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Select and cast this table's columns. Absent flags are false; other values are null."""
+        if self is CHUNKS and "is_patch" in rows and rows["is_patch"].has_nulls():
+            rows = rows.with_columns(rows["is_patch"].fill_null(False))  # From older releases.
         if rows.schema == self.schema:
             return rows
         # Series need no query plan, which would cost milliseconds.
@@ -107,9 +112,11 @@ class Table:
         return slice(start, end)
 
     def match_next_key(self, rows: pl.DataFrame) -> NDArray[np.bool_]:
-        """Return, for each of at least one row, whether the next row has the same key."""
+        """Return, for each of at least one row, whether the next row is a version of its key."""
         columns = (rows[name] for name in self.key_columns)
         matches = [(column[1:] == column[:-1]).to_numpy() for column in columns]
+        if self is CHUNKS:  # The patches with a key follow its versions.
+            matches.append(~rows["is_patch"].to_numpy()[1:])
         return np.append(np.logical_and.reduce(matches), False)
 
     def slice_range(self, rows: pl.DataFrame, start: Key | None, end: Key | None) -> pl.DataFrame:
@@ -117,6 +124,16 @@ class Table:
         if start is not None:
             rows = rows.slice(self.find_key(rows, start).start)
         return rows if end is None else rows.head(self.find_key(rows, end).start)
+
+
+def get_block_start(key: Key) -> Key:
+    """Return the first `chunks` key of the block of `key`. A prefix is returned unchanged."""
+    return (key[0], *(int(offset) // BLOCK_BYTES * BLOCK_BYTES for offset in key[1:]))
+
+
+def get_block_end(key: Key) -> Key:
+    """Return the last `chunks` key of the block of `key`. A prefix is returned unchanged."""
+    return (key[0], *(int(offset) | (BLOCK_BYTES - 1) for offset in key[1:]))
 
 
 ENTRIES = Table("entries", pl.Schema(ENTRY_SCHEMA | _VERSION_SCHEMA), ["parent_fid", "name"])
@@ -139,7 +156,7 @@ INODES = Table(
     ),
     ["fid"],
 )
-# At any point, the rows of a file are disjoint extents. Bytes that none covers are zeros.
+# At any point, the visible parts of a file's rows are disjoint. Bytes that none covers are zeros.
 CHUNKS = Table(
     "chunks",
     pl.Schema(
@@ -147,12 +164,13 @@ CHUNKS = Table(
             **RANGE_SCHEMA,
             "hash": pl.Binary(),
             **LOCATION_SCHEMA,
-            # Null, unless an overwrite has left only a part of the stored chunk. The hash and the
-            # location then still describe the whole chunk, which has `chunk_length` bytes.
+            # Null, unless the row has only a part of the stored chunk. The hash and the location
+            # then still describe the whole chunk, which has `chunk_length` bytes.
             "chunk_length": pl.Int64(),
             "offset_in_chunk": pl.Int64(),
             "resets_file": pl.Boolean(),
             **_VERSION_SCHEMA,
+            "is_patch": pl.Boolean(),  # Last, so that older lookup blocks have the same layout.
         }
     ),
     ["fid", "offset"],

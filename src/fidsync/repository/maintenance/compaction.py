@@ -62,6 +62,7 @@ class MergeRequest(msgspec.Struct, frozen=True, kw_only=True):
             self.repack_run_keys,
             None if self.prune_position else clock_ns,
             self.deletion_run_keys,
+            manifest.retention.keep_all_seconds if manifest.retention else 0,
         )
         return levels.choose_merge(runs, claimed_keys, goal, level_0_only=self.level_0_only)
 

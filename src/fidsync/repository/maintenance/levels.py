@@ -32,6 +32,8 @@ RUNS_PER_PARTITION = 8  # At least, in the sorted levels.
 # After points are pruned, the runs of a table are rewritten at about this rate to free their rows.
 RECLAIM_ROWS_PER_SECOND = 50_000
 MIN_RECLAIM_INTERVAL_SECONDS = 3.0
+# Of `keep_all_seconds`. An earlier rewrite would free less than this share of a run's history.
+MIN_RECLAIMED_FRACTION = 1 / 8
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,6 +52,7 @@ class ReclaimGoal:
     repack_run_keys: Set[str]
     clock_ns: int | None  # The current time, or None to reclaim without a rate limit.
     deletion_run_keys: Sequence[str] = ()  # With much data of deleted files, the most first.
+    keep_all_seconds: float = 0
 
 
 def choose_merge(
@@ -108,7 +111,11 @@ class _Tree:
     def __init__(self, runs: list[Run], claimed_keys: Set[str], goal: ReclaimGoal) -> None:
         self._claimed_keys = claimed_keys
         self._goal = goal
-        interval = max(_count_rows(runs) / RECLAIM_ROWS_PER_SECOND, MIN_RECLAIM_INTERVAL_SECONDS)
+        interval = max(
+            _count_rows(runs) / RECLAIM_ROWS_PER_SECOND,
+            goal.keep_all_seconds * MIN_RECLAIMED_FRACTION,
+            MIN_RECLAIM_INTERVAL_SECONDS,
+        )
         self._reclaim_interval_ns = interval * 1e9
         self._sorted_runs = [run for run in runs if run.level >= FIRST_SORTED_LEVEL]
         self._sorted_runs.sort(key=lambda run: (run.level, run.clock_ns))

@@ -13,10 +13,19 @@ from numpy.typing import NDArray
 
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.patches import Mask, match_covered_rows, number_blocks
 from fidsync.repository.format.runs import Bounds, Run
-from fidsync.repository.format.tables import ENTRIES, PENDING, Key, Table
+from fidsync.repository.format.tables import (
+    CHUNKS,
+    ENTRIES,
+    PENDING,
+    Key,
+    Table,
+    get_block_end,
+    get_block_start,
+)
 
-Mask = NDArray[np.bool_]
+_TOMBSTONE_COLUMNS = ["resets_file", "point_id", "deleted", "is_patch"]  # Besides the key.
 
 
 class VersionFilter:
@@ -32,6 +41,8 @@ class VersionFilter:
         self.retained_ids = np.array(retained_ids.to_array(), np.int64)
         damage = [item for item in base.damage if (item.table, item.epoch) == (table.name, epoch)]
         self._other_bounds: list[Bounds] = [*other_runs, *damage]
+        if table is CHUNKS:  # A patch can overlap any row of its block.
+            self._other_bounds = list(map(_extend_to_blocks, self._other_bounds))
         # Up to this point, a tombstone can have lost its entry together with a run.
         self._unchecked_point_id = max(
             [item.repaired_point_id or base.last_point_id for item in damage]
@@ -41,7 +52,7 @@ class VersionFilter:
     def filter_batch(
         self, rows: pl.DataFrame, first_file_reset_ids: Sequence[int], next_fid: int | None
     ) -> pl.DataFrame:
-        """Return the needed versions among `rows`, which are sorted by key and point ID.
+        """Return the needed versions among `rows`, which are in the order of `sort_versions`.
 
         The rows of a file can span batches and runs. `first_file_reset_ids` are the point IDs
         of the first file's resets that precede `rows`, and `next_fid` starts the next batch.
@@ -56,8 +67,13 @@ class VersionFilter:
             is_hidden = self._find_reset_rows(rows, intervals, first_file_reset_ids)
             # A superseded reset must still hide older rows at other offsets.
             is_marker = is_superseded & rows["resets_file"].to_numpy() & ~is_hidden
-            kept_columns = [*self._table.key_columns, "resets_file", "point_id", "deleted"]
-            rows = _convert_to_tombstones(rows, is_marker, pl.exclude(kept_columns))
+            if self._table is CHUNKS:
+                is_covered = match_covered_rows(rows, ~(is_superseded | is_hidden), intervals)
+                is_patch = rows["is_patch"].to_numpy()
+                is_hidden |= is_covered & is_patch & ~rows["resets_file"].to_numpy()
+                is_marker |= is_covered & ~is_patch  # It still hides the versions of its key.
+            values = pl.exclude(*self._table.key_columns, *_TOMBSTONE_COLUMNS)
+            rows = _convert_to_tombstones(rows, is_marker, values)
             is_superseded = (is_superseded & ~is_marker) | is_hidden
         rows = rows.filter(~is_superseded)
         return self.drop_tombstones(rows, next_fid)
@@ -129,13 +145,16 @@ class VersionFilter:
         if self._table.has_resets:
             point_ids, file_indexes = rows["point_id"].to_numpy(), rows["fid"].rle_id().to_numpy()
             is_needed |= point_ids >= self._backfill_point_id
-            oldest_live_ids = np.full(file_indexes[-1] + 1, np.iinfo(np.int64).max)
-            np.minimum.at(oldest_live_ids, file_indexes[is_live], point_ids[is_live])
+            oldest_live_ids = _find_oldest_ids(point_ids, file_indexes, is_live)
             if next_fid == rows["fid"][-1]:
                 oldest_live_ids[-1] = -1
             may_hide_rows = oldest_live_ids[file_indexes] < point_ids
             may_hide_rows |= self._may_have_older_rows(rows, key_length=1)
             is_needed |= rows["resets_file"].to_numpy() & may_hide_rows
+            if self._table is CHUNKS and (is_hole := rows["is_patch"].to_numpy() & ~is_live).any():
+                blocks = number_blocks(rows)
+                oldest_live_ids = _find_oldest_ids(point_ids, blocks, is_live)
+                is_needed |= is_hole & (oldest_live_ids[blocks] <= point_ids)
         return rows.filter(is_needed)
 
     def _may_have_older_rows(self, rows: pl.DataFrame, key_length: int | None = None) -> Mask:
@@ -157,6 +176,25 @@ class VersionFilter:
                 end = self._table.find_key(rows, end_key).stop
                 mask[start:end] |= run.min_point_id < point_ids[start:end]
         return mask
+
+
+def _extend_to_blocks(bounds: Bounds) -> Bounds:
+    return Bounds(
+        first_row_key=get_block_start(bounds.first_row_key),
+        last_row_key=get_block_end(bounds.last_row_key),
+        min_point_id=bounds.min_point_id,
+        max_point_id=bounds.max_point_id,
+        row_count=bounds.row_count,
+    )
+
+
+def _find_oldest_ids(
+    point_ids: NDArray[np.int64], groups: NDArray[np.integer], is_live: Mask
+) -> NDArray[np.int64]:
+    """Return the lowest point ID of a live row for each of the ascending `groups`."""
+    oldest_ids = np.full(groups[-1] + 1, np.iinfo(np.int64).max)
+    np.minimum.at(oldest_ids, groups[is_live], point_ids[is_live])
+    return oldest_ids
 
 
 def _find_backfill_point_id(base: Manifest) -> int:

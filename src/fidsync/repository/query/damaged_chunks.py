@@ -2,12 +2,14 @@
 
 from collections.abc import Collection, Iterator
 
+import numpy as np
 import polars as pl
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.packs import read_intact_chunks
+from fidsync.repository.format.patches import find_covering_ids, match_extents, number_blocks
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS, Key
 from fidsync.repository.query.scanner import Scanner
@@ -19,13 +21,14 @@ BATCH_BYTES = 64 << 20
 
 def scan_stored_chunks(scanner: Scanner, runs: list[Run], start: Key) -> Iterator[pl.DataFrame]:
     """Yield the versions that have data, in the `chunks` runs of one epoch, from `start` on."""
-    return scanner.scan_versions(
+    pages = scanner.scan_versions(
         CHUNKS,
         runs,
         lambda bounds: bounds.overlaps_range(start, None),
         lambda rows: CHUNKS.slice_range(rows, start, None).filter(~pl.col("deleted")),
         use_cache=False,
     )
+    return (page.sort(*CHUNKS.key_columns, "point_id") for page in pages)
 
 
 def refers_to_packs(scanner: Scanner, run: Run, pack_keys: Collection[str]) -> bool:
@@ -74,18 +77,34 @@ def read_damaged_rows(
         ):
             resets = resets.filter(pl.col("fid") == versions["fid"][0])
             resets = resets.vstack(versions.filter("resets_file"))
+            versions = _add_covering_ids(versions, is_in_packs)
             rows = _join_last_points(versions, resets, epoch_points)
             for batch in split_by_length(rows.filter(is_in_packs)):
                 frames.append(find_damaged_chunks(repository.store, batch))
     return pl.concat(frames)
 
 
+def _add_covering_ids(versions: pl.DataFrame, is_needed: pl.Expr) -> pl.DataFrame:
+    """Add the first point at which patches cover a row, at least to the rows that are needed."""
+    extents = (
+        versions.with_row_index()
+        .with_columns(block=number_blocks(versions))
+        .filter(match_extents(versions))
+        .filter((pl.col("is_patch").any() & is_needed.any()).over("block"))
+    )
+    covering_ids = np.full(versions.height, np.iinfo(np.int64).max)
+    for block in extents.partition_by("block"):
+        covering_ids[block["index"].to_numpy()] = find_covering_ids(block)
+    return versions.with_columns(covering_id=covering_ids)
+
+
 def _join_last_points(
     versions: pl.DataFrame, resets: pl.DataFrame, points: pl.DataFrame
 ) -> pl.DataFrame:
-    """A row is visible until the next version of its key, or the next reset of its file."""
-    next_version_id = pl.col("point_id").shift(-1).over(CHUNKS.key_columns)
-    end_id = pl.min_horizontal("next_version_id", "reset_id", pl.Int64.max())
+    """A row is visible until its `covering_id`, its key's next version or its file's next reset."""
+    has_next = pl.Series(CHUNKS.match_next_key(versions))
+    next_version_id = pl.when(has_next).then(pl.col("point_id").shift(-1))
+    end_id = pl.min_horizontal("next_version_id", "reset_id", "covering_id")
     return (
         versions.with_columns(next_version_id=next_version_id)
         .sort("point_id")

@@ -89,7 +89,7 @@ def _search_runs(
     searches = (
         functools.partial(_search_row_groups, scanner, run, ranges[span], point_id)
         for run, span in spans
-        if not run.block_index
+        if not run.block_index or (run.history_fids and point_id < run.max_point_id)
     )
     while batch := list(itertools.islice(searches, _CONCURRENT_SEARCH_COUNT)):
         yield from itertools.chain(*scanner.store.call_concurrently(*batch))
@@ -98,7 +98,10 @@ def _search_runs(
 def _search_row_groups(
     scanner: Scanner, run: Run, ranges: KeyRanges, point_id: int
 ) -> list[pl.DataFrame]:
-    fids = drop_duplicates(ranges.fids)
+    if run.history_fids:  # The lookup blocks have all rows of the other FIDs.
+        ranges = ranges[match_fids(ranges.fids, scanner.read_history_fids(run, run.history_fids))]
+    if not len(fids := drop_duplicates(ranges.fids)):
+        return []
     if (run_fids := run.fids) is not None and not any(map(run_fids.__contains__, fids.tolist())):
         return []
     reader, frames = scanner.open_run(run), []

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator
 
 import cachetools
+import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
@@ -16,8 +17,15 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.errors import FidsyncError
 from fidsync.repository.format.arrays import Fids
 from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
-from fidsync.repository.format.tables import PENDING, Key, Table
+from fidsync.repository.format.runs import (
+    Bounds,
+    RowGroup,
+    Run,
+    RunReader,
+    translate_decoding_errors,
+)
+from fidsync.repository.format.sections import Section, read_sections
+from fidsync.repository.format.tables import CHUNKS, PENDING, Key, Table, get_block_start
 from fidsync.repository.query.block_reader import BlockReader
 from fidsync.repository.query.cache import RunCache, RunCheck, estimate_cached_bytes, skip_run_check
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, RunSet
@@ -36,6 +44,7 @@ _CHILD_FID_CACHE_BYTES = 256 << 20
 _GROUP_FID_CACHE_BYTES = 128 << 20
 _CACHED_RUN_SET_COUNT = 4
 _MAX_OPENED_RUN_COUNT = 512
+_HISTORY_FIDS_INDEX = -1  # In the cache of the FIDs of row groups.
 
 BoundsFilter = Callable[[Bounds], bool]
 RowFilter = Callable[[pl.DataFrame], pl.DataFrame]
@@ -117,6 +126,13 @@ class Scanner:
             fids = self._group_fids.put(run, self.read_group(run, group).fids, group.index)
         return fids
 
+    def read_history_fids(self, run: Run, section: Section) -> Fids:
+        if (fids := self._group_fids.get(run, _HISTORY_FIDS_INDEX)) is None:
+            [data] = read_sections(self.store, [(run.object_key, section)])
+            with translate_decoding_errors(run.object_key):
+                fids = self._group_fids.put(run, np.frombuffer(data, "<u8"), _HISTORY_FIDS_INDEX)
+        return fids
+
     def read_child_fids(self, run: Run, group: RowGroup) -> BitMap64:
         """Return the `fid` column of a row group of `entries`."""
         if (fids := self._child_fids.get(run, group.index)) is None:
@@ -135,12 +151,14 @@ class Scanner:
         use_cache: bool = True,
         check_runs: RunCheck = skip_run_check,
     ) -> Iterator[pl.DataFrame]:
-        """Yield non-empty batches sorted by key and point ID. No key spans two batches.
+        """Yield non-empty batches in the order of `sort_versions`.
 
+        No key spans two batches, and neither does a block of `chunks`.
         `may_match` selects the runs and row groups to read. `filter_rows` receives sorted rows.
         """
         frames: list[pl.DataFrame] = []
-        for groups_by_run, end in self._plan_batches(filter(may_match, runs), may_match):
+        for groups_by_run, next_key in self._plan_batches(filter(may_match, runs), may_match):
+            end = get_block_start(next_key) if next_key and table is CHUNKS else next_key
             check_runs(groups_by_run)
             reads = (
                 functools.partial(self._read_groups, *item, use_cache)
@@ -193,5 +211,7 @@ def _measure_bitmap(fids: BitMap64) -> int:
 
 
 def sort_versions(table: Table, rows: pl.DataFrame) -> pl.DataFrame:
-    columns = [*table.key_columns, "point_id", *(["deleted"] if table is PENDING else [])]
+    """Sort by key and point ID. The patches with a key follow its versions."""
+    orders = {CHUNKS: ["is_patch", "point_id"], PENDING: ["point_id", "deleted"]}
+    columns = table.key_columns + orders.get(table, ["point_id"])
     return rows.sort(columns) if rows.height > 1 else rows

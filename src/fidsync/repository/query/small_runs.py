@@ -48,8 +48,9 @@ class SmallRunMerger:
 
     def _read_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame:
         objects = [(run.object_key, Section(0, run.size, run.checksum)) for run in runs]
-        rows = pl.scan_parquet(read_sections(self._store, objects), schema=table.schema)
-        merged = rows.sort(table.key_columns[0]).collect().rechunk()
+        contents = read_sections(self._store, objects)
+        rows = pl.scan_parquet(contents, schema=table.schema, missing_columns="insert")
+        merged = table.conform_rows(rows.sort(table.key_columns[0]).collect().rechunk())
         point_ids = merged["point_id"].to_numpy()
         first_id, last_id = (
             min(run.min_point_id for run in runs),

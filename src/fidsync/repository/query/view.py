@@ -11,8 +11,18 @@ from fidsync.changelog.columns import to_series
 from fidsync.repository.format.arrays import drop_duplicates
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.patches import apply_patches
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, ENTRIES, INODES, Key, Table
+from fidsync.repository.format.tables import (
+    BLOCK_BYTES,
+    CHUNKS,
+    ENTRIES,
+    INODES,
+    Key,
+    Table,
+    get_block_end,
+    get_block_start,
+)
 from fidsync.repository.query.cache import RunCheck, skip_run_check
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.lookup import lookup_versions
@@ -23,7 +33,10 @@ _JOINED_BATCH_ROWS = 200_000
 
 
 class View:
-    """Methods return live rows in key order, with all columns of their table. Thread-safe."""
+    """Methods return live rows in key order, with all columns of their table. Thread-safe.
+
+    The `chunks` rows are the disjoint parts that patches have left of the stored ones.
+    """
 
     def __init__(
         self,
@@ -79,7 +92,7 @@ class View:
         key_ranges = KeyRanges.from_bounds(
             np.insert(fids, file_starts, distinct_fids),
             np.insert(starts - starts % BLOCK_BYTES, file_starts, 0),
-            np.insert(ends - 1, file_starts, 0),
+            np.insert((ends - 1) | (BLOCK_BYTES - 1), file_starts, 0),
         )
         chunks = self._select_live(CHUNKS, self._lookup_versions(CHUNKS, key_ranges))
         if len(distinct_fids) == len(fids):  # One range per file needs no join.
@@ -135,13 +148,16 @@ class View:
         self, table: Table, start: Key | None = None, end: Key | None = None
     ) -> Iterator[pl.DataFrame]:
         """Yield the rows with `start <= key < end` in pages of bounded size."""
-        reset_range = (start[:1], (start[0], 1)) if start and table.has_resets else (start, end)
+        read_range = _extend_to_blocks(start, end) if table is CHUNKS else (start, end)
+        reset_range = (start[:1], (start[0], 1)) if start and table.has_resets else read_range
         pages = self._scan_newest(
             table,
-            lambda bounds: bounds.overlaps_range(start, end) or bounds.overlaps_range(*reset_range),
-            lambda rows: table.slice_range(rows, reset_range[0], end),
+            lambda bounds: (
+                bounds.overlaps_range(*read_range) or bounds.overlaps_range(*reset_range)
+            ),
+            lambda rows: table.slice_range(rows, reset_range[0], read_range[1]),
         )
-        return _drop_tombstones(table.slice_range(page, start, None) for page in pages)
+        return _drop_tombstones(table.slice_range(page, start, end) for page in pages)
 
     def scan_changes(
         self, table: Table, base_point_id: int, start: Key | None = None
@@ -217,8 +233,18 @@ class _VersionResolver:
         reset_ids = np.maximum.reduceat(reset_ids, np.flatnonzero(starts_file))
         reset_ids = reset_ids[np.cumsum(starts_file) - 1]
         self._last_reset = fids[-1], reset_ids[-1]
-        resets_file = pl.Series("resets_file", (reset_ids >= 0) & (rows["offset"].to_numpy() == 0))
-        return _filter_rows(rows.with_columns(resets_file), is_newest & (point_ids >= reset_ids))
+        rows = rows.with_columns(pl.Series("resets_file", reset_ids >= 0))
+        rows = _filter_rows(rows, is_newest & (point_ids >= reset_ids))
+        rows = apply_patches(rows) if self._table is CHUNKS else rows
+        is_first = rows["resets_file"].to_numpy() & (rows["offset"].to_numpy() == 0)
+        return rows.with_columns(pl.Series("resets_file", is_first))
+
+
+def _extend_to_blocks(start: Key | None, end: Key | None) -> tuple[Key | None, Key | None]:
+    """Any row of a block can be a patch over the others."""
+    if end and end != get_block_start(end):
+        end = end[0], int(get_block_end(end)[1]) + 1
+    return start and get_block_start(start), end
 
 
 def _drop_tombstones(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
