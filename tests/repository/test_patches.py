@@ -17,11 +17,12 @@ from fidsync.receiver.extents import replace_chunks
 from fidsync.repository.format import history, runs
 from fidsync.repository.format.packs import hash_chunks, read_chunk_data
 from fidsync.repository.format.patches import apply_patches, find_covering_ids
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
+from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES
 from fidsync.repository.maintenance import coalesce, levels
 from fidsync.repository.maintenance.compaction import CompactionJob
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.repack import write_pack
+from fidsync.repository.maintenance.repair import record_damaged_packs, repair_older_points
 from fidsync.repository.query import scanner
 from fidsync.repository.retention.policy import prune_points
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance, list_runs, read_table
@@ -75,9 +76,9 @@ class Files:
         frames = map(encode_frame, (merge_ranges(cleared), CHUNKS.conform_rows(chunks)))
         self.window.runs += replace_chunks(self.repository, ReplaceChunks(window, *frames)).runs
 
-    def publish(self, is_held=False):
+    def publish(self, is_held=False, **position_fields):
         self.points[self.window.point_id] = dict(self.contents)
-        self.window.publish(is_held)
+        self.window.publish(is_held, **position_fields)
 
     def publish_writes(self, writes):
         self.open_window()
@@ -272,3 +273,32 @@ def test_lookup_of_the_present_reads_no_history(repository, monkeypatch):
         assert len(requests) == 2  # The block index and one lookup block.
         assert read_chunks(2, 5).height == 1
     files.check_points([1, 2, 15, 31])
+
+
+@pytest.mark.parametrize("is_patch", [False, True])
+def test_lost_chunk_is_repaired_in_the_points_that_have_only_parts_of_it(repository, is_patch):
+    files, generator = Files(repository), random.Random(0)
+
+    def publish_version(data_version, *ranges, **position_fields):
+        files.open_window()
+        for offset, data in ranges:
+            files.write(1, offset, data)
+        files.write_rows()
+        files.window.add_row(INODES, (1,), data_version=data_version, deleted=False)
+        files.publish(**position_fields)
+
+    def get_pack_key(offset):
+        with repository.open_point() as view:
+            return view.read_chunks(create_ranges([(1, offset, 1)]))["pack_key"].item()
+
+    publish_version(1, (0, generator.randbytes(2000 * is_patch + 1)))
+    publish_version(2, (0, generator.randbytes(1000)))
+    repository.store.delete(pack_key := get_pack_key(0))
+    publish_version(3, (0, b"first"), (500, b"second"))
+    record_damaged_packs(repository, [pack_key])
+    publish_version(3, (0, files.contents[1][:1000]), rebuild_cursors={pack_key: None})
+    [damage] = repository.read_manifest().damage
+    repair_older_points(repository, damage, threading.Event())
+    [damage] = repository.read_manifest().damage
+    assert (damage.min_point_id, damage.repaired_point_id, damage.row_count) == (2, 3, 2)
+    files.check_points([1, 3, 4])

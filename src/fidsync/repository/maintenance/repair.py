@@ -6,15 +6,18 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable, Collection, Set
 
+import numpy as np
 import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA, to_bitmap
+from fidsync.changelog.ranges import END, subtract_ranges
 from fidsync.repository.commits.losses import add_damage
 from fidsync.repository.format.damage import Damage, hash_pack_key
 from fidsync.repository.format.manifest import Manifest, close_writers
 from fidsync.repository.format.packs import expand_slices, hash_chunks, read_intact_chunks
+from fidsync.repository.format.patches import Parts, slice_rows
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.compaction import ChunkMover, CompactionJob
@@ -26,11 +29,12 @@ from fidsync.repository.query.damaged_chunks import (
     refers_to_packs,
     split_by_length,
 )
+from fidsync.repository.query.scanner import sort_versions
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store
 
-_VERSION_COLUMNS = [*CHUNKS.key_columns, "point_id"]
+_OWNER_COLUMNS = ["fid", "row_offset", "row_length", "point_id", "hash"]
 _MAX_SEARCHED_PAGES = 64  # Of changed rows, for another file that has a lost chunk.
 
 logger = logging.getLogger(__name__)
@@ -239,24 +243,42 @@ def _find_equal_chunks(view: View, rows: pl.DataFrame) -> list[pl.DataFrame]:
 def _select_unchanged_slices(
     repository: Repository, view: View, rows: pl.DataFrame
 ) -> pl.DataFrame:
-    """Return the sliced `rows` of files that have the same data in `view`.
+    """Return the visible parts of `rows` that are slices, in files with the same data in `view`.
 
-    No hash can confirm such a row, because the rest of its chunk was overwritten.
+    No hash can confirm such a part, because the rest of its chunk was overwritten. `row_offset`
+    and `row_length` identify its row.
     """
-    slices = rows.filter(pl.col("chunk_length").is_not_null(), epoch=view.point.epoch)
-    frames = [slices.clear()]
-    for point in repository.catalog.scan_points(view.manifest) if slices.height else ():
+    rows = rows.filter(epoch=view.point.epoch)
+    frames = [_select_slices(view, rows.clear())]
+    for point in repository.catalog.scan_points(view.manifest) if rows.height else ():
         if view.manifest.list_rollbacks(point.point_id, view.point_id):
             continue  # Data versions can repeat.
         has_point = pl.lit(point.point_id).is_between("point_id", "last_point_id")
-        if not point.is_complete or (group := slices.filter(has_point)).is_empty():
+        if not point.is_complete or (group := rows.filter(has_point)).is_empty():
             continue
-        slices, fids = slices.remove(has_point), to_bitmap(group["fid"])
+        rows, fids = rows.remove(has_point), to_bitmap(group["fid"])
         old_view = repository.open_view(view.manifest, point.point_id)
         fids -= find_damaged_files(view, fids) | find_damaged_files(old_view, fids)
         unchanged = old_view.read_inodes(fids).join(view.read_inodes(fids), ["fid", "data_version"])
-        frames.append(group.join(unchanged, on="fid", how="semi"))
+        frames.append(_select_slices(old_view, group.join(unchanged, on="fid", how="semi")))
     return pl.concat(frames)
+
+
+def _select_slices(view: View, rows: pl.DataFrame) -> pl.DataFrame:
+    owners = rows.select("fid", "point_id", "hash", row_offset="offset", row_length="length")
+    return (
+        view.read_chunks(rows)
+        .drop_nulls("chunk_length")
+        .select(*RANGE_SCHEMA, "point_id", "hash")
+        .join_asof(
+            owners.sort("row_offset"),
+            left_on="offset",
+            right_on="row_offset",
+            by=["fid", "point_id", "hash"],
+            check_sortedness=False,
+        )
+        .filter(pl.col("row_offset") + pl.col("row_length") >= END)
+    )
 
 
 def _materialize_slices(
@@ -266,14 +288,29 @@ def _materialize_slices(
     read_range: RangeReader,
     compaction_id: int,
 ) -> pl.DataFrame:
-    """Store the bytes of each of `rows` that is in `slices` as a chunk of its own."""
-    selected = rows.join(slices, on=[*_VERSION_COLUMNS, "length", "hash"], how="semi")
+    """Store each of `slices` as a chunk of its own. The rest of its row becomes other slices."""
+    owners = rows.with_row_index().with_columns(row_offset="offset", row_length="length")
+    selected = slices.join(owners.drop("offset", "length"), _OWNER_COLUMNS, maintain_order="left")
+    frames = []
     for batch in split_by_length(selected):
         parts = [read_range(request) for request in batch.select(*RANGE_SCHEMA).iter_slices(1)]
         batch = batch.filter(pl.Series([part is not None for part in parts]))
         if data := b"".join(filter(None, parts)):
             locations, _ = write_pack(store, compaction_id, data, batch)
             chunks = batch.with_columns(*locations, hash_chunks(data, batch["length"]))
-            chunks = CHUNKS.conform_rows(chunks.drop("chunk_length", "offset_in_chunk"))
-            rows = rows.update(chunks, on=_VERSION_COLUMNS, include_nulls=True)
-    return rows
+            frames.append(chunks.drop("chunk_length", "offset_in_chunk"))
+    if not frames:
+        return rows
+    chunks = pl.concat(frames)
+    # Rows of one file can overlap, so the index of each stands in for its FID.
+    ranges = (frame.select("offset", "length", fid="index") for frame in (owners, chunks))
+    lost = subtract_ranges(*ranges).filter(pl.col("fid").is_in(chunks["index"].implode()))
+    indexes = lost["fid"].to_numpy().astype(np.int64)
+    skipped_bytes = lost["offset"].to_numpy() - rows["offset"].to_numpy()[indexes]
+    lost = slice_rows(owners, Parts(indexes, skipped_bytes, lost["length"].to_numpy()))
+    # Only a patch can have divided a row, so patches will also replace its parts.
+    is_first = pl.col("offset") == pl.col("row_offset")
+    flags = pl.col("resets_file") & is_first, pl.col("is_patch") | ~is_first
+    frames = [CHUNKS.conform_rows(frame.with_columns(flags)) for frame in (chunks, lost)]
+    kept = owners.join(chunks, on="index", how="anti")[rows.columns]
+    return sort_versions(CHUNKS, pl.concat([kept, *frames]))
