@@ -104,6 +104,7 @@ class Run(Bounds, frozen=True, kw_only=True):
     epoch: int = 0  # Assigned on publication.
     level: int = 0
     clock_ns: int = 0  # Repository clock when the run was published or last compacted.
+    is_deduplicated: bool = False  # Set on the `chunks` runs of sorted levels; see `duplicates`.
 
     def __post_init__(self) -> None:
         if self.table not in TABLES:

@@ -24,6 +24,7 @@ from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance.coalesce import Coalescer
+from fidsync.repository.maintenance.duplicates import remove_duplicates
 from fidsync.repository.maintenance.levels import Merge, ReclaimGoal
 from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
@@ -211,6 +212,11 @@ class CompactionJob:
             if applies_resets and kept_rows.height:
                 kept_rows = self._filter.drop_reset_rows(kept_rows, self._read_other_resets(rows))
             if self._table is CHUNKS and kept_rows.height:
+                if any(map(levels.may_have_duplicates, self.merge.inputs)):
+                    kept_rows, written_bytes = remove_duplicates(
+                        self._repository.store, self._id, self._filter, kept_rows
+                    )
+                    self._repacked_bytes += written_bytes
                 if coalesces:
                     kept_rows = self._coalesce_extents(kept_rows, next_fid)
                 kept_rows, written_bytes = move_chunks(kept_rows, self._id)
@@ -290,7 +296,13 @@ class CompactionJob:
         if levels.find_overlapping(lower_runs, [output]):
             # Frequent merges into this level must not postpone the descent of its tombstones.
             clocks_ns += [run.clock_ns for run in self.merge.inputs if run.level == level]
-        return replace(output, epoch=self._epoch, level=level, clock_ns=min(clocks_ns))
+        return replace(
+            output,
+            epoch=self._epoch,
+            level=level,
+            clock_ns=min(clocks_ns),
+            is_deduplicated=self._table is CHUNKS and level >= levels.FIRST_SORTED_LEVEL,
+        )
 
 
 def _add_claim(

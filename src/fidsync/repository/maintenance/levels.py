@@ -17,6 +17,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 
 from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import CHUNKS
 
 RUN_ROWS = 1 << 20
 RUN_BYTES = 64 << 20
@@ -77,6 +78,12 @@ def choose_merge(
             if claimed_keys.isdisjoint(run.object_key for run in merge.inputs):
                 return merge
     return None
+
+
+def may_have_duplicates(run: Run) -> bool:
+    """Whether release 0.3 can have coalesced several versions of a block in `run`."""
+    is_coalesced = run.table == CHUNKS.name and run.level >= FIRST_SORTED_LEVEL
+    return is_coalesced and not run.is_deduplicated and run.min_point_id < run.max_point_id
 
 
 def find_overlapping(runs: Iterable[Run], sources: list[Run]) -> list[Run]:
@@ -188,6 +195,8 @@ class _Tree:
     def _is_due(self, run: Run) -> bool:
         goal = self._goal
         if run.object_key in goal.repack_run_keys or run.object_key in goal.deletion_run_keys:
+            return True
+        if may_have_duplicates(run):
             return True
         if goal.clock_ns is not None and goal.clock_ns - run.clock_ns < self._reclaim_interval_ns:
             return False

@@ -107,6 +107,13 @@ class VersionFilter:
                 is_shared[span] |= ~is_newer & (point_ids[span] >= run.min_point_id)
         return np.where(is_shared, -1, intervals)
 
+    def match_known_successors(self, rows: pl.DataFrame) -> Mask:
+        """Match a row if only `rows` can have its block's rows from its point to the next row's."""
+        point_ids, intervals = rows["point_id"].to_numpy(), self.find_merge_intervals(rows)
+        older_run_counts = intervals - self.retained_ids.searchsorted(point_ids)
+        is_known = (intervals >= 0) & (point_ids < self._backfill_point_id)
+        return np.append(is_known[:-1] & is_known[1:] & (np.diff(older_run_counts) == 0), False)
+
     def _check_deletes(self, rows: pl.DataFrame, has_previous: Mask) -> pl.DataFrame:
         """Count the tombstones that match no entry, and clear the FID of each one checked."""
         deleted, fids = rows["deleted"].to_numpy(), rows["fid"].fill_null(0).to_numpy()
