@@ -20,6 +20,7 @@ from fidsync.protocol.results import TaskOutput
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.repository import Repository
+from fidsync.repository.store.base import Store
 from fidsync.repository.store.redundancy import put_redundant
 
 _MAX_BUFFERED_ROWS = 500_000
@@ -28,6 +29,7 @@ _CONCURRENT_READ_COUNT = 8  # A catch-up has a run per log segment.
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
     output = TaskOutput(task.window, functools.partial(put_redundant, repository.store))
+    output.counters["sent_bytes"] += len(task.weights or b"")
     replacements = []
     linked_fids, unlinked_fids = BitMap64(), BitMap64()
     frames: list[pl.DataFrame] = []
@@ -51,9 +53,9 @@ def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
             unlinked_fids |= to_bitmap(changes.filter(has_old_fid)["old_fid"])
         frames.append(changes)
         if sum(map(len, frames)) >= _MAX_BUFFERED_ROWS:
-            _write_changes(output, frames)
+            _write_changes(repository.store, output, frames)
             frames.clear()
-    _write_changes(output, frames)
+    _write_changes(repository.store, output, frames)
     return ReduceResult(
         output.runs,
         output.stats,
@@ -74,17 +76,19 @@ def _select_rebuilt_directories(repository: Repository, task: ReduceTask) -> Bit
     )
 
 
-def _write_changes(output: TaskOutput, frames: list[pl.DataFrame]) -> None:
+def _write_changes(store: Store, output: TaskOutput, frames: list[pl.DataFrame]) -> None:
     if not frames:
         return
     changes, key = pl.concat(frames), ENTRIES.key_columns
     is_removed = pl.col("new_fid") == 0
     fid = pl.when(is_removed).then("old_fid").otherwise("new_fid")
-    output.write_rows(ENTRIES, changes.select(*key, fid=fid, deleted=is_removed))
-    output.write_rows(
-        PARENTS,
+    links = (
         changes.select(*key, fid="new_fid").filter(pl.col("fid") != 0),
         changes.select(*key, fid="old_fid", deleted=True).filter(pl.col("fid") != 0),
+    )
+    store.call_concurrently(
+        lambda: output.write_rows(ENTRIES, changes.select(*key, fid=fid, deleted=is_removed)),
+        lambda: output.write_rows(PARENTS, *links),
     )
 
 
@@ -102,7 +106,10 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
         return decode_frame(stream.getvalue())
 
     with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        weights = WEIGHTS.concat_rows(list(executor.map(read_weights, task.weight_runs)))
+        frames = list(executor.map(read_weights, task.weight_runs))
+    if task.weights:
+        frames.append(WEIGHTS.conform_rows(decode_frame(task.weights)))
+    weights = WEIGHTS.concat_rows(frames)
     weights = weights.filter(~is_in_bitmap(task.ignored_directories, "parent_fid"))
     weights = substitute_fids(weights, task.original_fids)
     if task.stripes:

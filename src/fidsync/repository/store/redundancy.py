@@ -1,7 +1,7 @@
 """The second copy of each manifest, page, FID set and run."""
 
 import collections
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -49,6 +49,16 @@ def read_redundant(store: Store, key: str, read_verified: Callable[[str], T]) ->
             return read_verified(get_copy_key(key))
         except LOSS_ERRORS:
             raise error from None
+
+
+def require_redundant(store: Store, keys: Iterable[str]) -> None:
+    """Raise an error unless the storage itself has a copy of each of `keys`."""
+    errors = store.check_objects(list(keys))
+    failed_keys.extend(errors)
+    copy_errors = store.check_objects(list(map(get_copy_key, errors)))
+    for key, error in errors.items():
+        if copy_error := copy_errors.get(get_copy_key(key)):
+            raise error if isinstance(copy_error, LOSS_ERRORS) else copy_error
 
 
 def read_verified_object(store: Store, key: str, checksum: str) -> bytes:
