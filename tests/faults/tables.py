@@ -70,7 +70,11 @@ class ParquetTables:
     def list_duplicate_chunks(self, point_id):
         """Return the keys that have several rows of `point_id`, whose order is undefined."""
         rows = itertools.chain.from_iterable(self._versions["chunks"].values())
-        counts = Counter((row["fid"], row["offset"]) for row in rows if row["point_id"] == point_id)
+        counts = Counter(
+            (row["fid"], row["offset"], bool(row.get("is_patch")))
+            for row in rows
+            if row["point_id"] == point_id
+        )
         return [key for key, count in counts.items() if count > 1]
 
     def read_rows(self, table, point_id, fids=None):
@@ -80,13 +84,37 @@ class ParquetTables:
             rows = [row for row in versions[fid] if row["point_id"] <= point_id]
             reset_id = max((row["point_id"] for row in rows if row.get("resets_file")), default=0)
             rows.sort(key=lambda row: (row["point_id"], row["deleted"]))
-            newest = {tuple(row[name] for name in KEY_COLUMNS[table]): row for row in rows}
-            live_rows += [
-                row
-                for _, row in sorted(newest.items())
-                if row["point_id"] >= reset_id and not row["deleted"]
-            ]
+            newest = {
+                tuple(row[name] for name in KEY_COLUMNS[table]): row
+                for row in rows
+                if not row.get("is_patch")
+            }
+            parts = [row for _, row in sorted(newest.items()) if not row["deleted"]]
+            for patch in (row for row in rows if row.get("is_patch")):
+                parts = [part for row in parts for part in subtract_patch(row, patch)]
+                parts += [] if patch["deleted"] else [patch]
+                parts.sort(key=lambda row: row["offset"])
+            live_rows += [row for row in parts if row["point_id"] >= reset_id]
         return live_rows
+
+
+def subtract_patch(row, patch):
+    """Return the parts of `row` that remain. Rows of one point stay overlapping, as a defect."""
+    start, end = row["offset"], row["offset"] + row["length"]
+    patch_start, patch_end = patch["offset"], patch["offset"] + patch["length"]
+    if row["point_id"] >= patch["point_id"] or patch_end <= start or end <= patch_start:
+        return [row]
+    return [
+        row
+        | {
+            "offset": part_start,
+            "length": part_end - part_start,
+            "chunk_length": row.get("chunk_length") or row["length"],
+            "offset_in_chunk": (row.get("offset_in_chunk") or 0) + part_start - start,
+        }
+        for part_start, part_end in [(start, patch_start), (patch_end, end)]
+        if part_start < part_end
+    ]
 
 
 class ViewTables:
