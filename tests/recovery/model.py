@@ -15,7 +15,9 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.ranges import split_ranges, subtract_ranges
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import encode_run
@@ -169,7 +171,6 @@ class Model:
             cut = replace(window.plan.cut, unavailable_servers=self.unavailable_servers)
             window = Window(self.repository, cut=cut, excluded_fids=excluded)
         window.rows |= {PARENTS: {}, PENDING: {}}
-        base = self.repository.open_plan_view(window.plan_id)
         for fid in self._published_pending.keys() - self.pending.keys():
             window.add_row(PENDING, (fid, 0, 0), deleted=True, resets_file=False)
         for fid, length in self.pending.items() - self._published_pending.items():
@@ -187,7 +188,7 @@ class Model:
                 fields = {name: value for name, value in vars(node).items() if name != "chunks"}
                 fields["xattrs"] = msgspec.msgpack.encode(node.xattrs) if node.xattrs else None
                 window.add_row(INODES, (fid,), deleted=False, **fields)
-                _add_chunk_rows(window, base, fid, old.chunks, node.chunks)
+                _add_chunk_rows(window, fid, old.chunks, node.chunks)
         window.publish(unread_fids=BitMap64(self.pending), exclude_patterns=self.exclude_patterns)
         self._published_pending = dict(self.pending)
         self._published_nodes, self._published_entries = copy.deepcopy(self.nodes), {**self.entries}
@@ -280,22 +281,20 @@ class Model:
             self.entries = previous
 
 
-def _add_chunk_rows(window, base, fid, old_chunks, chunks):
-    """The remains of a stored chunk become slices of it."""
-    for offset in old_chunks.keys() - chunks.keys():
-        window.set_chunk(fid, offset, None)
+def _add_chunk_rows(window, fid, old_chunks, chunks):
+    """The remains of a stored chunk need no row. Overwrites and holes are patches."""
+    stored_size = max((offset + len(data) for offset, data in old_chunks.items()), default=0)
     for offset, data in sorted(chunks.items() - old_chunks.items()):
-        location = None
-        for old_offset, old_data in old_chunks.items():
-            if old_offset <= offset and old_data.startswith(data, offset - old_offset):
-                row = next(base.scan_table(CHUNKS, (fid, old_offset))).row(0, named=True)
-                location = row | {
-                    "length": len(data),
-                    "chunk_length": row["chunk_length"] or row["length"],
-                    "offset_in_chunk": (row["offset_in_chunk"] or 0) + offset - old_offset,
-                    "resets_file": False,
-                }
-        window.set_chunk(fid, offset, data, location=location)
+        old_items = (item for item in old_chunks.items() if item[0] <= offset)
+        if not any(old_data.startswith(data, offset - start) for start, old_data in old_items):
+            window.set_chunk(fid, offset, data)
+            window.rows[CHUNKS][fid, offset]["is_patch"] = offset < stored_size
+    if old_chunks:
+        rows = ([(fid, o, len(data)) for o, data in item.items()] for item in (old_chunks, chunks))
+        holes = subtract_ranges(*(pl.DataFrame(item, RANGE_SCHEMA, orient="row") for item in rows))
+        flags = {"deleted": True, "is_patch": True, "resets_file": False}
+        for _, offset, length in split_ranges(holes, BLOCK_BYTES).rows():
+            window.add_row(CHUNKS, (fid, offset), length=length, **flags)
 
 
 def _describe_node(node):

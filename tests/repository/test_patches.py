@@ -1,5 +1,6 @@
 """Overwrites as patches, checked against the bytes of each file at each point."""
 
+import dataclasses
 import random
 import threading
 from types import SimpleNamespace
@@ -7,10 +8,12 @@ from types import SimpleNamespace
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import RANGE_SCHEMA
 from fidsync.changelog.ranges import MAX_FILE_BYTES, merge_ranges, split_ranges
+from fidsync.config import RetentionConfig
 from fidsync.protocol.frames import encode_frame
 from fidsync.protocol.receiver import ReplaceChunks
 from fidsync.receiver.extents import replace_chunks
@@ -19,12 +22,13 @@ from fidsync.repository.format.packs import hash_chunks, read_chunk_data
 from fidsync.repository.format.patches import apply_patches, find_covering_ids
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES
 from fidsync.repository.maintenance import coalesce, levels
-from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.maintenance.compaction import CompactionJob, MergeRequest
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.maintenance.repack import write_pack
 from fidsync.repository.maintenance.repair import record_damaged_packs, repair_older_points
 from fidsync.repository.query import scanner
 from fidsync.repository.retention.policy import prune_points
+from fidsync.repository.store.redundancy import put_redundant
 from tests.repository.model import KEEP_NOTHING, Window, create_maintenance, list_runs, read_table
 
 
@@ -302,3 +306,35 @@ def test_lost_chunk_is_repaired_in_the_points_that_have_only_parts_of_it(reposit
     [damage] = repository.read_manifest().damage
     assert (damage.min_point_id, damage.repaired_point_id, damage.row_count) == (2, 3, 2)
     files.check_points([1, 3, 4])
+
+
+@pytest.mark.parametrize("has_blocks", [False, True])
+def test_patch_applies_to_a_run_without_the_column(repository, monkeypatch, has_blocks):
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1)
+    files = Files(repository)
+    files.publish_writes((fid, 0, b"written by release 0.3") for fid in range(4))
+    [run] = list_runs(repository)
+    rows = runs.read_run(repository.store, run).drop("is_patch")
+    old_table = dataclasses.replace(CHUNKS, schema=rows.schema)
+    writer = runs.RunWriter(old_table, adds_lookup_blocks=has_blocks)
+    writer.write_rows(rows)
+    run, data = writer.finish_run(run.object_key)
+    put_redundant(repository.store, run.object_key, data)
+    old_fields = {"inline_runs": [replace(run, epoch=1)], "required_features": []}
+    repository.chain.commit(lambda manifest: replace(manifest, **old_fields))
+    files.publish_writes([(1, 0, b"patched")])
+    files.check_points()
+    assert repository.read_manifest().required_features == ["patches"]
+
+
+def test_pruning_rewrites_a_run_only_after_an_eighth_of_the_retention(repository):
+    Files(repository).publish_writes([(1, 0, b"data")])
+    [run] = merge_runs(repository, list_runs(repository))
+    manifest = replace(
+        repository.read_manifest(), retention=RetentionConfig(), prune_clock_ns=run.clock_ns + 1
+    )
+    merges = [
+        MergeRequest().choose_merge(run.clock_ns + seconds * 10**9, manifest, [run], set())
+        for seconds in (440, 460)
+    ]
+    assert merges == [None, Merge([run], 2, [])]
