@@ -20,7 +20,17 @@ _MAX_SECONDS = 1e9  # 31 years. TOML also has `inf`, which no timer accepts.
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=_MAX_SECONDS)]
 SecondsOrZero = Annotated[float, msgspec.Meta(ge=0, le=_MAX_SECONDS)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
-NodeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+NodeName = Annotated[str, msgspec.Meta(pattern=_NAME_PATTERN)]
+
+# Parts of the messages of msgspec, and their replacements.
+_EXPLANATIONS = {
+    f"`str` matching regex {_NAME_PATTERN!r}": (
+        "1 to 63 ASCII letters, digits, '.', '_' or '-', the first a letter or digit"
+    ),
+    "`str` matching regex '^https?://'": "a URL that starts with http:// or https://",
+    " - at `$.source.type`": '; expected "lustre" or "simulator" - at `$.source.type`',
+}
 
 KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
@@ -59,6 +69,8 @@ class NodeConfig(Section, frozen=True):
     address: str  # HOST:PORT that peers connect to.
     listen_address: str | None = None  # If it differs from `address`, as behind a proxy.
     metrics_address: str | None = None
+    # Of a sender or receiver. By default, one for each core. With 0, one process does all work.
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=256)] | None = None
 
 
 class SimulatorNodeConfig(Section, frozen=True):
@@ -146,6 +158,10 @@ class RetentionConfig(Section, frozen=True):
     keep_daily_seconds: SecondsOrZero = 30 * 86400.0
 
 
+class ScrubConfig(Section, frozen=True):
+    period_seconds: Seconds = 30 * 86400.0
+
+
 class MonitoringConfig(Section, frozen=True):
     max_point_age_seconds: Seconds = 300.0
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
@@ -168,6 +184,7 @@ class Config(Section, frozen=True):
     replication: ReplicationConfig = ReplicationConfig()
     paths: PathsConfig = PathsConfig()
     retention: RetentionConfig = RetentionConfig()
+    scrub: ScrubConfig = ScrubConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
 
     def __post_init__(self) -> None:
@@ -243,7 +260,10 @@ def parse_config(settings: dict[str, Any], path: Path) -> Config:
     try:
         return msgspec.convert(_normalize_values(settings, path.absolute().parent), Config)
     except (msgspec.ValidationError, ConfigurationError) as error:
-        raise ConfigurationError(f"configuration {path} is invalid: {error}") from error
+        message = str(error)
+        for text, explanation in _EXPLANATIONS.items():
+            message = message.replace(text, explanation)
+        raise ConfigurationError(f"configuration {path} is invalid: {message}") from error
 
 
 def resolve_location(location: str, base_directory: Path) -> str:
