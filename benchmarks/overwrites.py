@@ -63,8 +63,8 @@ class Files:
         assert not any(isinstance(result, OSError) for result in results)
         return results
 
-    def write(self, ranges):
-        """Write random bytes to each (file index, offset, length), concurrently across files."""
+    def write(self, ranges, may_overlap=True):
+        """Write random bytes to each (file index, offset, length)."""
         writes = [[] for _ in self.handles]
         for index, offset, length in ranges:
             self.contents[index][offset : offset + length] = data = os.urandom(length)
@@ -75,7 +75,11 @@ class Files:
             for offset, data in file_writes:
                 yield from self.client.fids.write(handle, offset, data)
 
-        self.run_tasks(map(write_file, self.handles, writes))
+        if may_overlap:
+            self.run_tasks(map(write_file, self.handles, writes))
+            return
+        for handle, file_writes in zip(self.handles, writes, strict=True):
+            self.run_tasks(self.client.fids.write(handle, *write) for write in file_writes)
 
     def record_point(self):
         point_id = request_sync(self.testbed.config, TIMEOUT_SECONDS)
@@ -181,10 +185,11 @@ def measure_windows(
         seconds = []
         for index in range(1, count + 1):
             testbed.run("pause")
-            files.write(
+            ranges = (
                 (file_index, offset + random.randrange(slots) * (stride // slots), 256)
                 for file_index, offset in itertools.product(range(file_count), offsets)
             )
+            files.write(ranges, may_overlap=False)
             change_time, link_bytes = time.time(), testbed.count_link_bytes()
             testbed.run("resume")
             testbed.wait_for_point(change_time)
