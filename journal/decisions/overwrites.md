@@ -27,7 +27,8 @@ The designs alternated, and every run was verified against the source.
 These windows are not equal for the replicator. The simulator merges a write with a small extent before it,
 and reports both as changed, so the link carries 17 MB in the first window and 93 to 96 MB in the tenth.
 That is what remains of the ratio. The simulator was left as it is. `benchmarks.overwrites windows` places its
-writes 2 KiB apart, so that the reports stay exact: WINDOWS_RESULT
+writes 2 KiB apart, so that the reports stay exact. In one run with 10,000 writes, the first, tenth and hundredth
+window took 1.4, 1.7 and 0.7 s. The medians of each ten varied between 0.7 and 1.5 s with the machine's load, and did not rise.
 
 Dividing rows needs no new format, but it writes three rows per overwrite, and it is unsafe beside coalescing:
 a merged row can hide or overlap a divided one. That race was the reason for writing whole blocks. A patch
@@ -52,6 +53,9 @@ A large run already had its rows twice, so the lookup blocks became the present 
 history. History in separate runs was not built. It would also spare merges and scans the history, but needs
 a second tree in the compaction policy, and rows that move between the trees. A merge costs 3.5 µs per row.
 A FID with fewer than 64 hidden rows keeps them in the blocks, so old points of ordinary files are read as before.
+
+`fidsync restore` of the middle and the last point of 90 s of header updates took 3.9 and 4.5 s with 0.3 (53 points), and
+4.7 and 5.4 s with patches (77 points), in one run each. After 600 s, on a calmer machine, it took 2.6 and 2.3 s.
 
 ## Coalescing and pruning
 
