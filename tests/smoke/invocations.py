@@ -29,6 +29,12 @@ INVOCATIONS = [
     Invocation("benchmarks/failback.py", "--files 50 --runs 1", "JOB_COUNT = 2"),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
+    Invocation(
+        "benchmarks/overwrites.py",
+        "sizes --case header --case 4096:large:skewed:unaligned --duration 1 --rate 10"
+        " && windows --count 2 --writes 200 && mix --duration 2 --phases 2 --rate 10",
+        "FILES = {'small': (2, 1 << 17), 'large': (1, 1 << 21), 'header': (2, 4096)}",
+    ),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
@@ -137,6 +143,7 @@ INVOCATIONS = [
         "--rows 20000 --windows 3 --nodes 1",
         "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
     ),
+    Invocation("experiments/history_lookups.py", "--versions 100 --files 2"),
     Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
     Invocation("experiments/codec_choice.py", "docs/*.md"),
     Invocation("experiments/compaction_levels.py", "--files 1000000 --windows 20"),
