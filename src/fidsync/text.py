@@ -7,10 +7,13 @@ from fidsync.errors import ConfigurationError
 _DURATION_UNITS = {"us": 1e-6, "ms": 1e-3, "s": 1.0, "m": 60.0, "h": 3600.0, "d": 86400.0}
 _DECIMAL_PREFIXES = {"": 1.0, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9, "T": 1e12}
 _BINARY_PREFIXES = {"Ki": 2.0**10, "Mi": 2.0**20, "Gi": 2.0**30, "Ti": 2.0**40}
+_SIZE_UNITS = {
+    f"{prefix}B": factor for prefix, factor in (_DECIMAL_PREFIXES | _BINARY_PREFIXES).items()
+}
 _RATE_UNITS = {
     **{f"{prefix}bit": factor / 8 for prefix, factor in _DECIMAL_PREFIXES.items()},
     **{f"{prefix.lower()}bit": factor / 8 for prefix, factor in _DECIMAL_PREFIXES.items()},
-    **{f"{prefix}B": factor for prefix, factor in (_DECIMAL_PREFIXES | _BINARY_PREFIXES).items()},
+    **_SIZE_UNITS,
 }
 
 
@@ -36,6 +39,11 @@ def parse_rate(text: str) -> float:
     if rate < 1:
         raise ConfigurationError(f"rate {text!r} is below 1 byte per second")
     return rate
+
+
+def parse_size(text: str) -> int:
+    """Return the bytes in a size such as "500GB"."""
+    return int(_parse_quantity(text, _SIZE_UNITS, "a size such as 500GB or 2TiB"))
 
 
 def _parse_quantity(text: str, units: dict[str, float], description: str) -> float:

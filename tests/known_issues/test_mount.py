@@ -26,18 +26,6 @@ def test_writable_mount_renames_a_long_path(model, repository_arguments, tmp_pat
 
 
 @requires_root
-@mark_known_issue("a change in a writable mount separates a file from its hard links")
-def test_writable_mount_keeps_hard_links(model, repository_arguments, tmp_path, output):
-    model.add_file("file", b"old")
-    model.link("file", "link")
-    model.publish()
-    with mount_point(output, *repository_arguments, "--writable", tmp_path / "overlay"):
-        (output / "file").write_bytes(b"new")
-        with check_promise():
-            assert (output / "link").read_bytes() == b"new"
-
-
-@requires_root
 @parametrize_trigger("is_pruned", "pruning discards the last location of a deleted file")
 def test_move_protects_a_deleted_file(model, repository_arguments, output, is_pruned):
     model.add_directory("private", 0o700)

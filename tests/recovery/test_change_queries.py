@@ -7,11 +7,8 @@ import stat
 
 import pytest
 
-from fidsync.recovery.mount.cache import PointCache
 from fidsync.recovery.points.history import list_versions
-from fidsync.recovery.points.point import PointTree
 from fidsync.recovery.points.rules import match_path
-from tests.recovery.test_identity import diverged_model  # noqa: F401
 from tests.recovery.test_selection import SINCE_START, read_files
 
 
@@ -188,14 +185,6 @@ def test_diff_lists_the_files_of_a_replaced_directory(model, run_command):
     model.publish()
     [change] = json.loads(run_command("diff", 1, 2, "--path", "/input", "--json").stdout)
     assert (change["change"], change["path"]) == ("modified", "/input/grid")
-
-
-def test_mount_cache_separates_points_with_one_id(model, diverged_model):  # noqa: F811
-    cache = PointCache(model.repository.store)
-    for history in (model, diverged_model):
-        with history.repository.open_point(1) as view:
-            entry = cache.resolve_path(PointTree(view), "/file")
-            assert entry.inode.ctime_ns == history["file"].ctime_ns
 
 
 def test_repaired_data_is_a_change(model, run_command):

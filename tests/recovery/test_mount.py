@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import errno
 import os
@@ -8,13 +9,16 @@ from subprocess import PIPE
 from unittest.mock import Mock
 
 import pytest
+from pyfuse3 import FUSEError
 
 from fidsync.errors import ConfigurationError
+from fidsync.recovery.mount.filesystem import PointFileSystem
 from fidsync.recovery.points.times import format_time
 from fidsync.repository.format.tables import CHUNKS, INODES
 from fidsync.repository.repository import Repository
 from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import corrupt_packs, delete_run, encode_acl
+from tests.recovery.mount_requests import lookup_path, read_path
 from tests.repository.model import create_maintenance
 from tests.support.cli import run_fidsync, start_fidsync
 from tests.support.trees import assert_trees_equal, read_tree
@@ -101,10 +105,10 @@ def test_mount_of_all_points_follows_the_repository(model, repository_arguments,
     model.add_file("denied", b"secret", 0o660, gid=1234, xattrs=acl)
     old_id, (old, new) = model.publish(10**18), map(format_time, [10**18, 2 * 10**18])
     with mount_point(mountpoint := tmp_path / "mount", *repository_arguments, "--all"):
-        assert os.listdir(mountpoint) == [old, "latest"]
+        assert os.listdir(mountpoint) == [old, "daily", "latest"]
         model["own"].write_chunk(0, b"new data!")
         model.publish(2 * 10**18)
-        wait_until(lambda: os.listdir(mountpoint) == [old, new, "latest"])
+        wait_until(lambda: os.listdir(mountpoint) == [old, new, "daily", "latest"])
         paths = [f"{old}/own", "latest/own", f"{old}/private", f"{old}/denied"]
         assert list(map(read_as_user, paths)) == [b"yesterday", b"new data!", b"", b""]
         assert not (mountpoint / old / "own").samefile(mountpoint / new / "own")
@@ -115,15 +119,13 @@ def test_mount_of_all_points_follows_the_repository(model, repository_arguments,
         wait_until(lambda: not (mountpoint / old).exists())
 
 
-def test_mount_without_acl_support_grants_no_more_access(model):
-    from fidsync.recovery.mount.filesystem import PointFileSystem  # Importing it loads libfuse.
-
+def test_mount_without_acl_support_grants_no_more_access(model, monkeypatch):
     acl = {b"system.posix_acl_access": encode_acl("u::6 u:1:6 g::0 m::6 o::0")}
     model.add_file("file", mode=0o660, xattrs=acl)
     with model.repository.open_point(model.publish()) as view:
+        monkeypatch.setattr(os, "uname", lambda: Mock(release="3.10.0-1160.el7.x86_64"))
         file_system = PointFileSystem(model.repository, view, lambda: None)
-        file_system.init_with_config(Mock(enable_capability=lambda _: False), None)
-        assert file_system.getattr("/file")["st_mode"] & 0o777 == 0o600
+        assert asyncio.run(lookup_path(file_system, "/file")).st_mode & 0o777 == 0o600
 
 
 def test_mountpoint_must_not_overlap_the_repository(model, repository_arguments, tmp_path):
@@ -171,12 +173,10 @@ def test_overlay_keeps_writes_and_its_point(model, repository_arguments, tmp_pat
 
 
 def read_file(file_system, path):
-    return file_system.read(path, 100, 0, file_system.open(path, os.O_RDONLY))
+    return asyncio.run(read_path(file_system, path))
 
 
 def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
-    from fidsync.recovery.mount.filesystem import PointFileSystem  # Importing it loads libfuse.
-
     model.add_file("file", b"data")
     model.publish()
     root = Path(model.repository.store.url)
@@ -184,7 +184,7 @@ def test_mount_is_readable_after_the_repository_returns(model, tmp_path):
     with repository.open_point() as view:
         file_system = PointFileSystem(repository, view, lambda: None)
         root.rename(tmp_path / "unmounted")
-        with pytest.raises(OSError):
+        with pytest.raises(FUSEError, match=os.strerror(errno.EIO)):
             read_file(file_system, "/file")
         (tmp_path / "unmounted").rename(root)
         assert read_file(file_system, "/file") == b"data"

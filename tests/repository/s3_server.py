@@ -24,7 +24,7 @@ def run_s3_server(directory):
     executable = require_minio()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
-    (directory / "data" / "backup").mkdir(parents=True)
+    (directory / "data" / "backup").mkdir(parents=True, exist_ok=True)
     password = secrets.token_hex(16)
     environment = {
         "HOME": str(directory),

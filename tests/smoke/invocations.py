@@ -27,6 +27,12 @@ INVOCATIONS = [
         " && saturation --rate 100 --files 200 --duration 2",
     ),
     Invocation("benchmarks/failback.py", "--files 50 --runs 1", "JOB_COUNT = 2"),
+    Invocation(
+        "benchmarks/mount.py",
+        "once listing large --files 200 --large-megabytes 2 --rate 100 --load-seconds 1 "
+        "--delay-seconds 0 --repeats 1",
+        "JOB_COUNT = 8",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(

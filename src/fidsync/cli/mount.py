@@ -1,5 +1,6 @@
 """`fidsync mount`."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
@@ -15,8 +16,11 @@ from fidsync.cli.recovery_options import (
 )
 from fidsync.errors import ConfigurationError, FidsyncError
 from fidsync.monitoring.logs import configure_logging
+from fidsync.recovery.mount.disk_cache import open_disk_cache
 from fidsync.recovery.points.selector import PointSelector
-from fidsync.text import escape_text
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.factory import add_encryption, open_backend
+from fidsync.text import escape_text, parse_size
 
 
 def run_command(
@@ -39,6 +43,17 @@ def run_command(
         bool,
         typer.Option("--all", help="Show each recovery point as a directory, and follow new ones."),
     ] = False,
+    cache_directory: Annotated[
+        Path, typer.Option(metavar="DIR", help="Cache an S3 repository on this local disk.")
+    ] = Path("/var/tmp"),
+    cache_size: Annotated[
+        str | None,
+        typer.Option(
+            metavar="SIZE",
+            help="The limit of that cache, such as 500GB.",
+            show_default="a quarter of the free space, up to 32GB",
+        ),
+    ] = None,
 ) -> None:
     """Mount a recovery point, and stay in the foreground until it is unmounted.
 
@@ -48,13 +63,16 @@ def run_command(
         from fidsync.recovery.mount.procedure import (
             prepare_mountpoint,
             prepare_overlay,
-            serve_file_system,
             serve_overlay,
             serve_point,
         )
+        from fidsync.recovery.mount.session import serve_file_system
         from fidsync.recovery.mount.timeline import TimelineFileSystem
-    except OSError as error:
-        raise FidsyncError(f"{error}; install the system package fuse3") from error
+    except ImportError as error:
+        raise FidsyncError(
+            f"{error}; install the system packages fuse3, libfuse3-dev, pkg-config and gcc, "
+            "and then run `pip install '.[mount]'` in fidsync's source directory"
+        ) from error
 
     configure_logging("mount")
     selector = PointSelector(point_id, time_text, allows_pending)
@@ -62,6 +80,7 @@ def run_command(
         raise ConfigurationError(
             "--all cannot be combined with --point, --at, --partial or --writable"
         )
+    cache_bytes = None if cache_size is None else parse_size(cache_size)
     repository = open_repository(config_path, url)
     prepare_mountpoint(mountpoint, repository, overlay_directory)
     subject, note = "all recovery points", ""
@@ -69,10 +88,18 @@ def run_command(
     def print_message() -> None:
         print(escape_text(f"Mounted {subject} at {mountpoint}.{note}"), flush=True)
 
-    if shows_all:
-        serve_file_system(TimelineFileSystem(repository, print_message), mountpoint)
-        return
-    with repository.pin_manifest() as manifest:
+    with contextlib.ExitStack() as stack:
+        cache = None
+        if repository.store.url.startswith("s3://"):  # The kernel caches a directory.
+            backend = open_backend(repository.store.url)
+            cache = stack.enter_context(open_disk_cache(backend, cache_directory, cache_bytes))
+            repository = Repository(add_encryption(cache))
+        if shows_all:
+            serve_file_system(TimelineFileSystem(repository, print_message), mountpoint)
+            return
+        manifest = stack.enter_context(repository.pin_manifest())
+        if cache:
+            cache.prefetch_recent_runs(repository.catalog.list_runs(manifest))
         if overlay_directory:
             base = prepare_overlay(repository, manifest, overlay_directory, selector)
             selector = PointSelector(base.point_id, allows_pending=True)

@@ -7,7 +7,10 @@ import struct
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _FALLOC_FL_KEEP_SIZE = 0x1
 _FALLOC_FL_PUNCH_HOLE = 0x2
+_AT_FDCWD = -100
+_AT_SYMLINK_NOFOLLOW = 0x100
 _AT_EMPTY_PATH = 0x1000
+_UTIME_OMIT = (1 << 30) - 2
 _STATX_BTIME = 0x800
 _STATX_FIELDS = struct.Struct("=I76xqI164x")  # `stx_mask` and `stx_btime`.
 
@@ -29,6 +32,12 @@ def read_birth_time(descriptor: int) -> int:
         return 0
     mask, seconds, nanoseconds = _STATX_FIELDS.unpack(buffer.raw)
     return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
+
+
+def set_access_time(path: bytes, time_ns: int) -> None:
+    """Unlike `os.utime`, this cannot undo the modification time of a concurrent write."""
+    times = struct.pack("4l", *divmod(time_ns, 10**9), 0, _UTIME_OMIT)
+    _check_result(_LIBC.utimensat(_AT_FDCWD, path, times, _AT_SYMLINK_NOFOLLOW))
 
 
 def _check_result(result: int) -> None:

@@ -1,222 +1,371 @@
-"""Points as a read-only FUSE file system. Nothing is read before it is requested."""
+"""Points as a read-only file system on FUSE's inode-based interface.
+
+All state belongs to the event loop's thread. Inode numbers are the same in every mount of a point,
+and `lookup` accepts `.` and `..`, so that the kernel can export the mount.
+"""
 
 import abc
+import dataclasses
 import errno
+import functools
 import itertools
 import logging
 import os
+import re
 import stat
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from typing import Any, TypeVar
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, ParamSpec, TypeVar
 
-import mfusepy
+import polars as pl
+import pyfuse3
+from pyfuse3 import EntryAttributes, FileInfo, FUSEError, ReaddirToken, RequestContext
 from pyroaring import BitMap64
 
-from fidsync.errors import FidsyncError
+from fidsync.changelog.fid import ROOT_FID
+from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.recovery.access import ACCESS_ACL, DEFAULT_ACL, limit_mode_without_acls
-from fidsync.recovery.mount.cache import PointCache
+from fidsync.recovery.mount.data import DataCache, FileGroup, OpenFile
+from fidsync.recovery.mount.directories import DirectoryCache, Page
+from fidsync.recovery.mount.nodes import ROOT_NUMBER, Node, swap_root_number
+from fidsync.recovery.mount.queries import MountedPoint
 from fidsync.recovery.points.point import Entry, Omission, OmittedError, PointTree
-from fidsync.recovery.points.salvage import SalvagingTree, iterate_directory
-from fidsync.recovery.points.tree import Inode
+from fidsync.recovery.points.salvage import SalvagingTree
+from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store
 from fidsync.text import escape_text
 
+IMMUTABLE_TIMEOUT_SECONDS = 86_400  # For which the kernel caches what belongs to a point.
+
 _SECTOR_BYTES = 512
+_IO_BYTES = 128 << 10
 _MAX_NAME_BYTES = 255
+_DOT_NAMES = (b".", b"..")
+_EXECUTE_FLAG = 0o40  # `__FMODE_EXEC`. The kernel sets it for `execve`, and `open` cannot.
+_MIN_ACL_KERNEL_VERSION = [4, 9]  # pyfuse3 does not report whether the kernel accepts the option.
 
 logger = logging.getLogger(__name__)
 
+P = ParamSpec("P")
 T = TypeVar("T")
-DirectoryEntry = tuple[str, dict[str, int], int]  # Name, attributes, and the next entry's offset.
 
 
-@contextmanager
-def translate_errors() -> Iterator[None]:
-    """Pending or damaged content must read as an I/O error, never as absent or as zeros."""
-    try:
-        yield
-    except FidsyncError as error:
-        logger.error("cannot read the recovery point", extra={"error": str(error)})
-        raise OSError(errno.EIO, str(error)) from error
+def translate_errors(
+    handler: Callable[P, Coroutine[Any, Any, T]],
+) -> Callable[P, Coroutine[Any, Any, T]]:
+    """Pending or damaged content must read as an I/O error, never as absent or as zeros.
+
+    pyfuse3 would leave the request unanswered after any exception but its own.
+    """
+
+    @functools.wraps(handler)
+    async def handle_request(*arguments: P.args, **options: P.kwargs) -> T:
+        try:
+            return await handler(*arguments, **options)
+        except FUSEError:
+            raise
+        except (Exception, pl.exceptions.PanicException) as error:
+            logger.error(
+                "cannot read the recovery point",
+                extra={"error": str(error)},
+                exc_info=not isinstance(error, FidsyncError | OSError),
+            )
+            raise FUSEError(errno.EIO) from error
+
+    return handle_request
 
 
-class _Listing:
-    """The position of one directory handle. The kernel serializes its reads."""
-
-    def __init__(self, open_entries: Callable[[], Iterator[DirectoryEntry]]) -> None:
-        self._open_entries = open_entries
-        self._entries: Iterator[DirectoryEntry] = iter(())
-        self._offset = -1
-        self._current: DirectoryEntry | None = None
-
-    def read_entries(self, offset: int) -> Iterator[DirectoryEntry]:
-        """The caller drops the entry that overflows its buffer, and requests it again."""
-        is_sequential, self._offset = offset == self._offset, -1
-        if not is_sequential:
-            self._entries = itertools.islice(self._open_entries(), offset, None)
-            self._current = next(self._entries, None)
-        self._offset = offset
-        while entry := self._current:
-            yield entry
-            try:
-                self._current, self._offset = next(self._entries, None), entry[2]
-            except OSError:  # Deliver the entries so far. The next request repeats the error.
-                self._offset = -1
-                return
+@dataclasses.dataclass(slots=True)
+class _OpenDirectory:
+    node: Node
+    children: list[Node] | None  # Of a directory outside the points, when it was opened.
+    # The last page that was read. Damage can shift the indexes of one that is read again.
+    page: Page | None = None
+    first_index: int = 0
 
 
-class FileSystem(abc.ABC):
-    """The public method names and signatures are those of mfusepy."""
+class FileSystem(pyfuse3.Operations, abc.ABC):
+    """The public method names and signatures are those of pyfuse3."""
 
-    use_ns = True
-    mount_options: dict[str, object]
+    enable_acl = True
+    name: str  # In the mount table.
 
-    def __init__(self, store: Store, on_mounted: Callable[[], None]) -> None:
-        self.is_initialized = False
-        self._cache = PointCache(store)
+    def __init__(self, store: Store, root: Node, on_mounted: Callable[[], None]) -> None:
+        super().__init__()
         self._on_mounted = on_mounted
-        self._enforces_acls = False
-        self._listings: dict[int, _Listing] = {}
+        kernel_version = list(map(int, re.findall("[0-9]+", os.uname().release)))
+        self._enforces_acls = kernel_version >= _MIN_ACL_KERNEL_VERSION
+        self._directories = DirectoryCache()
+        self._data = DataCache(store)
+        self._root, root.lookup_count = root, 1
+        self._nodes = {ROOT_NUMBER: root}
+        self._open_files: dict[int, OpenFile] = {}
+        self._open_directories: dict[int, _OpenDirectory] = {}
         self._handles = itertools.count(1)
 
-    def init_with_config(self, connection: Any, _config: Any) -> None:
-        self._enforces_acls = connection.enable_capability(mfusepy.FuseCapability.POSIX_ACL)
-        self.is_initialized = True
+    def init(self) -> None:
         self._on_mounted()
 
-    def statfs(self, path: str) -> dict[str, int]:
-        return {"f_namemax": _MAX_NAME_BYTES}
+    async def statfs(self, ctx: RequestContext) -> pyfuse3.StatvfsData:
+        result = pyfuse3.StatvfsData()
+        result.f_bsize = result.f_frsize = _SECTOR_BYTES
+        result.f_namemax = _MAX_NAME_BYTES
+        result.f_files = self._root.point.point.entry_count + 1 if self._root.point else 0
+        return result
 
-    @translate_errors()
-    def getattr(self, path: str, fh: int | None = None) -> dict[str, int]:
-        inode = self._resolve_path(path).get_inode()
-        unenforced = inode.decode_xattrs()
-        unenforced.pop(DEFAULT_ACL, None)  # It applies only to new files.
-        if self._enforces_acls:
-            unenforced.pop(ACCESS_ACL, None)
-        return {
-            "st_ino": self._get_inode_number(path, inode.fid),
-            "st_mode": limit_mode_without_acls(inode.mode, unenforced),
-            "st_nlink": max(inode.link_count, 1),  # 0 would mean that it is deleted.
-            "st_uid": inode.uid,
-            "st_gid": inode.gid,
-            "st_rdev": inode.device,
-            "st_size": inode.size,
-            "st_blocks": -(-inode.size // _SECTOR_BYTES),
-            "st_atime": inode.atime_ns,
-            "st_mtime": inode.mtime_ns,
-            "st_ctime": inode.ctime_ns,
-        }
+    @translate_errors
+    async def lookup(self, parent_inode: int, name: bytes, ctx: RequestContext) -> EntryAttributes:
+        # A file handle can name an inode that the kernel has forgotten, or of an earlier mount.
+        parent = self._nodes.get(parent_inode) or await self._find_node(parent_inode)
+        if name in _DOT_NAMES:
+            node: Node | None = _resolve_dot(parent, name)
+        else:
+            node = await self._lookup_child(parent, name)
+        if node is None:
+            absence = EntryAttributes()  # Its inode number is 0.
+            absence.entry_timeout = IMMUTABLE_TIMEOUT_SECONDS if parent.point else 0
+            return absence
+        attributes = self._get_attributes(node)
+        self._retain_node(node)
+        return attributes
 
-    @translate_errors()
-    def readlink(self, path: str) -> str:
-        return os.fsdecode(self._resolve_path(path).get_inode().symlink_target or b"")
+    async def forget(self, inode_list: Sequence[tuple[int, int]]) -> None:
+        for number, count in inode_list:
+            if (node := self._nodes.get(number)) and node is not self._root:
+                node.lookup_count -= count
+                if node.lookup_count <= 0:
+                    del self._nodes[number]
 
-    @translate_errors()
-    def listxattr(self, path: str) -> list[str]:
-        return list(map(os.fsdecode, self._resolve_path(path).get_inode().decode_xattrs()))
+    @translate_errors
+    async def getattr(self, inode: int, ctx: RequestContext) -> EntryAttributes:
+        return self._get_attributes(await self._refresh_node(self._nodes[inode]))
 
-    @translate_errors()
-    def getxattr(self, path: str, name: str, position: int = 0) -> bytes:
-        value = self._resolve_path(path).get_inode().decode_xattrs().get(os.fsencode(name))
-        if value is None:
-            raise OSError(errno.ENODATA, name)
+    @translate_errors
+    async def readlink(self, inode: int, ctx: RequestContext) -> bytes:
+        await self._check_access(node := await self._refresh_node(self._nodes[inode]), None, ctx)
+        return node.entry.get_inode().symlink_target or b""
+
+    @translate_errors
+    async def listxattr(self, inode: int, ctx: RequestContext) -> list[bytes]:
+        await self._check_access(node := self._nodes[inode], None, ctx)
+        return list(node.entry.get_inode().decode_xattrs())
+
+    @translate_errors
+    async def getxattr(self, inode: int, name: bytes, ctx: RequestContext) -> bytes:
+        node = self._nodes[inode]
+        if name.startswith(b"user."):  # The kernel reads ACLs and labels for its own checks.
+            await self._check_access(node, stat.S_IROTH, ctx)
+        if (value := node.entry.get_inode().decode_xattrs().get(name)) is None:
+            raise FUSEError(errno.ENODATA)
         return value
 
-    def opendir(self, path: str) -> int:
-        handle = next(self._handles)
-        self._listings[handle] = _Listing(lambda: self._list_directory(path))
+    @translate_errors
+    async def opendir(self, inode: int, ctx: RequestContext) -> int:
+        await self._check_access(node := self._nodes[inode], stat.S_IROTH, ctx)
+        children = None if node.point else await self._list_added_directory(node)
+        self._open_directories[handle := next(self._handles)] = _OpenDirectory(node, children)
         return handle
 
-    def readdir_with_offset(self, path: str, offset: int, fh: int) -> Iterator[DirectoryEntry]:
-        return self._listings[fh].read_entries(offset)
+    @translate_errors
+    async def readdir(self, fh: int, start_id: int, token: ReaddirToken) -> None:
+        """The offset of an entry is its index, so it is valid in any handle and any mount."""
+        directory = self._open_directories[fh]
+        if start_id < len(_DOT_NAMES):
+            for offset, name in enumerate(_DOT_NAMES[start_id:], start_id + 1):
+                attributes = EntryAttributes()  # The kernel uses only the number and the type.
+                attributes.st_ino = _resolve_dot(directory.node, name).number
+                attributes.st_mode = stat.S_IFDIR
+                pyfuse3.readdir_reply(token, name, attributes, offset)
+            return
+        index = start_id - len(_DOT_NAMES)
+        if directory.children is None:
+            page, index = await self._seek_directory(directory, index)
+            entries = map(page.entries.__getitem__, range(index, len(page.entries)))
+            nodes = (self._create_child(directory.node, e, page.groups.get(e.fid)) for e in entries)
+        else:
+            nodes = (node for node in directory.children[index:])
+        for offset, node in enumerate(nodes, start_id + 1):
+            try:
+                attributes = self._get_attributes(node)
+            except FidsyncError:
+                attributes = _create_invalid_attributes(node)
+                node = Node(node.number, node.point, node.entry._replace(inode=None))
+            if not pyfuse3.readdir_reply(token, node.entry.name, attributes, offset):
+                return
+            self._retain_node(node)
 
-    def releasedir(self, path: str, fh: int) -> int:
-        del self._listings[fh]
-        return 0
+    async def releasedir(self, fh: int) -> None:
+        del self._open_directories[fh]
 
-    @translate_errors()
-    def open(self, path: str, flags: int) -> int:
-        self._resolve_readable_file(path)  # The kernel sends no `read` for an empty file.
-        return 0
+    @translate_errors
+    async def open(self, inode: int, flags: int, ctx: RequestContext) -> FileInfo:
+        node = self._nodes[inode]
+        await self._check_access(node, stat.S_IXOTH if flags & _EXECUTE_FLAG else stat.S_IROTH, ctx)
+        file = OpenFile(node.get_point(), (entry := node.entry).get_inode())
+        if entry.omission or file.inode.is_excluded:  # The kernel reads no empty file.
+            raise OmittedError(
+                f"the data of {escape_text(entry.name)} is {entry.omission or 'excluded'}"
+            )
+        if node.group:
+            await self._data.prefetch_group(file, node.group, ctx.pid)
+        self._open_files[handle := next(self._handles)] = file
+        return FileInfo(handle)
 
-    @translate_errors()
-    def read(self, path: str, size: int, offset: int, fh: int) -> bytes:
-        inode = self._resolve_readable_file(path)
-        end = min(offset + size, inode.size)
-        return self._query_point(
-            path, lambda tree, _: self._cache.read_data(tree, inode.fid, offset, end)
-        )
+    @translate_errors
+    async def read(self, fh: int, off: int, size: int) -> Any:  # pyfuse3 accepts any buffer.
+        return await self._data.read_data(self._open_files[fh], off, size)
+
+    async def release(self, fh: int) -> None:
+        self._data.release_file(self._open_files.pop(fh))
 
     @abc.abstractmethod
-    def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
-        """Call `query` with the point that contains `path`, and the path within that point."""
+    def _get_number(self, point: MountedPoint, fid: int) -> int: ...
 
-    def _get_inode_number(self, path: str, fid: int) -> int:
-        return fid
+    @abc.abstractmethod
+    async def _find_node(self, number: int) -> Node:
+        """Invert `_get_number`, or raise `ESTALE`."""
 
-    def _resolve_path(self, path: str) -> Entry:
-        if entry := self._query_point(path, self._resolve_in_point):
-            return entry
-        raise OSError(errno.ENOENT, path)
+    async def _check_access(self, node: Node, bit: int | None, context: RequestContext) -> None:
+        """The kernel has checked the permissions that the point has."""
 
-    def _resolve_in_point(self, tree: PointTree, path: str) -> Entry | None:
-        """Omit a link from a directory to its ancestor, which would make the tree infinite."""
-        entry, ancestor_path = self._cache.resolve_path(tree, path), path.rstrip("/")
-        while ancestor_path and entry and entry.inode and stat.S_ISDIR(entry.inode.mode):
-            ancestor_path = ancestor_path.rpartition("/")[0]
-            ancestor = self._cache.resolve_path(tree, ancestor_path)
-            if ancestor and ancestor.fid == entry.fid:
-                return entry._replace(inode=None, omission=Omission.SECOND_LINK)
-        return entry
+    async def _refresh_node(self, node: Node) -> Node:
+        return node
 
-    def _resolve_readable_file(self, path: str) -> Inode:
-        entry = self._resolve_path(path)
-        if entry.omission or entry.get_inode().is_excluded:
-            raise OmittedError(f"the data of {escape_text(path)} is {entry.omission or 'excluded'}")
-        return entry.get_inode()
+    async def _list_added_directory(self, node: Node) -> list[Node]:
+        raise NotImplementedError
 
-    def _list_children(self, path: str) -> Iterator[Entry]:
-        fid = self._resolve_path(path).get_inode().fid
-        point_tree, prefix = self._query_point(path, lambda tree, path: (tree, path))
-        for entry in iterate_directory(
-            lambda query: self._query_point(path, lambda tree, _: query(tree)), fid
-        ):
-            # A batch costs little more than one entry, and a `stat` of each often follows.
-            entry_path = os.path.join(prefix, os.fsdecode(entry.name))
-            yield self._cache.add_entry(point_tree, entry_path, entry)
-        if self._query_point(path, lambda tree, _: tree.find_damaged_listings(BitMap64([fid]))):
-            raise OmittedError(f"the listing of {escape_text(path)} is {Omission.DAMAGED}")
+    def _get_timeout(self, node: Node) -> float:
+        return IMMUTABLE_TIMEOUT_SECONDS
 
-    def _list_directory(self, path: str) -> Iterator[DirectoryEntry]:
-        with translate_errors():
-            dots = {".": path, "..": os.path.dirname(path)}
-            for offset, (name, dot_path) in enumerate(dots.items(), 1):
-                number = self._get_inode_number(dot_path, self._resolve_path(dot_path).fid)
-                yield name, {"st_ino": number, "st_mode": stat.S_IFDIR}, offset
-            for offset, entry in enumerate(self._list_children(path), len(dots) + 1):
-                name, mode = os.fsdecode(entry.name), entry.inode.mode if entry.inode else 0
-                number = self._get_inode_number(os.path.join(path, name), entry.fid)
-                yield name, {"st_ino": number, "st_mode": mode}, offset
+    async def _lookup_child(self, parent: Node, name: bytes) -> Node | None:
+        entry, group = await self._directories.lookup_entry(parent.get_point(), parent.entry, name)
+        return self._create_child(parent, entry, group) if entry else None
+
+    async def _find_descendant(self, root: Node, fid: int) -> Node | None:
+        """Follow the links of `fid` up to a known directory, and then their names down again."""
+        point = root.get_point()
+        stack: list[tuple[int, list[bytes]]] = [(fid, [])]
+        visited_fids = {fid}
+        while stack:
+            ancestor_fid, names = stack.pop()
+            node = self._nodes.get(self._get_number(point, ancestor_fid))
+            if node := root if ancestor_fid == ROOT_FID else node:
+                for name in names:
+                    node = await self._lookup_child(node, name) if node else None
+                if node and node.point is point and node.entry.fid == fid:
+                    return node
+                continue
+            links = await point.submit_query(functools.partial(_read_links, fid=ancestor_fid))
+            for parent_fid, name in links:
+                if parent_fid not in visited_fids:
+                    stack.append((parent_fid, [name, *names]))
+            visited_fids.update(parent_fid for parent_fid, _ in links)
+        return None
+
+    def _create_child(self, parent: Node, entry: Entry, group: FileGroup | None) -> Node:
+        number = self._get_number(point := parent.get_point(), entry.fid)
+        # A link from a directory to its ancestor would make the tree infinite.
+        if entry.inode and stat.S_ISDIR(entry.inode.mode) and parent.has_ancestor(number):
+            entry = entry._replace(inode=None, omission=Omission.SECOND_LINK)
+        return Node(number, point, entry, {(parent.number, entry.name): parent}, group)
+
+    def _retain_node(self, node: Node) -> None:
+        """Count a reply that has given `node` to the kernel."""
+        known = self._nodes.setdefault(node.number, node)
+        known.lookup_count += 1
+        if known is not node and node.entry.inode:
+            known.entry, known.group = node.entry, node.group
+            known.links |= node.links
+
+    def _get_attributes(self, node: Node) -> EntryAttributes:
+        inode, result = node.entry.get_inode(), EntryAttributes()
+        known = self._nodes.get(node.number, node)
+        if known.point is not node.point or known.entry.fid != inode.fid:
+            raise CorruptDataError(f"two files have the inode number {node.number}")
+        result.st_ino = node.number
+        result.st_mode = inode.mode
+        if inode.xattrs:
+            unenforced = inode.decode_xattrs()
+            unenforced.pop(DEFAULT_ACL, None)  # It applies only to new files.
+            if self._enforces_acls:
+                unenforced.pop(ACCESS_ACL, None)
+            result.st_mode = limit_mode_without_acls(inode.mode, unenforced)
+        result.st_nlink = inode.link_count or 1  # 0 would mean that it is deleted.
+        result.st_uid = inode.uid
+        result.st_gid = inode.gid
+        result.st_rdev = inode.device
+        result.st_size = inode.size
+        result.st_blocks = -(-inode.size // _SECTOR_BYTES)
+        result.st_blksize = _IO_BYTES
+        result.st_atime_ns = inode.atime_ns
+        result.st_mtime_ns = inode.mtime_ns
+        result.st_ctime_ns = inode.ctime_ns
+        result.entry_timeout = result.attr_timeout = self._get_timeout(node)
+        return result
+
+    async def _seek_directory(self, directory: _OpenDirectory, index: int) -> tuple[Page, int]:
+        """Return the page with entry `index`, or else the last page, and the index within it."""
+        node, page, first_index = directory.node, directory.page, directory.first_index
+        point, fid = node.get_point(), node.entry.fid
+        if page is None or index < first_index:
+            self._read_ahead(node)
+            first_index, name = max(start for start in node.page_starts if start[0] <= index)
+            page = await self._directories.read_page(point, fid, name)
+        while page.next_name is not None and index >= first_index + len(page.entries):
+            first_index += len(page.entries)
+            if page.next_name > node.page_starts[-1][1]:
+                node.page_starts += ((first_index, page.next_name),)
+            page = await self._directories.read_page(point, fid, page.next_name)
+        directory.page, directory.first_index = page, first_index
+        if page.next_name is not None:
+            self._directories.prefetch_page(point, fid, page.next_name)
+        if page.is_damaged and index >= first_index + len(page.entries):
+            name = node.entry.name or b"/"
+            raise OmittedError(f"the listing of {escape_text(name)} is {Omission.DAMAGED}")
+        return page, index - first_index
+
+    def _read_ahead(self, node: Node) -> None:
+        """A directory that is listed after a sibling indicates a traversal."""
+        for (_, name), parent in node.links.items():
+            if parent.point and not self._directories.is_listed(parent.point, node.entry.fid):
+                parent.miss_count += 1
+                if parent.miss_count > 1:
+                    start = max(start for _, start in parent.page_starts if start <= name)
+                    self._directories.prefetch_siblings(parent.point, parent.entry.fid, start, name)
 
 
 class PointFileSystem(FileSystem):
     """One point of a pinned manifest."""
 
     def __init__(self, repository: Repository, view: View, on_mounted: Callable[[], None]) -> None:
-        super().__init__(repository.store, on_mounted)
-        self._tree = SalvagingTree(repository, view)
-        self._entry_count = view.point.entry_count
-        self._resolve_path("/").get_inode()
-        timeouts = ["attr_timeout", "entry_timeout", "negative_timeout"]
-        self.mount_options = dict.fromkeys(timeouts, 86400)  # A point never changes.
-        self.mount_options["fsname"] = f"fidsync-point-{view.point_id}"
+        point = MountedPoint(view.point, SalvagingTree(repository, view).run_query)
+        root = point.run_query(lambda tree: tree.resolve_path(b"/"))
+        root.get_inode()
+        super().__init__(repository.store, Node(ROOT_NUMBER, point, root), on_mounted)
+        self.name = f"fidsync-point-{view.point_id}"
 
-    def statfs(self, path: str) -> dict[str, int]:
-        return super().statfs(path) | {"f_files": self._entry_count + 1}
+    def _get_number(self, point: MountedPoint, fid: int) -> int:
+        return swap_root_number(fid)
 
-    def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
-        return self._tree.run_query(lambda tree: query(tree, path))
+    async def _find_node(self, number: int) -> Node:
+        if node := await self._find_descendant(self._root, swap_root_number(number)):
+            return node
+        raise FUSEError(errno.ESTALE)
+
+
+def _create_invalid_attributes(node: Node) -> EntryAttributes:
+    """The kernel lists such an entry but does not cache it, so a `stat` needs a `lookup`."""
+    result = EntryAttributes()
+    result.st_ino, result.st_size = node.number, -1
+    result.st_mode = stat.S_IFDIR if node.entry.fid == ROOT_FID else 0
+    result.entry_timeout = result.attr_timeout = 0
+    return result
+
+
+def _resolve_dot(node: Node, name: bytes) -> Node:
+    return next(reversed(node.links.values()), node) if name == b".." else node
+
+
+def _read_links(tree: PointTree, fid: int) -> list[tuple[int, bytes]]:
+    return read_links(tree.view, BitMap64([fid]))["parent_fid", "name"].rows()

@@ -21,6 +21,7 @@ class OverlayBase(msgspec.Struct, frozen=True):
     hold_label: str
     first_cut_time_ns: int = 0  # Older overlays lack this and `release`.
     release: Release | None = None
+    is_indexed: bool = False  # It is mounted with `index=on`, which keeps hard links together.
 
 
 def read_overlay_base(directory: Path) -> OverlayBase:

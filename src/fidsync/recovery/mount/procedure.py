@@ -6,27 +6,26 @@ import os
 import secrets
 import signal
 import subprocess
-import sys
 import threading
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
-
-import mfusepy
 
 from fidsync.encoding import encode_json
-from fidsync.errors import ConfigurationError, FidsyncError
+from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.index import Release
 from fidsync.recovery.destination.update import resolve_local_path
-from fidsync.recovery.mount.filesystem import FileSystem, PointFileSystem
+from fidsync.recovery.mount.filesystem import PointFileSystem
+from fidsync.recovery.mount.lower import LowerFileSystem
 from fidsync.recovery.mount.overlay import (
     BASE_FILE_NAME,
     MOUNT_SOURCE_PREFIX,
     OverlayBase,
+    find_overlay_directory,
     read_overlay_base,
 )
+from fidsync.recovery.mount.session import MountError, serve_file_system
 from fidsync.recovery.points.holds import hold_point
 from fidsync.recovery.points.point import PointTree, is_rolled_back
 from fidsync.recovery.points.selector import PointSelector
@@ -35,21 +34,17 @@ from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
-# This is the documented default. Unless it is given, libfuse 3.12 to 3.14 print a warning.
-_THREAD_OPTIONS = {"max_idle_threads": 10} if mfusepy.fuse_version_major >= 3 else {}
-# The overlay stores the FUSE file handle of each file that it copies. After a remount the handle
-# names another file, which causes ESTALE. The kernel ignores stored handles if two lower layers
-# have the same UUID, so `empty` is a ramfs, whose UUID is null like that of FUSE.
 # `redirect_dir` and `metacopy` let a rename or a chmod copy no data.
-_OVERLAY_OPTIONS = (
-    "lowerdir=empty:lower,upperdir=upper,workdir=work,index=off,redirect_dir=on,metacopy=on"
-)
+_OVERLAY_OPTIONS = "upperdir=upper,workdir=work,redirect_dir=on,metacopy=on"
+# The index keeps hard links together. It names each copy by the file handle of the original.
+_INDEXED_OPTIONS = f"lowerdir=lower,index=on,{_OVERLAY_OPTIONS}"
+# The file handles that an overlay without an index has stored name other files in each mount. The
+# kernel ignores them if two lower layers have the same UUID, so `empty` is a ramfs, whose UUID is
+# null like that of FUSE.
+_UNINDEXED_OPTIONS = f"lowerdir=empty:lower,index=off,{_OVERLAY_OPTIONS}"
+_UNMOUNT_POLL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
-
-
-class MountError(FidsyncError):
-    """The kernel or libfuse refused a mount."""
 
 
 def prepare_mountpoint(
@@ -81,27 +76,6 @@ def serve_point(
     serve_file_system(PointFileSystem(repository, view, on_mounted), mountpoint)
 
 
-def serve_file_system(file_system: FileSystem, mountpoint: Path) -> None:
-    """Return once `mountpoint` is unmounted, or on SIGINT or SIGTERM."""
-    options: dict[str, Any] = file_system.mount_options | _THREAD_OPTIONS
-    try:
-        mfusepy.FUSE(
-            file_system,
-            str(mountpoint.absolute()),
-            encoding=sys.getfilesystemencoding(),
-            foreground=True,
-            ro=True,
-            use_ino=True,
-            default_permissions=True,
-            allow_other=os.geteuid() == 0,
-            kernel_cache=True,
-            **options,
-        )
-    except RuntimeError as error:
-        if not file_system.is_initialized:  # libfuse also reports a signal as an error.
-            raise MountError(f"cannot mount {mountpoint}: libfuse returned {error}") from error
-
-
 def prepare_overlay(
     repository: Repository, manifest: Manifest, directory: Path, selector: PointSelector
 ) -> OverlayBase:
@@ -119,7 +93,9 @@ def prepare_overlay(
         point = repository.catalog.find_point(manifest, select_point_id())
         label = f"overlay-{secrets.token_hex(4)}"
         release = Release(manifest.last_point_id, manifest.failback_count)
-        base = OverlayBase(repository_id, point.point_id, label, point.first_cut_time_ns, release)
+        base = OverlayBase(
+            repository_id, point.point_id, label, point.first_cut_time_ns, release, is_indexed=True
+        )
         selector = PointSelector()
         directory.mkdir(0o700, parents=True, exist_ok=True)
         if any(directory.iterdir()):
@@ -156,31 +132,41 @@ def serve_overlay(
 ) -> None:
     """Like `serve_point`, with all changes written to `directory`."""
     _create_layers(view, directory)
-    # libfuse changes the working directory to the root.
     mountpoint, directory = mountpoint.resolve(), directory.resolve()
-    original_device = mountpoint.stat().st_dev
+    options = _INDEXED_OPTIONS if read_overlay_base(directory).is_indexed else _UNINDEXED_OPTIONS
     errors: list[str] = []
+    original_device = mountpoint.stat().st_dev
+    has_ended = threading.Event()
     serving_thread_id = threading.get_ident()
 
     def mount_overlay() -> None:
         run = functools.partial(subprocess.run, cwd=directory, capture_output=True, text=True)
         try:
+            file_system.root_descriptor = os.open(directory / "lower", os.O_PATH)
             run(["mount", "-t", "ramfs", "none", "empty"], check=True)
             source = f"{MOUNT_SOURCE_PREFIX}{directory}"
-            run(["mount", "-t", "overlay", "-o", _OVERLAY_OPTIONS, source, mountpoint], check=True)
+            run(["mount", "-t", "overlay", "-o", options, source, mountpoint], check=True)
             on_mounted()
         except subprocess.CalledProcessError as error:
             errors.append(" ".join(error.stderr.split()))
         except OSError as error:
             errors.append(str(error))
             signal.pthread_kill(serving_thread_id, signal.SIGTERM)  # Ends the FUSE session.
-        # The overlay then has the only references, so unmounting it ends the FUSE session.
         run(["umount", "--lazy", "empty", "lower"])
+        # The overlay then has the only other references, so its end also ends the FUSE session.
+        while not errors and find_overlay_directory(mountpoint) == directory:
+            if has_ended.wait(_UNMOUNT_POLL_SECONDS):
+                break
+        if (descriptor := file_system.root_descriptor) >= 0:
+            file_system.root_descriptor = -1
+            os.close(descriptor)
 
     thread = threading.Thread(target=mount_overlay)
+    file_system = LowerFileSystem(repository, view, thread.start)
     try:
-        serve_point(repository, view, directory / "lower", thread.start)
+        serve_file_system(file_system, directory / "lower")
     finally:
+        has_ended.set()
         if thread.is_alive():
             thread.join()
         if mountpoint.stat().st_dev != original_device:

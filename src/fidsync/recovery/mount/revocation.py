@@ -18,7 +18,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.access import ACL_NAMES, DEFAULT_ACL, Permissions, has_permission
-from fidsync.recovery.points.point import Omission, PointTree
+from fidsync.recovery.points.point import Entry, Omission, PointTree
 from fidsync.recovery.points.tree import Inode, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES
@@ -64,7 +64,24 @@ class LaterPermissions:
         self._list_replacements = functools.lru_cache(_CACHED_INODE_COUNT)(self._find_replacements)
         self._read_newest_inode = functools.lru_cache(_CACHED_INODE_COUNT)(self._read_inode)
 
-    def permits_access(
+    def permits_any_path(
+        self, epoch: int, paths: list[list[Entry]], caller: Caller, last_bit: int | None
+    ) -> bool:
+        """`paths` lead from the root to one inode, and the kernel has checked one of them.
+
+        FUSE does not tell which, so with several paths this also checks the point's permissions.
+        """
+        for entries in paths:
+            inodes = [entry.get_inode() for entry in entries]
+            path = b"/" + b"/".join(entry.name for entry in entries[1:])
+            is_searchable = len(paths) == 1 or all(
+                caller.is_permitted(_get_permissions(inode), stat.S_IXOTH) for inode in inodes[:-1]
+            )
+            if is_searchable and self._permits_access(epoch, path, inodes, caller, last_bit):
+                return True
+        return False
+
+    def _permits_access(
         self, epoch: int, path: bytes, inodes: list[Inode], caller: Caller, last_bit: int | None
     ) -> bool:
         """`inodes` are those from the root to `path`, in a point of `epoch`.

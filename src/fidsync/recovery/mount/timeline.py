@@ -4,6 +4,9 @@ It runs for months, so it pins no manifest. A read that garbage collection overt
 on the newest one.
 """
 
+import asyncio
+import contextlib
+import datetime
 import errno
 import functools
 import itertools
@@ -11,34 +14,52 @@ import os
 import stat
 import threading
 import time
-from collections.abc import Callable, Iterator
-from pathlib import PurePosixPath
-from typing import TypeVar
+import weakref
+from collections.abc import Callable
 
-import mfusepy
+from blake3 import blake3
+from pyfuse3 import FUSEError, RequestContext
 
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.mount.filesystem import FileSystem, translate_errors
+from fidsync.recovery.mount.filesystem import IMMUTABLE_TIMEOUT_SECONDS, FileSystem
+from fidsync.recovery.mount.nodes import ROOT_NUMBER, Node
+from fidsync.recovery.mount.queries import MountedPoint, T
 from fidsync.recovery.mount.revocation import LaterPermissions, identify_caller
-from fidsync.recovery.points.point import Entry, PointTree
+from fidsync.recovery.points.point import Entry, Omission, PointTree
 from fidsync.recovery.points.salvage import SalvagingTree, call_despite_losses
 from fidsync.recovery.points.times import format_time
 from fidsync.recovery.points.tree import Inode
-from fidsync.repository.format.manifest import Manifest
+from fidsync.repository.format.manifest import Manifest, Point
+from fidsync.repository.format.tables import INODES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
-LATEST_NAME = "latest"
+LATEST_NAME = b"latest"
+YESTERDAY_NAME = b"yesterday"
+DAILY_NAME = b"daily"
 
 _REFRESH_SECONDS = 1
 _MAX_ATTEMPT_COUNT = 3
 _CACHED_TREE_COUNT = 64
-_EXECUTE_FLAG = 0o40  # `__FMODE_EXEC`. The kernel sets it for `execve`, and `open` cannot.
-_INODE_NUMBER_MULTIPLIER = 0x9E3779B97F4A7C15  # Spreads point IDs evenly over 64 bits.
+_CACHED_POINT_COUNT = 100_000
+_NUMBER_BYTES = 8
+_NUMBER_COUNT = 1 << 8 * _NUMBER_BYTES
+_DAILY_NUMBER = 2
 
-T = TypeVar("T")
 
-_format_name = functools.lru_cache(100_000)(format_time)
+@functools.lru_cache(_CACHED_POINT_COUNT)
+def _format_name(time_ns: int) -> bytes:
+    return format_time(time_ns).encode()
+
+
+@functools.lru_cache(_CACHED_POINT_COUNT)
+def _hash_to_number(*values: int | bytes) -> int:
+    return int.from_bytes(blake3(repr(values).encode()).digest(_NUMBER_BYTES))
+
+
+def _get_point_key(point: Point) -> tuple[int, int]:
+    """A repository that is replaced or rolled back can reuse an ID."""
+    return point.point_id, point.first_cut_time_ns
 
 
 def _get_version(manifest: Manifest) -> tuple[str, int, int]:
@@ -51,12 +72,14 @@ class _Timeline:
 
     def __init__(self, repository: Repository, manifest: Manifest) -> None:
         self.version = _get_version(manifest)
-        self.point_ids: dict[str, int] = {}
+        self.points: dict[bytes, Point] = {}
+        self.daily_names: dict[bytes, bytes] = {}  # Of the last point of each local date.
         self.time_ns = 0
         for point in (points := repository.catalog.list_points(manifest)):
             if point.is_complete:
                 self.time_ns = point.first_cut_time_ns
-                self.point_ids[_format_name(self.time_ns)] = point.point_id
+                self.points[name := _format_name(self.time_ns)] = point
+                self.daily_names[name.partition(b"T")[0]] = name
         self.open_tree = functools.lru_cache(_CACHED_TREE_COUNT)(
             lambda point_id: PointTree(repository.open_view(manifest, point_id))
         )
@@ -68,6 +91,14 @@ class _Timeline:
         )
         self._repository, self._manifest, self._points = repository, manifest, points
 
+    def has_point(self, point: Point) -> bool:
+        found = self.points.get(_format_name(point.first_cut_time_ns))
+        return found is not None and found.point_id == point.point_id
+
+    def find_max_fid(self) -> int:
+        runs = self._repository.catalog.list_runs(self._manifest)
+        return max((run.last_fid for run in runs if run.table == INODES.name), default=0)
+
     def query_salvaged_permissions(self, query: Callable[[LaterPermissions], bool]) -> bool:
         def run_attempt(manifest: Manifest) -> bool:
             open_view = functools.partial(self._repository.open_view, manifest)
@@ -77,64 +108,97 @@ class _Timeline:
 
 
 class TimelineFileSystem(FileSystem):
+    name = "fidsync-points"
+
     def __init__(self, repository: Repository, on_mounted: Callable[[], None]) -> None:
-        super().__init__(repository.store, on_mounted)
-        self.mount_options = dict.fromkeys(["attr_timeout", "entry_timeout"], _REFRESH_SECONDS)
-        self.mount_options["fsname"] = "fidsync-points"
         self._repository = repository
         self._lock = threading.Lock()
         _, self._timeline = repository.chain.apply_to_newest(
             functools.partial(_Timeline, repository)
         )
         self._refresh_time = time.monotonic()
+        self._points = weakref.WeakValueDictionary[tuple[int, int], MountedPoint]()
+        root = Node(ROOT_NUMBER, None, self._create_entry(b"", ROOT_NUMBER, None))
+        super().__init__(repository.store, root, on_mounted)
 
-    def open(self, path: str, flags: int) -> int:
-        self._check_later_permissions(path, stat.S_IXOTH if flags & _EXECUTE_FLAG else stat.S_IROTH)
-        return super().open(path, flags)
+    def _get_number(self, point: MountedPoint, fid: int) -> int:
+        """Versions of a file need distinct numbers, or `diff` and `cp -a` take them for links."""
+        return (fid + _hash_to_number(*_get_point_key(point.point))) % _NUMBER_COUNT
 
-    def opendir(self, path: str) -> int:
-        self._check_later_permissions(path, stat.S_IROTH)
-        return super().opendir(path)
+    def _get_timeout(self, node: Node) -> float:
+        is_in_point = node.point and node.entry.fid != ROOT_FID
+        return IMMUTABLE_TIMEOUT_SECONDS if is_in_point else _REFRESH_SECONDS
 
-    def readlink(self, path: str) -> str:
-        self._check_later_permissions(path, None)
-        return super().readlink(path)
+    async def _find_node(self, number: int) -> Node:
+        timeline = await self._refresh_timeline()
+        daily = self._create_added_node(self._root, DAILY_NAME, None)
+        for node in self._list_added_nodes(self._root) + self._list_added_nodes(daily):
+            if node.number == number:
+                return node
+        max_fid = await asyncio.to_thread(timeline.find_max_fid)
+        for name, point in timeline.points.items():
+            fid = (number - _hash_to_number(*_get_point_key(point))) % _NUMBER_COUNT
+            root = await self._lookup_child(self._root, name) if fid <= max_fid else None
+            if root and (found := await self._find_descendant(root, fid)):
+                return found
+        raise FUSEError(errno.ESTALE)
 
-    def listxattr(self, path: str) -> list[str]:
-        self._check_later_permissions(path, None)
-        return super().listxattr(path)
+    async def _refresh_node(self, node: Node) -> Node:
+        if node is self._root:
+            await self._refresh_timeline()
+            node.entry = self._create_entry(b"", ROOT_NUMBER, None)
+        return node
 
-    def getxattr(self, path: str, name: str, position: int = 0) -> bytes:
-        if name.startswith("user."):  # The kernel reads ACLs and labels for its own checks.
-            self._check_later_permissions(path, stat.S_IROTH)
-        return super().getxattr(path, name, position)
+    async def _lookup_child(self, parent: Node, name: bytes) -> Node | None:
+        if parent.point:
+            return await super()._lookup_child(parent, name)
+        timeline = await self._refresh_timeline()
+        if parent is self._root and (point := timeline.points.get(name)):
+            node = self._create_point_node(name, point)
+            known = self._nodes.get(node.number, node)
+            if known.point is node.point and known.entry.inode and not known.entry.omission:
+                return known
+            node.entry = await node.get_point().submit_query(lambda tree: tree.resolve_path(b"/"))
+            return node
+        return next((n for n in self._list_added_nodes(parent) if n.entry.name == name), None)
 
-    @translate_errors()
-    def _check_later_permissions(self, path: str, bit: int | None) -> None:
-        """The kernel has checked the permissions that the point has."""
-        uid, gid, pid = mfusepy.fuse_get_context()
-        can_read_repository = uid in (0, os.geteuid())
-        if can_read_repository or path in ("/", f"/{LATEST_NAME}"):
+    async def _list_added_directory(self, node: Node) -> list[Node]:
+        """The attributes of a point's root cost a query, so a listing omits them."""
+        timeline = await self._refresh_timeline()
+        points = timeline.points.items() if node is self._root else ()
+        return [*itertools.starmap(self._create_point_node, points), *self._list_added_nodes(node)]
+
+    async def _check_access(self, node: Node, bit: int | None, context: RequestContext) -> None:
+        if not node.point:
             return
-        caller = identify_caller(uid, gid, pid)
+        point = node.point.point
+        if not (await self._refresh_timeline()).has_point(point):
+            raise FUSEError(errno.ENOENT)
+        if context.uid in (0, os.geteuid()):  # It can read the repository.
+            return
+        paths = list(node.iterate_paths())
 
-        def is_permitted(tree: PointTree, point_path: str) -> bool:
-            paths = [*reversed(PurePosixPath(point_path).parents), point_path]
-            entries = [self._cache.resolve_path(tree, str(prefix)) for prefix in paths]
-            inodes = [entry.get_inode() for entry in entries if entry]
-            arguments = tree.point.epoch, os.fsencode(point_path), inodes, caller, bit
-            timeline = self._timeline
-            try:
-                return timeline.later_permissions.permits_access(*arguments)
-            except LOSS_ERRORS:
-                if self._get_timeline(max_age_seconds=0) is not timeline:  # It can be collected.
-                    raise
-            return timeline.query_salvaged_permissions(
-                lambda permissions: permissions.permits_access(*arguments)
-            )
+        def is_permitted(permissions: LaterPermissions) -> bool:
+            caller = identify_caller(context.uid, context.gid, context.pid)
+            return permissions.permits_any_path(point.epoch, paths, caller, bit)
 
-        if not self._query_point(path, is_permitted):
-            raise OSError(errno.EACCES, path)
+        if not await asyncio.to_thread(self._query_permissions, is_permitted):
+            raise FUSEError(errno.EACCES)
+
+    def _query_permissions(self, query: Callable[[LaterPermissions], bool]) -> bool:
+        timeline = self._timeline
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            with contextlib.suppress(*LOSS_ERRORS):
+                return query(timeline.later_permissions)
+            failed, timeline = timeline, self._get_timeline(max_age_seconds=0)
+            if timeline is failed:  # Lost, not collected.
+                break
+        return timeline.query_salvaged_permissions(query)
+
+    async def _refresh_timeline(self) -> _Timeline:
+        if time.monotonic() - self._refresh_time < _REFRESH_SECONDS:
+            return self._timeline
+        return await asyncio.to_thread(self._get_timeline)
 
     def _get_timeline(self, max_age_seconds: float = _REFRESH_SECONDS) -> _Timeline:
         def update_timeline(manifest: Manifest) -> None:
@@ -147,46 +211,51 @@ class TimelineFileSystem(FileSystem):
                 self._refresh_time = time.monotonic()
             return self._timeline
 
-    def _query_point(self, path: str, query: Callable[[PointTree, str], T]) -> T:
-        name, _, point_path = path[1:].partition("/")
+    def _query_point(self, point: Point, query: Callable[[PointTree], T]) -> T:
         timeline = self._get_timeline()
         for attempt_count in itertools.count(1):
-            if (point_id := timeline.point_ids.get(name)) is None:
+            if not timeline.has_point(point):
                 break
             try:
-                return query(timeline.open_tree(point_id), f"/{point_path}")
+                return query(timeline.open_tree(point.point_id))
             except LOSS_ERRORS:
                 failed, timeline = timeline, self._get_timeline(max_age_seconds=0)
             if timeline is failed or attempt_count == _MAX_ATTEMPT_COUNT:  # Lost, not collected.
-                tree = failed.open_salvaging_tree(point_id)
-                return tree.run_query(lambda current: query(current, f"/{point_path}"))
-        raise OSError(errno.ENOENT, path)
+                return failed.open_salvaging_tree(point.point_id).run_query(query)
+        raise FUSEError(errno.ENOENT)
 
-    def _get_inode_number(self, path: str, fid: int) -> int:
-        """Versions of a file need distinct numbers, or `diff` and `cp -a` take them for links."""
-        point_id = self._timeline.point_ids.get(path[1:].partition("/")[0], 0)
-        return (fid + point_id * _INODE_NUMBER_MULTIPLIER) % (1 << 64)
+    def _create_point_node(self, name: bytes, point: Point) -> Node:
+        mounted = self._points.setdefault(
+            _get_point_key(point), MountedPoint(point, functools.partial(self._query_point, point))
+        )
+        entry = Entry(name, ROOT_FID, None, Omission.PENDING)
+        links = {(ROOT_NUMBER, name): self._root}
+        return Node(self._get_number(mounted, ROOT_FID), mounted, entry, links)
 
-    def _resolve_path(self, path: str) -> Entry:
-        if path == "/":
-            return self._create_entry("", 1, stat.S_IFDIR | 0o555, None)
-        if path == f"/{LATEST_NAME}" and (point_ids := self._get_timeline().point_ids):
-            target = next(reversed(point_ids)).encode()
-            return self._create_entry(LATEST_NAME, 2, stat.S_IFLNK | 0o777, target)
-        return super()._resolve_path(path)
+    def _list_added_nodes(self, parent: Node) -> list[Node]:
+        """Return the children of the root or of `daily`, except for the points."""
+        timeline = self._timeline
+        targets: dict[bytes, bytes | None] = {}
+        if parent is not self._root:
+            targets |= {date: b"../" + name for date, name in timeline.daily_names.items()}
+        elif timeline.points:
+            targets = {DAILY_NAME: None, LATEST_NAME: next(reversed(timeline.points))}
+            yesterday = datetime.date.today() - datetime.timedelta(days=1)
+            if name := timeline.daily_names.get(yesterday.isoformat().encode()):
+                targets[YESTERDAY_NAME] = name
+        return [self._create_added_node(parent, *item) for item in targets.items()]
 
-    def _list_children(self, path: str) -> Iterator[Entry]:
-        if path != "/":
-            yield from super()._list_children(path)
-        elif names := self._get_timeline().point_ids:
-            yield from (self._create_entry(name, ROOT_FID, stat.S_IFDIR, None) for name in names)
-            yield self._resolve_path(f"/{LATEST_NAME}")
+    def _create_added_node(self, parent: Node, name: bytes, target: bytes | None) -> Node:
+        """A symlink with another target is another inode."""
+        number = _hash_to_number(name, target) if target else _DAILY_NUMBER
+        entry = self._create_entry(name, number, target)
+        return Node(number, None, entry, {(parent.number, name): parent})
 
-    def _create_entry(self, name: str, fid: int, mode: int, symlink_target: bytes | None) -> Entry:
-        time_ns = self._get_timeline().time_ns
+    def _create_entry(self, name: bytes, number: int, symlink_target: bytes | None) -> Entry:
+        time_ns = self._timeline.time_ns
         inode = Inode(
-            fid=fid,
-            mode=mode,
+            fid=number,
+            mode=stat.S_IFLNK | 0o777 if symlink_target else stat.S_IFDIR | 0o555,
             uid=0,
             gid=0,
             link_count=1,
@@ -199,4 +268,4 @@ class TimelineFileSystem(FileSystem):
             symlink_target=symlink_target,
             xattrs=None,
         )
-        return Entry(name.encode(), fid, inode, None)
+        return Entry(name, number, inode, None)

@@ -145,12 +145,12 @@ class PointTree:
             is_lost = self._may_be_lost(parent.fid, name)
             return Entry(name, parent.fid, None, Omission.DAMAGED) if is_lost else None
         entries = pl.DataFrame([(parent.fid, name, fid)], ENTRY_SCHEMA, orient="row")
-        return next(_iterate_entries(self.read_entries(entries)), None)
+        return next(iterate_entries(self.read_entries(entries)), None)
 
     def resolve_path(self, path: bytes) -> Entry:
         """Symlinks are not followed."""
         root = self.read_inodes(BitMap64([ROOT_FID])).with_columns(name=pl.lit(b""))
-        entry, names = next(_iterate_entries(root)), split_path(path)
+        entry, names = next(iterate_entries(root)), split_path(path)
         for name in names:
             if child := self.lookup_entry(entry, name):
                 entry = child
@@ -169,7 +169,7 @@ class PointTree:
     def list_directory(self, fid: int, start: bytes = b"") -> Iterator[Entry]:
         """Yield the entries from the name `start` on, sorted by name."""
         for page in self.view.list_entries(BitMap64([fid]), (fid, start)):
-            yield from _iterate_entries(self.read_entries(page))
+            yield from iterate_entries(self.read_entries(page))
 
     def walk_directories(
         self,
@@ -284,7 +284,7 @@ def is_rolled_back(
     return catalog.find_point(manifest, point_id).first_cut_time_ns != first_cut_time_ns
 
 
-def _iterate_entries(rows: pl.DataFrame) -> Iterator[Entry]:
+def iterate_entries(rows: pl.DataFrame) -> Iterator[Entry]:
     columns = zip(rows["name"], iterate_inodes(rows), rows["omission"], strict=True)
     for name, inode, omission in columns:
         yield Entry(name, inode.fid, inode if inode.mode is not None else None, omission)

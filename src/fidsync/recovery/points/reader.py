@@ -70,10 +70,18 @@ def report_to_scrub(store: Store, keys: Iterable[str]) -> None:
             report_damage(repository, keys, blocks=True)
 
 
+def _list_failed_packs(rows: pl.DataFrame, chunks: list[bytes | None]) -> set[str]:
+    if None not in chunks:
+        return set()
+    return set(rows["pack_key"].filter([data is None for data in chunks]))
+
+
 def _read_batch(store: Store, rows: pl.DataFrame) -> Iterator[Extent]:
     chunks = read_intact_chunks(store, rows)
-    if None in chunks:
-        report_to_scrub(store, set(rows["pack_key"].filter([data is None for data in chunks])))
+    if sum(map(store.discard_cached, _list_failed_packs(rows, chunks))):
+        chunks = read_intact_chunks(store, rows)
+    if pack_keys := _list_failed_packs(rows, chunks):
+        report_to_scrub(store, pack_keys)
     fids, offsets, lengths = (rows[name].to_numpy() for name in ("fid", "offset", "length"))
     is_same_file, gaps = fids[1:] == fids[:-1], offsets[1:] - (offsets + lengths)[:-1]
     for index in np.flatnonzero(is_same_file & (gaps < 0)):  # Overlapping rows have no meaning.
