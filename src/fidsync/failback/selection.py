@@ -20,6 +20,7 @@ from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_de
 from fidsync.recovery.destination.identity import is_indexed_tree
 from fidsync.recovery.destination.index import DestinationState, open_index, read_saved_state
 from fidsync.recovery.destination.update import Destination, resolve_local_path
+from fidsync.recovery.mount.links import copy_up_links
 from fidsync.recovery.mount.overlay import find_overlay_directory, read_overlay_base
 from fidsync.recovery.points.point import OmittedError, PointTree, is_damaged, is_rolled_back
 from fidsync.repository.format.catalog import get_point_ids
@@ -74,6 +75,7 @@ def open_local_tree(
             base = read_overlay_base(overlay_directory)
             # Its mount cannot read what a damaged base lacks, so it is no ordinary directory.
             if view := open_base(base.repository_id, base.point_id, base.first_cut_time_ns):
+                copy_up_links(view, overlay_directory, directory)
                 return OverlayChanges(view, open_root(overlay_directory / "upper"))
         elif (state := read_saved_state(mirror_index_path)) and is_mirror(state):
             if state.target or not state.base or state.is_base_incomplete:
