@@ -9,11 +9,12 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 
 from fidsync import telemetry
+from fidsync.background import start_restarting_thread
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import GetObject, ListKeys, ReduceTask
 from fidsync.protocol.results import TaskResult
-from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanTask
+from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.pool import ServerPool
@@ -144,7 +145,8 @@ class Dispatcher:
                 reply_type: type[ResultT] = get_reply_type(task.__class__)
                 return decode_msgpack(data, reply_type, f"object {key}")
         result = self._execute_task(task)
-        self._save_result(task_hash, result)
+        if not (isinstance(result, ScanResult) and result.weights):  # They would be sent twice.
+            self._save_result(task_hash, result)
         return result
 
     def _execute_task(self, task: Request[ResultT]) -> ResultT:
@@ -162,7 +164,7 @@ class Dispatcher:
             self._is_saving = True
         # The window does not wait: without a result, a successor merely repeats the task.
         # `submit` would inherit the task's cancellation, which follows its result.
-        threading.Thread(target=self._store_results, daemon=True).start()
+        start_restarting_thread("saving of results", self._store_results)
 
     def _store_results(self) -> None:
         while results := self._take_unsaved_results():
