@@ -10,10 +10,12 @@ import pytest
 
 from fidsync.recovery.points.times import format_time
 from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.repository.maintenance.levels import FANOUT
 from tests.recovery.conftest import NOBODY_UID
 from tests.recovery.model import Node, delete_run
 from tests.recovery.test_mount import mount_point
 from tests.recovery.test_mount import pytestmark as requires_fuse
+from tests.repository.model import create_maintenance
 from tests.support.cli import build_command, run_fidsync
 
 pytestmark = [requires_fuse, pytest.mark.skipif(os.geteuid() != 0, reason="reads as another user")]
@@ -50,6 +52,16 @@ def select_readable(mountpoint, paths):
     return readable_paths
 
 
+def merge_windows(model):
+    """Compact the runs of the first windows, which discards the rows of pruned points."""
+    for index in range(2 * FANOUT):
+        model.add_file(f"later-{index}")
+        model.publish(4 * FIRST_TIME_NS + index * 1000)
+    create_maintenance(model.repository).reclaim_space()
+    view = model.repository.open_view(model.repository.read_manifest(), None)
+    assert all(view.list_runs(table)[-1].max_point_id > 3 for table in (ENTRIES, INODES))
+
+
 def test_move_into_a_private_directory_protects_older_paths(
     model, repository_arguments, mountpoint
 ):
@@ -74,6 +86,26 @@ def test_move_into_a_private_directory_protects_older_paths(
     model.publish(4 * FIRST_TIME_NS)
     with mount_point(mountpoint, *repository_arguments, "--all"):
         assert select_readable(mountpoint, denied_paths + permitted_paths) == permitted_paths
+
+
+@pytest.mark.parametrize("state", ["retained", "pruned", "compacted"])
+def test_move_protects_a_deleted_file(model, repository_arguments, mountpoint, state):
+    model.add_directory("private", 0o700)
+    for path in (paths := ["moved", "shared", "own"]):
+        model.add_file(path, b"data", uid=NOBODY_UID if path == "own" else 0)
+    model.publish(FIRST_TIME_NS)
+    for path in ("moved", "own"):
+        model.rename(path, f"private/{path}")
+    point_id = model.publish(2 * FIRST_TIME_NS)
+    for path in ("private/moved", "private/own", "shared"):
+        model.unlink(path)
+    model.publish(3 * FIRST_TIME_NS)
+    if state != "retained":
+        model.prune_points(point_id)
+    if state == "compacted":
+        merge_windows(model)
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        assert select_readable(mountpoint, paths) == ["shared", "own"]
 
 
 def test_restriction_protects_the_versions_that_a_rename_replaced(

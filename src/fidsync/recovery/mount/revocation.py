@@ -45,6 +45,7 @@ class Caller(NamedTuple):
 class _LastVersion(NamedTuple):
     permissions: Permissions
     point_id: int  # The last point that has the inode.
+    deletion_id: int  # The point that deleted it, which can be pruned. 0 if it exists.
 
 
 class LaterPermissions:
@@ -141,7 +142,8 @@ class LaterPermissions:
             view = self._open_tree(point_ids[count - 1]).view  # No rebuild rewrites its rows.
         if find_damaged_inodes(view, fids):
             return None
-        return _LastVersion(_get_permissions(next(iterate_inodes(live_rows))), view.point_id)
+        permissions = _get_permissions(next(iterate_inodes(live_rows)))
+        return _LastVersion(permissions, view.point_id, next(iter(deletion_ids), 0))
 
     def _list_parents(self, epoch: int, fid: int) -> set[int]:
         """An inode that has no name, such as a deleted open file, counts as a child of the root."""
@@ -149,8 +151,22 @@ class LaterPermissions:
             return set()
         tree = self._open_tree(last.point_id)
         links = tree.read_all_entries(read_links(tree.view, BitMap64([fid])))
-        parent_fids = set(links.filter(pl.col("mode").is_not_null())["parent_fid"])
-        return parent_fids if parent_fids or list_damage(tree.view, ENTRIES) else {ROOT_FID}
+        keys = links.filter(pl.col("mode").is_not_null())["parent_fid", "name"].rows()
+        if not keys and not list_damage(tree.view, ENTRIES):
+            return {ROOT_FID}
+        return {key[0] for key in keys if not self._is_removed_before_deletion(epoch, key, last)}
+
+    def _is_removed_before_deletion(
+        self, epoch: int, key: tuple[int, bytes], last: _LastVersion
+    ) -> bool:
+        """If so, the inode may have moved into a private directory that only pruned points had."""
+        if last.deletion_id <= last.point_id + 1:
+            return False
+        rows = self._open_tree(self._point_ids[epoch].max()).view.list_versions(ENTRIES, key)
+        is_between = pl.col("point_id").is_between(last.point_id, last.deletion_id, closed="none")
+        # Compaction keeps only the last version before the next retained point.
+        rows = rows.filter(_is_in_retained_point(self._point_ids[epoch]), is_between)
+        return not rows.is_empty()
 
     def _find_replacements(self, epoch: int, fid: int) -> BitMap64:
         """Return the later versions of a file that was saved by `rename` over its name.
