@@ -21,18 +21,19 @@ from fidsync.recovery.points.tree import Inode
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import Store
 
-_CACHE_BYTES = 1 << 30
+_CACHE_BYTES = 768 << 20
 _CACHE_ITEM_OVERHEAD_BYTES = 512
 
 _GROUP_FILE_COUNT = 1024
 _GROUP_BYTES = 16 << 20
 _READAHEAD_FILES_PER_OPEN = 16
-_TRACKED_PROCESS_COUNT = 1024
+TRACKED_PROCESS_COUNT = 1024
 
 _LOAD_BLOCK_COUNT = 8
+_MAX_REORDERED_BLOCK_COUNT = 2
 _READAHEAD_BLOCKS_PER_READ = 8
 _MAX_READAHEAD_BLOCK_COUNT = 256
-_SHARED_READAHEAD_BLOCK_COUNT = 512  # Of all files together, so that the cache retains them.
+_SHARED_READAHEAD_BLOCK_COUNT = 384  # Of all files together, so that the cache retains them.
 _SPAN_BYTES = 256 * BLOCK_BYTES  # One query reads the rows of this much of a large file.
 _CACHED_SPAN_COUNT = 64
 
@@ -90,7 +91,7 @@ class DataCache:
         self._blocks = collections.OrderedDict[_BlockKey, bytes]()  # Least recently used first.
         self._cached_bytes = 0
         self._loads: dict[_BlockKey, asyncio.Future[dict[_Block, bytes]]] = {}
-        self._streaks = cachetools.FIFOCache[int, _Streak](_TRACKED_PROCESS_COUNT)
+        self._streaks = cachetools.FIFOCache[int, _Streak](TRACKED_PROCESS_COUNT)
         self._last_streak = _Streak(None, 0, 0)
         self._sequential_files: set[OpenFile] = set()
         self._read_span = functools.lru_cache(_CACHED_SPAN_COUNT)(_read_span)
@@ -142,13 +143,15 @@ class DataCache:
 
     def _read_ahead(self, file: OpenFile, index: int) -> None:
         """The distance grows with the length of the sequential reads. They can be reordered."""
-        if not file.last_index - 2 <= index <= file.last_index + 2:
+        if abs(index - file.last_index) > _MAX_REORDERED_BLOCK_COUNT:
             file.first_index = file.last_index = file.prefetched_index = index
             self._sequential_files.discard(file)
         file.last_index = max(file.last_index, index)
         if not (count := _READAHEAD_BLOCKS_PER_READ * (file.last_index - file.first_index)):
             return
         self._sequential_files.add(file)
+        # The kernel has cached it. New memory would cost more than the rest of a block's load.
+        self._evict_block((file.point, file.inode.fid, index - _MAX_REORDERED_BLOCK_COUNT - 1))
         share = max(_SHARED_READAHEAD_BLOCK_COUNT // len(self._sequential_files), _LOAD_BLOCK_COUNT)
         block_count = -(-file.inode.size // BLOCK_BYTES)
         end = min(index + min(count, share, _MAX_READAHEAD_BLOCK_COUNT), block_count)
@@ -163,6 +166,10 @@ class DataCache:
             if not load.exception() and (block := load.result().get((fid, index))) is not None:
                 return block
         return (await self._load_blocks(point, [(fid, index)], is_required=True))[fid, index]
+
+    def _evict_block(self, key: _BlockKey) -> None:
+        if (data := self._blocks.pop(key, None)) is not None:
+            self._cached_bytes -= len(data) + _CACHE_ITEM_OVERHEAD_BYTES
 
     def _is_absent(self, point: MountedPoint, fid: int, index: int) -> bool:
         return (key := (point, fid, index)) not in self._blocks and key not in self._loads
@@ -184,8 +191,7 @@ class DataCache:
                     self._blocks[key] = data
                     self._cached_bytes += len(data) + _CACHE_ITEM_OVERHEAD_BYTES
             while self._cached_bytes > _CACHE_BYTES:
-                _, data = self._blocks.popitem(last=False)
-                self._cached_bytes -= len(data) + _CACHE_ITEM_OVERHEAD_BYTES
+                self._evict_block(next(iter(self._blocks)))
 
         keys = [(point, *block) for block in blocks]
         load = point.submit_query(lambda tree: self._read_blocks(tree, blocks, is_required))

@@ -88,7 +88,10 @@ class DiskCachedStore(Store):
             for index, start, end in _split_range(offset, length):
                 if (content := contents.get((key, index))) is None:
                     return b""
-                span_start = spans[key, index][0]
+                span_start, span_end = spans[key, index]
+                if isinstance(content, bytes) and span_end - span_start == length == end - start:
+                    return content
+                content = memoryview(content)
                 parts.append(content[start - span_start : end - span_start])
                 if len(parts[-1]) < end - start:  # The object ends in this page.
                     break
@@ -147,9 +150,9 @@ class DiskCachedStore(Store):
     def delete(self, key: str) -> None:
         self._store.delete(key)
 
-    def _read_spans(self, spans: dict[_Page, tuple[int, int]]) -> dict[_Page, memoryview]:
+    def _read_spans(self, spans: dict[_Page, tuple[int, int]]) -> dict[_Page, bytes | memoryview]:
         """Omit each page that is unreadable. A smaller range of it can still be intact."""
-        contents = {}
+        contents: dict[_Page, bytes | memoryview] = {}
         for page, source in self._request_pages(spans).items():
             start, end = spans[page]
             if isinstance(source, _Request):
@@ -161,7 +164,7 @@ class DiskCachedStore(Store):
             with contextlib.suppress(OSError):
                 data = os.pread(self._file.fileno(), length, source.offset + start)
                 if len(data) == length and self._slots.get(page) is source:  # It can be evicted.
-                    contents[page] = memoryview(data)
+                    contents[page] = data
         return contents
 
     def _request_pages(self, pages: Iterable[_Page]) -> dict[_Page, _Slot | _Request]:

@@ -16,6 +16,7 @@ import stat
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, ParamSpec, TypeVar
 
+import cachetools
 import polars as pl
 import pyfuse3
 from pyfuse3 import EntryAttributes, FileInfo, FUSEError, ReaddirToken, RequestContext
@@ -24,7 +25,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.recovery.access import ACCESS_ACL, DEFAULT_ACL, limit_mode_without_acls
-from fidsync.recovery.mount.data import DataCache, FileGroup, OpenFile
+from fidsync.recovery.mount.data import TRACKED_PROCESS_COUNT, DataCache, FileGroup, OpenFile
 from fidsync.recovery.mount.directories import DirectoryCache, Page
 from fidsync.recovery.mount.nodes import ROOT_NUMBER, Node, swap_root_number
 from fidsync.recovery.mount.queries import MountedPoint
@@ -102,6 +103,7 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
         self._nodes = {ROOT_NUMBER: root}
         self._open_files: dict[int, OpenFile] = {}
         self._open_directories: dict[int, _OpenDirectory] = {}
+        self._listing_pids = cachetools.FIFOCache[int, None](TRACKED_PROCESS_COUNT)
         self._handles = itertools.count(1)
 
     def init(self) -> None:
@@ -164,6 +166,8 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
     async def opendir(self, inode: int, ctx: RequestContext) -> int:
         await self._check_access(node := self._nodes[inode], stat.S_IROTH, ctx)
         children = None if node.point else await self._list_added_directory(node)
+        if node.point:
+            self._read_ahead(node, ctx.pid)
         self._open_directories[handle := next(self._handles)] = _OpenDirectory(node, children)
         return handle
 
@@ -309,7 +313,6 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
         node, page, first_index = directory.node, directory.page, directory.first_index
         point, fid = node.get_point(), node.entry.fid
         if page is None or index < first_index:
-            self._read_ahead(node)
             first_index, name = max(start for start in node.page_starts if start[0] <= index)
             page = await self._directories.read_page(point, fid, name)
         while page.next_name is not None and index >= first_index + len(page.entries):
@@ -325,12 +328,13 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
             raise OmittedError(f"the listing of {escape_text(name)} is {Omission.DAMAGED}")
         return page, index - first_index
 
-    def _read_ahead(self, node: Node) -> None:
-        """A directory that is listed after a sibling indicates a traversal."""
+    def _read_ahead(self, node: Node, pid: int) -> None:
+        """A second listing by one process, or within one parent, indicates a traversal."""
+        has_listed, self._listing_pids[pid] = pid in self._listing_pids, None
         for (_, name), parent in node.links.items():
             if parent.point and not self._directories.is_listed(parent.point, node.entry.fid):
                 parent.miss_count += 1
-                if parent.miss_count > 1:
+                if has_listed or parent.miss_count > 1:
                     start = max(start for _, start in parent.page_starts if start <= name)
                     self._directories.prefetch_siblings(parent.point, parent.entry.fid, start, name)
 

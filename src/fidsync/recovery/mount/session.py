@@ -8,15 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyfuse3
-import pyfuse3.asyncio
 import uvloop
 
 from fidsync.errors import FidsyncError
 from fidsync.memory import retain_freed_buffers
 from fidsync.recovery.mount.filesystem import FileSystem
+from fidsync.recovery.mount.polling import enable_asyncio
 
 _MAX_CONCURRENT_REQUEST_COUNT = 1024
-_MAX_IDLE_TASK_COUNT = 1
+_MAX_IDLE_TASK_COUNT = 64
 _QUERY_THREAD_COUNT = 128
 _COLLECTION_THRESHOLD = 100_000  # Allocations. The caches hold millions of objects, and no cycles.
 
@@ -29,7 +29,7 @@ def serve_file_system(file_system: FileSystem, mountpoint: Path) -> None:
     """Return once `mountpoint` is unmounted, or on SIGHUP, SIGINT or SIGTERM."""
     retain_freed_buffers()
     gc.set_threshold(_COLLECTION_THRESHOLD)
-    pyfuse3.asyncio.enable()
+    enable_asyncio()
     uvloop.run(_run_session(file_system, mountpoint))
 
 
