@@ -5,6 +5,7 @@ restore of the same point, which `verify --against-source` has compared with the
 """
 
 import contextlib
+import itertools
 import multiprocessing
 import os
 import shutil
@@ -34,6 +35,7 @@ REPOSITORY_URL = "s3://backup/fidsync"
 READER_COUNT = 8
 JOB_COUNT = 100
 SOURCE_FILE_COUNT = 10  # In each directory of the tree `sources`.
+EXIT_TIMEOUT_SECONDS = 60
 READ_BYTES = 1 << 20
 WRITE_BYTES = 16 << 20
 # The directory of each workload, whether it reads data, and its number of readers.
@@ -108,16 +110,19 @@ def get_peer_environment(directory):
     }
 
 
-def copy_to_peer(tool, directory):
+def copy_to_peer(tool, directory, top_names):
     commands = {
-        "rclone": ["rclone copy --quiet --transfers=32 --s3-no-head . :s3:backup/rclone"],
+        "rclone": [
+            f"rclone copy --quiet --transfers=32 --s3-no-head {name} :s3:backup/rclone/{name}"
+            for name in top_names
+        ],
         "restic": ["restic init --quiet --no-cache", "restic backup --quiet --no-cache ."],
     }
-    if tool in commands and not (marker := directory / f"{tool}.copied").exists():
-        options = {"cwd": directory / "expected", "env": get_peer_environment(directory)}
-        for command in commands[tool]:
+    options = {"cwd": directory / "expected", "env": get_peer_environment(directory)}
+    for command in commands.get(tool, []):
+        if not (marker := directory / f"{blake3(command.encode()).hexdigest(8)}.done").exists():
             subprocess.run(command.split(), check=True, stdout=subprocess.DEVNULL, **options)
-        marker.touch()
+            marker.touch()
 
 
 @contextlib.contextmanager
@@ -140,26 +145,33 @@ def mount_backup(tool, directory):
                 yield root.resolve(strict=True), process
             finally:
                 subprocess.run(["fusermount3", "-uz", mountpoint])
+                try:
+                    process.wait(EXIT_TIMEOUT_SECONDS)
+                except psutil.TimeoutExpired:
+                    process.kill()
+                    raise
 
 
 def read_subtrees(root, names, reads_data, timeout_seconds):
-    """Return the size or the hash of each entry by path, the bytes read, and the start and end."""
+    """Return each size or hash by path and block index, the bytes read, and the start and end."""
     results, byte_count, start_time = {}, 0, time.monotonic()
+    deadline = start_time + timeout_seconds
     stack, buffer = sorted(names, reverse=True), memoryview(bytearray(READ_BYTES))
-    while stack and time.monotonic() < start_time + timeout_seconds:
+    while stack and time.monotonic() < deadline:
         for entry in list(os.scandir(f"{root}/{(parent := stack.pop())}")):
             path = f"{parent}/{entry.name}"
             if entry.is_dir():
                 stack.append(path)
             elif not reads_data:
-                results[path] = entry.stat().st_size
-            elif time.monotonic() < start_time + timeout_seconds:
-                digest = blake3()
+                results[path, 0] = entry.stat().st_size
+            elif time.monotonic() < deadline:
                 with open(entry, "rb", buffering=0) as file:
-                    while length := file.readinto(buffer):
-                        digest.update(buffer[:length])
+                    for index in itertools.count():
+                        length = file.readinto(buffer)
+                        results[path, index] = blake3(buffer[:length]).digest()
                         byte_count += length
-                results[path] = digest.digest()
+                        if not length or time.monotonic() >= deadline:
+                            break
     return results, byte_count, start_time, time.monotonic()
 
 
@@ -185,9 +197,10 @@ def measure_workload(pool, proxy, directory, tool, workload, timeout_seconds):
         memory_bytes = process.memory_info().rss
     is_complete = seconds.max() < timeout_seconds
     assert found == expected if is_complete else found.items() <= expected.items()
+    file_count, total_count = (sum(not index for _, index in keys) for keys in (found, expected))
     print(
-        f"{tool} {workload}: {len(found) / seconds.max():,.0f} files/s, "
-        f"{byte_count / seconds.max() / 1e6:,.0f} MB/s; {len(found):,} of {len(expected):,} files; "
+        f"{tool} {workload}: {file_count / seconds.max():,.0f} files/s, "
+        f"{byte_count / seconds.max() / 1e6:,.0f} MB/s; {file_count:,} of {total_count:,} files; "
         f"readers ended at {np.median(seconds):.1f} s (median), {seconds.max():.1f} s (last); "
         f"CPU {cpu_seconds:.1f} s, {memory_bytes >> 20} MiB; "
         f"{counts.total():,} requests, {counts['get .pack']:,} for packs",
@@ -209,6 +222,7 @@ def run_benchmark(
         Path | None, typer.Option(help="Keeps the backup, which a later run then reuses.")
     ] = None,
 ):
+    workloads = workloads or list(WORKLOADS)
     with contextlib.ExitStack() as stack:
         directory = directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         environment = stack.enter_context(run_s3_server(directory / "s3"))
@@ -217,13 +231,13 @@ def run_benchmark(
             create_backup(directory, files, large_megabytes << 20, rate, load_seconds)
         for tool in tools.split(","):
             assert tool == "fidsync" or shutil.which(tool), f"{tool} is not on PATH"
-            copy_to_peer(tool, directory)
+            copy_to_peer(tool, directory, {WORKLOADS[name][0] for name in workloads})
         proxy = stack.enter_context(S3Proxy(environment, delay_seconds, process_count=4))
         os.environ.update(proxy.environment)
         context = multiprocessing.get_context("spawn")
         pool = stack.enter_context(ProcessPoolExecutor(READER_COUNT, context))
         list(pool.map(time.sleep, [0.5] * READER_COUNT))  # Starts every process.
-        for workload in workloads or WORKLOADS:
+        for workload in workloads:
             for tool in tools.split(",") * repeats:
                 measure_workload(pool, proxy, directory, tool, workload, timeout_seconds)
 

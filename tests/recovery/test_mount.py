@@ -55,6 +55,15 @@ def test_read_only_mount(model, repository_arguments, tmp_path):
     assert model.repository.store.list_keys("pins/") == []
 
 
+def test_unmount_ends_the_command(model, repository_arguments, tmp_path):
+    model.add_sample_tree()
+    model.publish()
+    with mount_point(mountpoint := tmp_path / "mount", *repository_arguments) as process:
+        assert_trees_equal(mountpoint, model.describe_tree())
+        subprocess.run(["fusermount3", "-u", mountpoint], check=True)
+        process.wait(timeout=60)
+
+
 def test_inconsistent_entries_are_io_errors(model, repository_arguments, tmp_path):
     model.add_directory("run")
     model.add_file("run/file", b"data", link_count=0)
