@@ -24,10 +24,13 @@ from fidsync.repository.store.base import Store
 _CACHE_BYTES = 768 << 20
 _CACHE_ITEM_OVERHEAD_BYTES = 512
 
-_GROUP_FILE_COUNT = 1024
+_GROUP_FILE_COUNT = 8192
 _GROUP_BYTES = 16 << 20
 _READAHEAD_FILES_PER_OPEN = 16
+_MAX_OPEN_COUNT = _GROUP_FILE_COUNT // _READAHEAD_FILES_PER_OPEN
 TRACKED_PROCESS_COUNT = 1024
+_PARTITION_BYTES = 16 << 20  # Of frames. One reader of packs requests no more at a time.
+_MAX_PARTITION_COUNT = 8
 
 _LOAD_BLOCK_COUNT = 8
 _MAX_REORDERED_BLOCK_COUNT = 2
@@ -50,11 +53,10 @@ class FileGroup:
 
 
 class _Streak(NamedTuple):
-    """The latest consecutive opens of one process in one group, and those in the group before."""
+    """The latest opens of one process. Each change of the group halves their count."""
 
     group: FileGroup | None
     open_count: int
-    previous_open_count: int
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -92,7 +94,7 @@ class DataCache:
         self._cached_bytes = 0
         self._loads: dict[_BlockKey, asyncio.Future[dict[_Block, bytes]]] = {}
         self._streaks = cachetools.FIFOCache[int, _Streak](TRACKED_PROCESS_COUNT)
-        self._last_streak = _Streak(None, 0, 0)
+        self._last_streak = _Streak(None, 0)
         self._sequential_files: set[OpenFile] = set()
         self._read_span = functools.lru_cache(_CACHED_SPAN_COUNT)(_read_span)
 
@@ -102,13 +104,12 @@ class DataCache:
         This waits for the file, because the kernel limits the concurrent reads but not the opens.
         """
         # A shell loop starts a process for each file.
-        last_group, open_count, previous_count = self._streaks.get(pid, self._last_streak)
-        if last_group is group:
-            streak = _Streak(group, open_count + 1, previous_count)
-        else:
-            streak = _Streak(group, 0, open_count)
-        self._streaks[pid] = self._last_streak = streak
-        count = 1 + _READAHEAD_FILES_PER_OPEN * (streak.open_count + streak.previous_open_count)
+        last_group, open_count = self._streaks.get(pid, self._last_streak)
+        open_count = (
+            min(open_count + 1, _MAX_OPEN_COUNT) if last_group is group else open_count // 2
+        )
+        self._streaks[pid] = self._last_streak = _Streak(group, open_count)
+        count = 1 + _READAHEAD_FILES_PER_OPEN * open_count
         point, fid = file.point, file.inode.fid
         if self._is_absent(point, fid, 0):
             index = group.fids.index(fid)
@@ -222,8 +223,14 @@ class DataCache:
             indexes = rows["offset"].to_numpy() // BLOCK_BYTES
             rows = rows[slice(*indexes.searchsorted([first_index, last_index + 1]).tolist())]
         results = dict.fromkeys(blocks, b"")
+        reads = [
+            functools.partial(list, read_extents(self._store, partition))
+            for partition in (
+                _partition_by_pack(rows) if len(blocks) > _LOAD_BLOCK_COUNT else [rows]
+            )
+        ]
         for block, group in itertools.groupby(
-            read_extents(self._store, rows),
+            itertools.chain.from_iterable(self._store.call_concurrently(*reads)),
             lambda extent: (extent.fid, extent.offset // BLOCK_BYTES),
         ):
             extents = list(group)
@@ -232,6 +239,16 @@ class DataCache:
             else:
                 results.pop(block, None)
         return results
+
+
+def _partition_by_pack(rows: pl.DataFrame) -> list[pl.DataFrame]:
+    """Divide the rows of scattered files among concurrent readers. A file stays in one part."""
+    frame_bytes = rows.unique(["pack_key", "frame_offset"])["frame_length"].to_numpy().sum()
+    if not frame_bytes > _PARTITION_BYTES:
+        return [rows]
+    count = min(int(frame_bytes) // _PARTITION_BYTES + 1, _MAX_PARTITION_COUNT)
+    part = pl.col("pack_key").first().over("fid").hash() % count
+    return rows.with_columns(part=part).partition_by("part", include_key=False)
 
 
 def _read_span(tree: PointTree, fid: int, span_index: int) -> pl.DataFrame:

@@ -4,13 +4,13 @@ A query costs milliseconds and several requests at any size, so it lists many di
 """
 
 import asyncio
+import bisect
 import contextlib
 import dataclasses
 import itertools
 import math
 import stat
 import time
-from collections.abc import Iterable
 
 import cachetools
 import polars as pl
@@ -26,7 +26,8 @@ PAGE_ENTRY_COUNT = 8192
 _CACHED_ENTRY_COUNT = 500_000
 _PAGE_OVERHEAD_ENTRY_COUNT = 2
 _READAHEAD_ENTRY_COUNT = 16_384
-_READAHEAD_SIBLING_COUNT = 64
+_READAHEAD_RELATIVE_COUNT = 256
+_MAX_SEARCHED_DIRECTORY_COUNT = 4096
 _READAHEAD_DIRECTORY_COUNT = 2048
 _DAMAGED_PAGE_SECONDS = 10  # A later manifest can have the rebuilt rows.
 
@@ -43,9 +44,15 @@ class Page:
     expiry_time: float
     groups: dict[int, FileGroup]  # By FID. Shared with the other pages of one query.
     indexes: dict[bytes, int] = dataclasses.field(init=False)
+    directories: list[Entry] = dataclasses.field(init=False)
 
     def __post_init__(self) -> None:
         self.indexes = {entry.name: index for index, entry in enumerate(self.entries)}
+        self.directories = [
+            entry
+            for entry in self.entries
+            if entry.inode and stat.S_ISDIR(entry.inode.mode) and not entry.omission
+        ]
 
 
 class DirectoryCache:
@@ -81,13 +88,18 @@ class DirectoryCache:
         if self._is_absent((point, fid, start)):
             self._load_pages(point, [fid], start)
 
-    def prefetch_siblings(self, point: MountedPoint, fid: int, start: bytes, name: bytes) -> None:
-        """List the directories of a cached page from `name` on, and as much below them as fits."""
-        if not (page := self._get_page((point, fid, start))):
-            return
-        index = page.indexes.get(name, 0)
-        entries = itertools.chain(page.entries[index:], reversed(page.entries[:index]))
-        if fids := self._select_unlisted(point, entries, _READAHEAD_SIBLING_COUNT):
+    def prefetch_relatives(self, point: MountedPoint, keys: list[tuple[int, bytes, bytes]]) -> None:
+        """List the directories that a traversal is about to reach, and their subtrees if they fit.
+
+        `keys` are the FID of each ancestor, the start of its current page, and the current name.
+        """
+        stack: list[int] = []
+        for fid, start, name in reversed(keys):
+            if page := self._get_page((point, fid, start)):
+                index = bisect.bisect_left(page.directories, name, key=lambda entry: entry.name)
+                entries = page.directories[:index] + page.directories[index:][::-1]
+                stack += [entry.fid for entry in entries]
+        if fids := self._select_unlisted(point, stack, _READAHEAD_RELATIVE_COUNT):
             load = self._load_pages(point, fids, b"", _READAHEAD_ENTRY_COUNT)
             self._tasks.add(task := asyncio.create_task(self._prefetch_subtrees(point, load)))
             task.add_done_callback(self._tasks.discard)
@@ -101,22 +113,25 @@ class DirectoryCache:
         remaining_count = _READAHEAD_ENTRY_COUNT
         with contextlib.suppress(OSError, FidsyncError):  # A reader of the directory reports it.
             while True:
-                entries = [entry for page in (await load).values() for entry in page.entries]
-                fids = self._select_unlisted(point, entries, _READAHEAD_DIRECTORY_COUNT)
-                if (remaining_count := remaining_count - len(entries)) <= 0 or not fids:
+                pages = (await load).values()
+                stack = [entry.fid for page in pages for entry in page.directories]
+                fids = self._select_unlisted(point, stack, _READAHEAD_DIRECTORY_COUNT)
+                remaining_count -= sum(len(page.entries) for page in pages)
+                if remaining_count <= 0 or not fids:
                     return
                 load = self._load_pages(point, fids, b"", remaining_count)
 
-    def _select_unlisted(
-        self, point: MountedPoint, entries: Iterable[Entry], max_count: int
-    ) -> list[int]:
-        fids = (
-            entry.fid
-            for entry in entries
-            if entry.inode and stat.S_ISDIR(entry.inode.mode) and not entry.omission
-            if not self.is_listed(point, entry.fid)
-        )
-        return list(itertools.islice(fids, max_count))
+    def _select_unlisted(self, point: MountedPoint, stack: list[int], max_count: int) -> list[int]:
+        """Search the cached subtrees of the directories `stack`, from its end."""
+        fids: dict[int, None] = {}
+        for _ in range(_MAX_SEARCHED_DIRECTORY_COUNT):
+            if not stack or len(fids) == max_count:
+                break
+            if page := self._pages.get(key := (point, stack.pop(), b"")):
+                stack += [entry.fid for entry in reversed(page.directories)]
+            elif key not in self._loads:
+                fids[key[1]] = None
+        return list(fids)
 
     def _is_absent(self, key: _PageKey) -> bool:
         return key not in self._loads and key not in self._pages

@@ -331,12 +331,18 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
     def _read_ahead(self, node: Node, pid: int) -> None:
         """A second listing by one process, or within one parent, indicates a traversal."""
         has_listed, self._listing_pids[pid] = pid in self._listing_pids, None
-        for (_, name), parent in node.links.items():
-            if parent.point and not self._directories.is_listed(parent.point, node.entry.fid):
-                parent.miss_count += 1
-                if has_listed or parent.miss_count > 1:
-                    start = max(start for _, start in parent.page_starts if start <= name)
-                    self._directories.prefetch_siblings(parent.point, parent.entry.fid, start, name)
+        point, keys = node.get_point(), list[tuple[int, bytes, bytes]]()
+        for parent in node.links.values():
+            parent.listed_child_count += 1
+        if self._directories.is_listed(point, node.entry.fid):
+            return
+        while node.links:
+            (_, name), node = next(iter(node.links.items()))
+            if not node.point or not (node.listed_child_count > 1 or (has_listed and not keys)):
+                break
+            start = max(start for _, start in node.page_starts if start <= name)
+            keys.append((node.entry.fid, start, name))
+        self._directories.prefetch_relatives(point, keys)
 
 
 class PointFileSystem(FileSystem):

@@ -27,7 +27,7 @@ class Node:
     lookup_count: int = 0
     # Of a directory: the index and the name at which each known page of its listing starts.
     page_starts: tuple[tuple[int, bytes], ...] = ((0, b""),)
-    miss_count: int = 0  # Of a directory: its subdirectories that a reader had to wait for.
+    listed_child_count: int = 0  # Of a directory: the listings of its subdirectories.
 
     def get_point(self) -> MountedPoint:
         assert self.point
