@@ -126,6 +126,19 @@ def test_writable_mount_keeps_hard_links(model, repository_arguments, tmp_path, 
             assert [path.read_bytes() for path in paths] == [content + b"++"] * 2
 
 
+def test_copy_of_an_overlay_directory_is_mountable(model, repository_arguments, tmp_path):
+    model.add_file("file", b"old")
+    model.link("file", "link")
+    model.publish()
+    with mount_point(
+        live := tmp_path / "live", *repository_arguments, "--writable", tmp_path / "old"
+    ):
+        (live / "file").write_bytes(b"new")
+    subprocess.run(["cp", "-a", tmp_path / "old", tmp_path / "copy"], check=True)
+    with mount_point(live, *repository_arguments, "--writable", tmp_path / "copy"):
+        assert [(live / name).read_bytes() for name in ("file", "link")] == [b"new", b"new"]
+
+
 def test_overlay_without_an_index_keeps_its_options(model, repository_arguments, tmp_path):
     model.add_file("file", b"old")
     model.link("file", "link")

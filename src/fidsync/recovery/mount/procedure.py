@@ -1,5 +1,6 @@
 """Mounting a recovery point, read-only or under a writable overlay."""
 
+import contextlib
 import functools
 import logging
 import os
@@ -184,3 +185,6 @@ def _create_layers(view: View, directory: Path) -> None:
         root = PointTree(view).resolve_path(b"/").get_inode()
         AttributeWriter([], removes_xattrs=True).write_attributes(bytes(directory / "upper"), root)
         (directory / "work").mkdir()
+    # It names the inode of `upper`, so the kernel would refuse a copy of `directory`.
+    with contextlib.suppress(OSError):
+        os.removexattr(directory / "work/index", "trusted.overlay.upper")

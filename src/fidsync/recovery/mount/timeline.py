@@ -144,9 +144,9 @@ class TimelineFileSystem(FileSystem):
         raise FUSEError(errno.ESTALE)
 
     async def _refresh_node(self, node: Node) -> Node:
-        if node is self._root:
-            await self._refresh_timeline()
-            node.entry = self._create_entry(b"", ROOT_NUMBER, None)
+        if not node.point and node.number in (ROOT_NUMBER, _DAILY_NUMBER):
+            await self._refresh_timeline()  # An NFS client lists it again after a change of time.
+            node.entry = self._create_entry(node.entry.name, node.number, None)
         return node
 
     async def _lookup_child(self, parent: Node, name: bytes) -> Node | None:
