@@ -9,4 +9,4 @@
 **Fix.** The keys include the cut time, and the repository's ID and clock, which also covers a rollback. A running
 mirror now compares the repository's ID at each update too.
 
-**Test.** `test_mount_cache_separates_points_with_one_id` in `tests/recovery/test_change_queries.py`.
+**Test.** `test_caches_separate_points_with_one_id` in `tests/recovery/test_mount_caches.py`.

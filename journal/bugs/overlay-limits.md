@@ -17,4 +17,6 @@ default, and the function reads no setting of the mount. So no fix is possible w
 the parameter, and a larger value was not tested. Without redirects, `ovl_can_move` refuses every directory of the point.
 `mv` falls back to a copy.
 
-**Test.** The expected failures in `tests/known_issues/test_mount.py`.
+**Later.** The mount moved to the low-level interface, which [fixed the hard links](../decisions/mount.md#overlay).
+
+**Tests.** `tests/recovery/test_mount_links.py`, and the expected failure in `tests/known_issues/test_mount.py`.
