@@ -211,7 +211,8 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
             raise OmittedError(
                 f"the data of {escape_text(entry.name)} is {entry.omission or 'excluded'}"
             )
-        if node.group:
+        # Programs have `O_LARGEFILE`. Without any flag, the kernel only queries the inode's flags.
+        if node.group and flags:
             await self._data.prefetch_group(file, node.group, ctx.pid)
         self._open_files[handle := next(self._handles)] = file
         return FileInfo(handle)
