@@ -6,7 +6,7 @@ import dataclasses
 import functools
 import itertools
 import stat
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import cachetools
@@ -16,7 +16,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import RANGE_SCHEMA, to_bitmap
 from fidsync.recovery.mount.queries import MountedPoint
 from fidsync.recovery.points.point import IS_AVAILABLE, Entry, OmittedError, PointTree
-from fidsync.recovery.points.reader import assemble_block, read_extents
+from fidsync.recovery.points.reader import Extent, assemble_block, read_extents
 from fidsync.recovery.points.tree import Inode
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.store.base import Store
@@ -223,7 +223,7 @@ class DataCache:
             indexes = rows["offset"].to_numpy() // BLOCK_BYTES
             rows = rows[slice(*indexes.searchsorted([first_index, last_index + 1]).tolist())]
         results = dict.fromkeys(blocks, b"")
-        reads = [
+        reads: list[Callable[[], list[Extent]]] = [
             functools.partial(list, read_extents(self._store, partition))
             for partition in (
                 _partition_by_pack(rows) if len(blocks) > _LOAD_BLOCK_COUNT else [rows]
