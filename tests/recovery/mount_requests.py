@@ -8,7 +8,6 @@ from fidsync.recovery.mount.nodes import ROOT_NUMBER
 
 CONTEXT = SimpleNamespace(uid=0, gid=0, pid=1)
 REPLY_ENTRY_COUNT = 3
-OPEN_FLAGS = os.O_RDONLY | 0o100000  # The kernel adds `O_LARGEFILE`.
 
 
 async def lookup_path(file_system, path):
@@ -20,7 +19,7 @@ async def lookup_path(file_system, path):
 
 async def read_path(file_system, path):
     attributes = await lookup_path(file_system, path)
-    handle = (await file_system.open(attributes.st_ino, OPEN_FLAGS, CONTEXT)).fh
+    handle = (await file_system.open(attributes.st_ino, os.O_RDONLY, CONTEXT)).fh
     data = bytes(await file_system.read(handle, 0, attributes.st_size))
     await file_system.release(handle)
     return data

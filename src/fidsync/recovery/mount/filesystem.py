@@ -211,8 +211,7 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
             raise OmittedError(
                 f"the data of {escape_text(entry.name)} is {entry.omission or 'excluded'}"
             )
-        # Programs have `O_LARGEFILE`. Without any flag, the kernel only queries the inode's flags.
-        if node.group and flags:
+        if node.group and self._expects_read(flags):
             await self._data.prefetch_group(file, node.group, ctx.pid)
         self._open_files[handle := next(self._handles)] = file
         return FileInfo(handle)
@@ -239,6 +238,9 @@ class FileSystem(pyfuse3.Operations, abc.ABC):
 
     async def _list_added_directory(self, node: Node) -> list[Node]:
         raise NotImplementedError
+
+    def _expects_read(self, open_flags: int) -> bool:
+        return True
 
     def _get_timeout(self, node: Node) -> float:
         return IMMUTABLE_TIMEOUT_SECONDS

@@ -30,6 +30,10 @@ class LowerFileSystem(PointFileSystem):
                 raise FUSEError(errno.ESTALE)
         return await super().lookup(parent_inode, name, ctx)
 
+    def _expects_read(self, open_flags: int) -> bool:
+        """The overlay adds `O_NOATIME` for a program. It also opens a file to copy its flags."""
+        return bool(open_flags & os.O_NOATIME)
+
     async def _create_dentry(self, node: Node) -> bool:
         """A thread of this process that waits for the mount would keep SIGKILL from ending it."""
         names = []
