@@ -34,6 +34,7 @@ INVOCATIONS = [
         "JOB_COUNT = 8",
     ),
     Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
@@ -99,6 +100,7 @@ INVOCATIONS = [
         "benchmarks/simulator.py",
         "--files 200 --rates 200 --duration 5 --shards 2 --storage-nodes 1",
     ),
+    Invocation("benchmarks/simulator_base.py", "--read-files 20000 --shards 2 --storage-nodes 1"),
     Invocation(
         "benchmarks/slow_cuts.py",
         "--files 200 --rate 50 --duration 2 --barrier-seconds 0.01 --mount-seconds 0.1"
