@@ -41,6 +41,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [MinIO and create-if-absent](minio-conditional-writes.md)
 - [Moving a repository](seeding.md)
 - [Hedged requests](hedged-requests.md)
+- [Overwrites: patches, and lookup blocks without history](overwrites.md)
 
 ## Recovery and monitoring
 
@@ -53,6 +54,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Status without a monitoring server](status-and-alerts.md)
 - [Estimating the time left](sync-estimate.md)
 - [Detecting mass deletion and overwriting](mass-changes.md)
+- [Speed of the mount](mount-speed.md)
 
 ## Lustre
 
