@@ -18,7 +18,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.access import ACL_NAMES, DEFAULT_ACL, Permissions, has_permission
-from fidsync.recovery.points.point import Omission, PointTree
+from fidsync.recovery.points.point import Entry, Omission, PointTree
 from fidsync.recovery.points.tree import Inode, PathNotFoundError, iterate_inodes
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES
@@ -45,6 +45,7 @@ class Caller(NamedTuple):
 class _LastVersion(NamedTuple):
     permissions: Permissions
     point_id: int  # The last point that has the inode.
+    deletion_id: int  # The point that deleted it, which can be pruned. 0 if it exists.
 
 
 class LaterPermissions:
@@ -64,7 +65,24 @@ class LaterPermissions:
         self._list_replacements = functools.lru_cache(_CACHED_INODE_COUNT)(self._find_replacements)
         self._read_newest_inode = functools.lru_cache(_CACHED_INODE_COUNT)(self._read_inode)
 
-    def permits_access(
+    def permits_any_path(
+        self, epoch: int, paths: list[list[Entry]], caller: Caller, last_bit: int | None
+    ) -> bool:
+        """`paths` lead from the root to one inode, and the kernel has checked one of them.
+
+        FUSE does not tell which, so with several paths this also checks the point's permissions.
+        """
+        for entries in paths:
+            inodes = [entry.get_inode() for entry in entries]
+            path = b"/" + b"/".join(entry.name for entry in entries[1:])
+            is_searchable = len(paths) == 1 or all(
+                caller.is_permitted(_get_permissions(inode), stat.S_IXOTH) for inode in inodes[:-1]
+            )
+            if is_searchable and self._permits_access(epoch, path, inodes, caller, last_bit):
+                return True
+        return False
+
+    def _permits_access(
         self, epoch: int, path: bytes, inodes: list[Inode], caller: Caller, last_bit: int | None
     ) -> bool:
         """`inodes` are those from the root to `path`, in a point of `epoch`.
@@ -124,7 +142,8 @@ class LaterPermissions:
             view = self._open_tree(point_ids[count - 1]).view  # No rebuild rewrites its rows.
         if find_damaged_inodes(view, fids):
             return None
-        return _LastVersion(_get_permissions(next(iterate_inodes(live_rows))), view.point_id)
+        permissions = _get_permissions(next(iterate_inodes(live_rows)))
+        return _LastVersion(permissions, view.point_id, next(iter(deletion_ids), 0))
 
     def _list_parents(self, epoch: int, fid: int) -> set[int]:
         """An inode that has no name, such as a deleted open file, counts as a child of the root."""
@@ -132,8 +151,22 @@ class LaterPermissions:
             return set()
         tree = self._open_tree(last.point_id)
         links = tree.read_all_entries(read_links(tree.view, BitMap64([fid])))
-        parent_fids = set(links.filter(pl.col("mode").is_not_null())["parent_fid"])
-        return parent_fids if parent_fids or list_damage(tree.view, ENTRIES) else {ROOT_FID}
+        keys = links.filter(pl.col("mode").is_not_null())["parent_fid", "name"].rows()
+        if not keys and not list_damage(tree.view, ENTRIES):
+            return {ROOT_FID}
+        return {key[0] for key in keys if not self._is_removed_before_deletion(epoch, key, last)}
+
+    def _is_removed_before_deletion(
+        self, epoch: int, key: tuple[int, bytes], last: _LastVersion
+    ) -> bool:
+        """If so, the inode may have moved into a private directory that only pruned points had."""
+        if last.deletion_id <= last.point_id + 1:
+            return False
+        rows = self._open_tree(self._point_ids[epoch].max()).view.list_versions(ENTRIES, key)
+        is_between = pl.col("point_id").is_between(last.point_id, last.deletion_id, closed="none")
+        # Compaction keeps only the last version before the next retained point.
+        rows = rows.filter(_is_in_retained_point(self._point_ids[epoch]), is_between)
+        return not rows.is_empty()
 
     def _find_replacements(self, epoch: int, fid: int) -> BitMap64:
         """Return the later versions of a file that was saved by `rename` over its name.
