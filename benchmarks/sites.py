@@ -30,7 +30,7 @@ from benchmarks.seaweedfs_store import BUCKET
 from benchmarks.testbed import REPLICATOR_ROLES, Testbed, print_summary
 from fidsync.cluster.certificates import SITES, create_certificates, get_tls_config
 from fidsync.cluster.process import stop_nodes
-from fidsync.config import ReplicationConfig, parse_address
+from fidsync.config import BaseConfig, ReplicationConfig, parse_address
 from fidsync.repository.repository import Repository
 from fidsync.sim.disk import format_disk
 from fidsync.sim.load import generator
@@ -99,6 +99,7 @@ def write_configurations(
     nodes: Annotated[list[int], typer.Option(help="Senders, and receivers. Repeatable.")],
     shards: Annotated[int, typer.Option(help="Metadata servers, on the --metadata hosts.")] = 8,
     storage_nodes: Annotated[int, typer.Option(help="Servers on the --storage hosts.")] = 400,
+    base_files: Annotated[int, typer.Option(help="Computed files below /base.")] = 0,
     retention: Annotated[float, typer.Option(help="Seconds for which points are kept.")] = 60,
     backlog_cap: int = ReplicationConfig().backlog_cap_records,
     first_port: int = 10_000,
@@ -126,6 +127,9 @@ def write_configurations(
         "source": {"type": "simulator", "identity": str(uuid.uuid4()), **servers},
         **{f"{site}_tls": msgspec.to_builtins(get_tls_config(Path("tls"), site)) for site in SITES},
     }
+    if base_files:
+        base = BaseConfig(base_files, shards, storage_nodes)
+        common_settings["source"]["base"] = msgspec.to_builtins(base)
     directory.mkdir(parents=True)
     create_certificates(directory / "tls")
     for count in nodes:

@@ -23,6 +23,8 @@ def test_lock_file_satisfies_every_requirement():
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
     for group in [project["dependencies"], *project["optional-dependencies"].values()]:
         for requirement in map(Requirement, group):
+            if requirement.name == project["name"]:  # One extra includes another.
+                continue
             version = versions.get(canonicalize_name(requirement.name))
             assert version and version in requirement.specifier, f"{requirement}: run `make lock`"
 

@@ -91,7 +91,9 @@ def test_logs_are_cleared_beside_the_next_window(simulation):
     assert list_cleared_indexes() == published
 
 
-def test_job_that_has_read_a_lost_run_commits_nothing(simulation):
+def test_job_that_has_read_a_lost_run_commits_nothing(simulation, monkeypatch):
+    # The job would send such short ranges as patches, without reading the stored ones.
+    monkeypatch.setattr("fidsync.sender.tasks.chunks._MIN_COMPARED_BYTES", 1)
     write_blocks(simulation, "file", data_seed=0)
     simulation.finish_replication()
     repository = simulation.open_repository()

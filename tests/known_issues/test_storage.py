@@ -12,6 +12,7 @@ from fidsync.repository.retention import automatic_holds
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.factory import open_backend
 from fidsync.repository.store.keyring import Keyring, create_key_file
+from fidsync.rpc.workers import WorkerGroup
 from tests.known_issues.support import check_promise, mark_known_issue, parametrize_trigger
 from tests.repository.model import Window
 from tests.repository.test_commit_requests import confirm_window
@@ -106,7 +107,7 @@ def test_lone_receiver_creates_no_second_repository(create_cluster, tmp_path, is
     if is_unmounted:
         Path(config.repository).rename(tmp_path / "unmounted")
         Path(config.repository).mkdir()
-    receiver = Receiver(config, config.receivers[0])
+    receiver = Receiver(config, config.receivers[0], WorkerGroup([], None))
     is_serving = receiver._initialize_repository()
     with check_promise():
         assert not is_serving or receiver.repository.read_manifest().repository_id == expected_id

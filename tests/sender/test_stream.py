@@ -117,7 +117,7 @@ def test_task_boundary_keeps_a_small_file_with_its_final_hole():
     assert queue.take_spans(1).rows() == rows[:2]
 
 
-@pytest.mark.parametrize(("block_count", "job_count"), [(6, 0), (30, 1)])
+@pytest.mark.parametrize(("block_count", "job_count"), [(6, 0), (30, 0), (60, 1)])
 def test_late_window_after_an_outage_needs_a_job_only_if_it_cannot_complete(
     simulation, block_count, job_count
 ):
