@@ -30,8 +30,9 @@ pytestmark = pytest.mark.skipif(
 
 
 @contextlib.contextmanager
-def mount_point(mountpoint, *arguments):
-    with start_fidsync("mount", *arguments, mountpoint, stdout=PIPE, stderr=PIPE) as process:
+def mount_point(mountpoint, *arguments, **options):
+    options |= {"stdout": PIPE, "stderr": PIPE}
+    with start_fidsync("mount", *arguments, mountpoint, **options) as process:
         assert process.stdout.readline().startswith("Mounted")
         yield process
         process.terminate()

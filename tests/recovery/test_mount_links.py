@@ -5,6 +5,7 @@ import ctypes
 import errno
 import json
 import os
+import shutil
 import stat
 import subprocess
 
@@ -183,3 +184,32 @@ def test_failback_copies_a_change_to_every_link(
     with SimulatorClient(cluster.config) as client:
         assert list(map(client.read_file, paths)) == [b"new"] * len(paths)
         assert len({client.resolve_path(path) for path in paths}) == 2
+
+
+def test_unresolved_handle_does_not_separate_links(model, repository_arguments, tmp_path):
+    """Each of two overlay inodes would copy the original data, the second over a write."""
+    for name in ("a", "b"):
+        model.add_directory(name)
+    model.add_file("a/file", b"old")
+    model.link("a/file", "b/link")
+    model.add_file("single", b"old")
+    model.publish()
+    live, arguments = tmp_path / "live", [*repository_arguments, "--writable", tmp_path / "overlay"]
+    paths = [live / "a/file", live / "b/link"]
+    with mount_point(live, *arguments):
+        paths[0].chmod(0o600)
+        (live / "single").write_bytes(b"new")
+    (commands := tmp_path / "commands").mkdir()
+    for name in ("mount", "umount", "fusermount3"):
+        (commands / name).symlink_to(shutil.which(name))
+    with mount_point(live, *arguments, env=os.environ | {"PATH": str(commands)}):
+        assert (live / "single").read_bytes() == b"new"
+        for path in paths:  # The server cannot start `stat`.
+            with contextlib.suppress(OSError):
+                path.stat()
+        (commands / "stat").symlink_to(shutil.which("stat"))
+        with paths[0].open("r+b") as file:
+            file.write(b"new")
+        with contextlib.suppress(OSError):
+            paths[1].open("r+b").close()
+        assert [path.read_bytes() for path in paths] == [b"new"] * 2

@@ -16,6 +16,7 @@ from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_de
 from fidsync.recovery.destination.local_paths import ABSENCE_ERRORS, open_directory, open_short_path
 from fidsync.recovery.destination.properties import get_short_path
 from fidsync.recovery.mount.nodes import swap_root_number
+from fidsync.recovery.mount.overlay import INDEX_PATH
 from fidsync.recovery.points.paths import find_paths
 from fidsync.recovery.syscalls import set_access_time
 from fidsync.repository.query.view import View
@@ -27,7 +28,7 @@ _INDEX_NAME_PATTERN = re.compile(f"[0-9a-f]{{{2 * _FILE_HANDLE.size}}}")
 
 def copy_up_links(view: View, directory: Path, mountpoint: Path) -> None:
     """Add every name of each changed inode to the upper layer of the overlay `directory`."""
-    if not (fids := _list_indexed_fids(directory / "work/index")):
+    if not (fids := list_indexed_fids(directory)):
         return
     with (
         closing_descriptor(os.open(directory / "upper", DIRECTORY_FLAGS)) as upper,
@@ -42,10 +43,11 @@ def copy_up_links(view: View, directory: Path, mountpoint: Path) -> None:
                         set_access_time(short_path, os.lstat(short_path).st_atime_ns)
 
 
-def _list_indexed_fids(index_directory: Path) -> BitMap64:
+def list_indexed_fids(directory: Path) -> BitMap64:
+    """Return the changed inodes with several links in the point of the overlay `directory`."""
     fids = BitMap64()
     with suppress(FileNotFoundError):
-        for name in filter(_INDEX_NAME_PATTERN.fullmatch, os.listdir(index_directory)):
+        for name in filter(_INDEX_NAME_PATTERN.fullmatch, os.listdir(directory / INDEX_PATH)):
             high, low = _FILE_HANDLE.unpack(bytes.fromhex(name))
             fids.add(swap_root_number(high << 32 | low))
     return fids

@@ -7,28 +7,67 @@ inode has one, so this creates one before it resolves a handle. See journal/deci
 
 import asyncio
 import errno
+import logging
 import os
 import subprocess
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from pyfuse3 import EntryAttributes, FUSEError, RequestContext
 
+from fidsync.changelog.fid import format_fid
 from fidsync.recovery.mount.filesystem import PointFileSystem, translate_errors
-from fidsync.recovery.mount.nodes import Node
+from fidsync.recovery.mount.links import list_indexed_fids
+from fidsync.recovery.mount.nodes import Node, swap_root_number
+from fidsync.repository.query.view import View
+from fidsync.repository.repository import Repository
+
+logger = logging.getLogger(__name__)
 
 
 class LowerFileSystem(PointFileSystem):
     root_descriptor = -1  # Of this file system's own mount, while the overlay is mounted.
     _process_threads = ThreadPoolExecutor()  # Each process waits for the threads of the queries.
 
-    @translate_errors
+    def __init__(
+        self, repository: Repository, view: View, directory: Path, on_mounted: Callable[[], None]
+    ) -> None:
+        super().__init__(repository, view, on_mounted)
+        self._overlay_directory = directory
+
     async def lookup(self, parent_inode: int, name: bytes, ctx: RequestContext) -> EntryAttributes:
-        if name == b".":
-            node = self._nodes.get(parent_inode) or await self._find_node(parent_inode)
-            # Only hard links need their original. Otherwise it supplies just the inode number.
-            if not await self._create_dentry(node) and node.entry.get_inode().link_count <= 1:
-                raise FUSEError(errno.ESTALE)
-        return await super().lookup(parent_inode, name, ctx)
+        if name != b".":
+            return await super().lookup(parent_inode, name, ctx)
+        try:
+            return await self._resolve_handle(parent_inode, ctx)
+        except FUSEError:
+            # After any error but `ENOMEM`, the overlay continues without the original. Two links
+            # would then be two inodes, and the second could copy the original data over a write.
+            if await self._may_be_indexed(fid := swap_root_number(parent_inode)):
+                logger.error(
+                    "cannot find the original of a changed hard link; replying with ENOMEM",
+                    extra={"fid": format_fid(fid)},
+                )
+                raise FUSEError(errno.ENOMEM) from None
+            raise
+
+    @translate_errors
+    async def _resolve_handle(self, number: int, context: RequestContext) -> EntryAttributes:
+        node = self._nodes.get(number) or await self._find_node(number)
+        # Only hard links need their original. Otherwise it supplies just the inode number.
+        if not await self._create_dentry(node) and node.entry.get_inode().link_count <= 1:
+            raise FUSEError(errno.ESTALE)
+        return await super().lookup(number, b".", context)
+
+    async def _may_be_indexed(self, fid: int) -> bool:
+        """A copy-up can lock the index while it waits for this server, so a thread lists it."""
+        try:
+            return fid in await asyncio.get_running_loop().run_in_executor(
+                self._process_threads, list_indexed_fids, self._overlay_directory
+            )
+        except (OSError, RuntimeError):  # The process can lack descriptors or threads.
+            return True
 
     def _expects_read(self, open_flags: int) -> bool:
         """The overlay adds `O_NOATIME` for a program. It also opens a file to copy its flags."""

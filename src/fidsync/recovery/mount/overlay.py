@@ -10,6 +10,7 @@ from fidsync.encoding import decode_json
 from fidsync.recovery.destination.index import Release
 
 BASE_FILE_NAME = "base.json"
+INDEX_PATH = "work/index"  # The kernel links each changed inode with several names there.
 MOUNT_SOURCE_PREFIX = "fidsync:"  # In the mount table, the overlay directory follows it.
 
 

@@ -21,6 +21,7 @@ from fidsync.recovery.mount.filesystem import PointFileSystem
 from fidsync.recovery.mount.lower import LowerFileSystem
 from fidsync.recovery.mount.overlay import (
     BASE_FILE_NAME,
+    INDEX_PATH,
     MOUNT_SOURCE_PREFIX,
     OverlayBase,
     find_overlay_directory,
@@ -163,7 +164,7 @@ def serve_overlay(
             os.close(descriptor)
 
     thread = threading.Thread(target=mount_overlay)
-    file_system = LowerFileSystem(repository, view, thread.start)
+    file_system = LowerFileSystem(repository, view, directory, thread.start)
     try:
         serve_file_system(file_system, directory / "lower")
     finally:
@@ -187,4 +188,4 @@ def _create_layers(view: View, directory: Path) -> None:
         (directory / "work").mkdir()
     # It names the inode of `upper`, so the kernel would refuse a copy of `directory`.
     with contextlib.suppress(OSError):
-        os.removexattr(directory / "work/index", "trusted.overlay.upper")
+        os.removexattr(directory / INDEX_PATH, "trusted.overlay.upper")
