@@ -12,11 +12,14 @@ import subprocess
 import pytest
 
 from fidsync.recovery.points.times import format_time
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.store.redundancy import get_copy_key
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
 from tests.recovery.test_mount import mount_point
 from tests.recovery.test_mount import pytestmark as requires_fuse
 from tests.recovery.test_revocation import FIRST_TIME_NS, select_readable
+from tests.support.cli import run_fidsync
 
 pytestmark = [requires_fuse, pytest.mark.skipif(os.geteuid() != 0, reason="requires root")]
 
@@ -186,6 +189,20 @@ def test_failback_copies_a_change_to_every_link(
         assert len({client.resolve_path(path) for path in paths}) == 2
 
 
+@contextlib.contextmanager
+def hide_runs(model, table):
+    """Make both copies of each run of `table` unreadable until the block ends."""
+    repository = model.repository
+    runs = repository.catalog.list_runs(repository.read_manifest())
+    keys = [run.object_key for run in runs if run.table == table.name]
+    objects = {key: repository.store.get(key) for key in [*keys, *map(get_copy_key, keys)]}
+    for key in objects:
+        repository.store.delete(key)
+    yield
+    for key, data in objects.items():
+        repository.store.put(key, data)
+
+
 def test_unresolved_handle_does_not_separate_links(model, repository_arguments, tmp_path):
     """Each of two overlay inodes would copy the original data, the second over a write."""
     for name in ("a", "b"):
@@ -213,3 +230,29 @@ def test_unresolved_handle_does_not_separate_links(model, repository_arguments, 
         with contextlib.suppress(OSError):
             paths[1].open("r+b").close()
         assert [path.read_bytes() for path in paths] == [b"new"] * 2
+
+
+def test_unresolved_handle_does_not_delete_a_copy(model, repository_arguments, tmp_path):
+    """Only the overlay's index has the new data, and the kernel verifies that at each mount."""
+    model.add_directory("run")
+    model.add_file("run/file", b"old")
+    model.link("run/file", "run/link")
+    model.publish()
+    live, arguments = tmp_path / "live", [*repository_arguments, "--writable", tmp_path / "overlay"]
+    with mount_point(live, *arguments):
+        (live / "run/file").write_bytes(b"new")
+        (live / "run/file").unlink()
+    with hide_runs(model, ENTRIES), mount_point(live, *arguments):
+        pass
+    with mount_point(live, *arguments):
+        assert (live / "run/link").read_bytes() == b"new"
+        assert (live / "run/link").stat().st_nlink == 1
+
+
+def test_overlay_directory_is_mounted_once(model, repository_arguments, tmp_path):
+    model.publish()
+    arguments = [*repository_arguments, "--writable", tmp_path / "overlay"]
+    with mount_point(live := tmp_path / "live", *arguments):
+        result = run_fidsync("mount", *arguments, tmp_path / "second", expected_exit_code=1)
+        assert "is in use by another `fidsync mount`" in result.stderr
+        (live / "file").write_bytes(b"data")

@@ -6,8 +6,10 @@ layer. It finds the others through its index, which has the file handle of each 
 
 import os
 import re
+import shutil
 import struct
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from pyroaring import BitMap64
@@ -46,11 +48,33 @@ def copy_up_links(view: View, directory: Path, mountpoint: Path) -> None:
 def list_indexed_fids(directory: Path) -> BitMap64:
     """Return the changed inodes with several links in the point of the overlay `directory`."""
     fids = BitMap64()
-    with suppress(FileNotFoundError):
-        for name in filter(_INDEX_NAME_PATTERN.fullmatch, os.listdir(directory / INDEX_PATH)):
-            high, low = _FILE_HANDLE.unpack(bytes.fromhex(name))
-            fids.add(swap_root_number(high << 32 | low))
+    for name in _list_index_names(directory):
+        high, low = _FILE_HANDLE.unpack(bytes.fromhex(name))
+        fids.add(swap_root_number(high << 32 | low))
     return fids
+
+
+@contextmanager
+def protect_index(directory: Path) -> Iterator[None]:
+    """Keep the kernel from deleting index entries while it mounts the overlay `directory`.
+
+    It deletes each entry without another link whose handle it fails to resolve, also if the cause
+    is the end of the server. The added links distort link counts, so no lookup may run meanwhile.
+    """
+    (links_directory := directory / "index-links").mkdir(exist_ok=True)
+    try:
+        for name in _list_index_names(directory):
+            if (path := directory / INDEX_PATH / name).lstat().st_nlink == 1:
+                os.link(path, links_directory / name, follow_symlinks=False)
+        yield
+    finally:
+        shutil.rmtree(links_directory)
+
+
+def _list_index_names(directory: Path) -> list[str]:
+    with suppress(FileNotFoundError):
+        return list(filter(_INDEX_NAME_PATTERN.fullmatch, os.listdir(directory / INDEX_PATH)))
+    return []
 
 
 def _find_renamed_directories(upper: int) -> dict[bytes, bytes]:

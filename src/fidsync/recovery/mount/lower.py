@@ -10,6 +10,7 @@ import errno
 import logging
 import os
 import subprocess
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -35,8 +36,14 @@ class LowerFileSystem(PointFileSystem):
     ) -> None:
         super().__init__(repository, view, on_mounted)
         self._overlay_directory = directory
+        self.accepts_lookups = threading.Event()  # Set after `protect_index` has ended.
+
+    async def opendir(self, inode: int, ctx: RequestContext) -> int:
+        await self._wait_for_overlay()  # A listing also looks up its entries.
+        return await super().opendir(inode, ctx)
 
     async def lookup(self, parent_inode: int, name: bytes, ctx: RequestContext) -> EntryAttributes:
+        await self._wait_for_overlay()
         if name != b".":
             return await super().lookup(parent_inode, name, ctx)
         try:
@@ -51,6 +58,10 @@ class LowerFileSystem(PointFileSystem):
                 )
                 raise FUSEError(errno.ENOMEM) from None
             raise
+
+    async def _wait_for_overlay(self) -> None:
+        if not self.accepts_lookups.is_set():
+            await asyncio.to_thread(self.accepts_lookups.wait)
 
     @translate_errors
     async def _resolve_handle(self, number: int, context: RequestContext) -> EntryAttributes:

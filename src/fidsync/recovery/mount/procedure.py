@@ -1,6 +1,7 @@
 """Mounting a recovery point, read-only or under a writable overlay."""
 
 import contextlib
+import fcntl
 import functools
 import logging
 import os
@@ -8,7 +9,7 @@ import secrets
 import signal
 import subprocess
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from fidsync.encoding import encode_json
@@ -18,6 +19,7 @@ from fidsync.recovery.destination.attributes import AttributeWriter
 from fidsync.recovery.destination.index import Release
 from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.mount.filesystem import PointFileSystem
+from fidsync.recovery.mount.links import protect_index
 from fidsync.recovery.mount.lower import LowerFileSystem
 from fidsync.recovery.mount.overlay import (
     BASE_FILE_NAME,
@@ -133,8 +135,32 @@ def serve_overlay(
     on_mounted: Callable[[], None],
 ) -> None:
     """Like `serve_point`, with all changes written to `directory`."""
-    _create_layers(view, directory)
     mountpoint, directory = mountpoint.resolve(), directory.resolve()
+    with _lock_directory(directory):
+        _create_layers(view, directory)
+        _serve_layers(repository, view, directory, mountpoint, on_mounted)
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    """The kernel refuses a second mount too, but only after this process has changed the index."""
+    with (directory / BASE_FILE_NAME).open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise MountError(
+                f"--writable {directory} is in use by another `fidsync mount`"
+            ) from None
+        yield
+
+
+def _serve_layers(
+    repository: Repository,
+    view: View,
+    directory: Path,
+    mountpoint: Path,
+    on_mounted: Callable[[], None],
+) -> None:
     options = _INDEXED_OPTIONS if read_overlay_base(directory).is_indexed else _UNINDEXED_OPTIONS
     errors: list[str] = []
     original_device = mountpoint.stat().st_dev
@@ -147,13 +173,16 @@ def serve_overlay(
             file_system.root_descriptor = os.open(directory / "lower", os.O_PATH)
             run(["mount", "-t", "ramfs", "none", "empty"], check=True)
             source = f"{MOUNT_SOURCE_PREFIX}{directory}"
-            run(["mount", "-t", "overlay", "-o", options, source, mountpoint], check=True)
+            with protect_index(directory):
+                run(["mount", "-t", "overlay", "-o", options, source, mountpoint], check=True)
+            file_system.accepts_lookups.set()
             on_mounted()
         except subprocess.CalledProcessError as error:
             errors.append(" ".join(error.stderr.split()))
         except OSError as error:
             errors.append(str(error))
             signal.pthread_kill(serving_thread_id, signal.SIGTERM)  # Ends the FUSE session.
+        file_system.accepts_lookups.set()  # After an error, too.
         run(["umount", "--lazy", "empty", "lower"])
         # The overlay then has the only other references, so its end also ends the FUSE session.
         while not errors and find_overlay_directory(mountpoint) == directory:
