@@ -11,6 +11,8 @@ import subprocess
 
 import pytest
 
+from fidsync.failback.changes import OverlayChanges
+from fidsync.failback.index import FailbackError
 from fidsync.recovery.points.times import format_time
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.store.redundancy import get_copy_key
@@ -256,3 +258,27 @@ def test_overlay_directory_is_mounted_once(model, repository_arguments, tmp_path
         result = run_fidsync("mount", *arguments, tmp_path / "second", expected_exit_code=1)
         assert "is in use by another `fidsync mount`" in result.stderr
         (live / "file").write_bytes(b"data")
+
+
+def test_failback_notices_a_write_to_a_link_before_its_scan(
+    create_cluster, model, repository_arguments, tmp_path, monkeypatch
+):
+    def write_and_find_changes(changes, find_changes=OverlayChanges.find_changes):
+        (live / "file").write_bytes(b"new")
+        return find_changes(changes)
+
+    model.add_directory("run")
+    model.add_file("file", b"old")
+    model.link("file", "run/link")
+    model.publish()
+    model.repository.promote_backup()
+    cluster = create_cluster(shards=1, storage_nodes=1, repository=model.repository.store.url)
+    live = tmp_path / "live"
+    with mount_point(live, *repository_arguments, "--writable", tmp_path / "overlay"):
+        with monkeypatch.context() as patch:
+            patch.setattr(OverlayChanges, "find_changes", write_and_find_changes)
+            with pytest.raises(FailbackError, match="the tree changed while it was read"):
+                run_failback(cluster, "--from", live)
+        assert run_failback(cluster, "--from", live)["is_complete"]
+    with SimulatorClient(cluster.config) as client:
+        assert list(map(client.read_file, ["/file", "/run/link"])) == [b"new"] * 2

@@ -4,7 +4,7 @@ import os
 import secrets
 import stat
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -122,6 +122,14 @@ class DirectoryChanges:
 
 class OverlayChanges(DirectoryChanges):
     """Scans only the upper layer, which has every changed name and its ancestors."""
+
+    def __init__(self, view: View, upper_root: int, copy_up_links: Callable[[], None]) -> None:
+        super().__init__(view, upper_root)
+        self._copy_up_links = copy_up_links
+
+    def scan_tree(self) -> ScanResult:
+        self._copy_up_links()  # `find_changes` can have seen only one name of a changed inode.
+        return super().scan_tree()
 
     def list_changed_names(self, path: bytes) -> set[bytes]:
         with open_directory(self._root, path) as descriptor:

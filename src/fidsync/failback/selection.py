@@ -1,5 +1,6 @@
 """Recognizes what `--from` names: a writable mount, a mirror or another directory."""
 
+import functools
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -75,8 +76,9 @@ def open_local_tree(
             base = read_overlay_base(overlay_directory)
             # Its mount cannot read what a damaged base lacks, so it is no ordinary directory.
             if view := open_base(base.repository_id, base.point_id, base.first_cut_time_ns):
-                copy_up_links(view, overlay_directory, directory)
-                return OverlayChanges(view, open_root(overlay_directory / "upper"))
+                add_links = functools.partial(copy_up_links, view, overlay_directory, directory)
+                add_links()
+                return OverlayChanges(view, open_root(overlay_directory / "upper"), add_links)
         elif (state := read_saved_state(mirror_index_path)) and is_mirror(state):
             if state.target or not state.base or state.is_base_incomplete:
                 raise FailbackError(
