@@ -5,6 +5,7 @@ import datetime
 import os
 import random
 import shutil
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -30,6 +31,7 @@ from tests.recovery.test_mount import mount_point
 from tests.recovery.test_mount import pytestmark as requires_fuse
 from tests.repository.conftest import s3_environment, s3_url  # noqa: F401
 from tests.support.cli import run_fidsync
+from tests.support.s3_proxy import S3Proxy
 from tests.support.trees import assert_trees_equal
 from tests.support.waiting import wait_until
 
@@ -221,3 +223,26 @@ def test_several_mounts_of_a_bucket(s3_url, tmp_path):  # noqa: F811
     cache_directory.rmdir()
     for size, message in {"1GB": "--cache-directory", "-1": "is not a size"}.items():
         assert message in run_fidsync("mount", *arguments, size, first, expected_exit_code=2).stderr
+
+
+@requires_fuse
+def test_mount_ends_during_an_outage(s3_url, s3_environment, tmp_path):  # noqa: F811
+    """A read and the deletion of the pin would each wait for the store for over two minutes."""
+    model = Model(Repository.open(s3_url, create=True))
+    model.add_file("file", b"data")
+    model.publish()
+    mountpoint = tmp_path / "mount"
+    with (
+        S3Proxy(s3_environment, delay_seconds=0) as proxy,
+        mount_point(
+            mountpoint, "--repository", s3_url, env=os.environ | proxy.environment
+        ) as process,
+    ):
+        assert os.listdir(mountpoint) == ["file"]
+        proxy.delay_seconds.value = 3600
+        command, counts = ["cat", mountpoint / "file"], proxy._counts[:]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as reader:
+            wait_until(lambda: proxy._counts[:] != counts)
+            process.terminate()
+            process.wait(timeout=30)
+        assert reader.returncode == 1

@@ -1,6 +1,8 @@
 """`fidsync mount`."""
 
 import contextlib
+import os
+import threading
 from pathlib import Path
 from typing import Annotated
 
@@ -21,6 +23,8 @@ from fidsync.recovery.points.selector import PointSelector
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.factory import add_encryption, open_backend
 from fidsync.text import escape_text, parse_size
+
+_CLEANUP_TIMEOUT_SECONDS = 5
 
 
 def run_command(
@@ -96,6 +100,7 @@ def run_command(
             repository = Repository(add_encryption(cache))
         if shows_all:
             serve_file_system(TimelineFileSystem(repository, print_message), mountpoint)
+            _start_exit_timer()
             return
         manifest = stack.enter_context(repository.pin_manifest())
         if cache:
@@ -112,3 +117,11 @@ def run_command(
             serve_overlay(repository, view, overlay_directory, mountpoint, print_message)
         else:
             serve_point(repository, view, mountpoint, print_message)
+        _start_exit_timer()
+
+
+def _start_exit_timer() -> None:
+    """Only unneeded reads and the deletion of the pin remain, and an undeleted pin expires."""
+    timer = threading.Timer(_CLEANUP_TIMEOUT_SECONDS, os._exit, [0])
+    timer.daemon = True
+    timer.start()

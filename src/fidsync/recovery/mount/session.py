@@ -26,16 +26,23 @@ class MountError(FidsyncError):
 
 
 def serve_file_system(file_system: FileSystem, mountpoint: Path) -> None:
-    """Return once `mountpoint` is unmounted, or on SIGHUP, SIGINT or SIGTERM."""
+    """Return once `mountpoint` is unmounted, or on SIGHUP, SIGINT or SIGTERM.
+
+    Queries can still be running then. `uvloop.run` would wait for them, also during an outage.
+    """
     retain_freed_buffers()
     gc.set_threshold(_COLLECTION_THRESHOLD)
     enable_asyncio()
-    uvloop.run(_run_session(file_system, mountpoint))
+    loop = uvloop.new_event_loop()  # It stays open, because each query reports its end to it.
+    loop.set_default_executor(executor := ThreadPoolExecutor(_QUERY_THREAD_COUNT))
+    try:
+        loop.run_until_complete(_run_session(file_system, mountpoint))
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)
 
 
 async def _run_session(file_system: FileSystem, mountpoint: Path) -> None:
     loop, stop_request = asyncio.get_running_loop(), asyncio.Event()
-    loop.set_default_executor(ThreadPoolExecutor(_QUERY_THREAD_COUNT))
     for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         loop.add_signal_handler(signal_number, stop_request.set)
     options = {"ro", "default_permissions", f"fsname={file_system.name}"}
