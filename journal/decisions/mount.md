@@ -47,6 +47,9 @@ New overlays have `index=on`, which keeps hard links together. Stable handles we
 
 The server needs a descriptor of its own mount for that, so it watches the mount table, and closes it when the overlay has gone.
 
+A handle that the server fails to resolve can lose a write, [at a lookup](../bugs/overlay-unresolved-handle.md) and
+[at the mount](../bugs/overlay-index-deleted-at-mount.md). Those entries have the remedies.
+
 The index had two more effects. A change through one name leaves the other names out of the upper layer, so a failback
 kept their old data; it now copies those names up first. And the index records the inode of `upper`, so the kernel refused
 a copy of the directory; each mount now removes that record.

@@ -282,3 +282,21 @@ def test_failback_notices_a_write_to_a_link_before_its_scan(
         assert run_failback(cluster, "--from", live)["is_complete"]
     with SimulatorClient(cluster.config) as client:
         assert list(map(client.read_file, ["/file", "/run/link"])) == [b"new"] * 2
+
+
+def test_changed_link_below_a_long_path_is_readable(model, repository_arguments, tmp_path):
+    def run_in_directory(command):
+        script = "".join(f"cd {name}; " for name in names) + command
+        return subprocess.check_output(["bash", "-ec", script], cwd=live)
+
+    names = ["d" * 255] * 32
+    for count in range(1, len(names) + 1):
+        model.add_directory(path := "/".join(names[:count]))
+    model.add_file(f"{path}/file", b"old")
+    model.link(f"{path}/file", f"{path}/link")
+    model.publish()
+    live, arguments = tmp_path / "live", [*repository_arguments, "--writable", tmp_path / "overlay"]
+    with mount_point(live, *arguments):
+        run_in_directory("printf new > file")
+    with mount_point(live, *arguments):
+        assert run_in_directory("cat file file link file") == b"new" * 4

@@ -24,6 +24,8 @@ from fidsync.recovery.mount.nodes import Node, swap_root_number
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 
+_MAX_PATH_NAME_COUNT = 16  # With a short first name, the path is within `PATH_MAX`.
+
 logger = logging.getLogger(__name__)
 
 
@@ -66,8 +68,7 @@ class LowerFileSystem(PointFileSystem):
     @translate_errors
     async def _resolve_handle(self, number: int, context: RequestContext) -> EntryAttributes:
         node = self._nodes.get(number) or await self._find_node(number)
-        # Only hard links need their original. Otherwise it supplies just the inode number.
-        if not await self._create_dentry(node) and node.entry.get_inode().link_count <= 1:
+        if not await self._create_dentry(node):
             raise FUSEError(errno.ESTALE)
         return await super().lookup(number, b".", context)
 
@@ -90,8 +91,12 @@ class LowerFileSystem(PointFileSystem):
         while node.links:
             (_, name), node = next(iter(node.links.items()))
             names.append(name)
-        root = b"/proc/%d/fd/%d" % (os.getpid(), self.root_descriptor)
-        command = [b"stat", b"--format=", b"/".join([root, *reversed(names)])]
+        names = [b"/proc/%d/fd/%d" % (os.getpid(), self.root_descriptor), *reversed(names)]
+        command = []
+        while len(names) > _MAX_PATH_NAME_COUNT:
+            command += [b"env", b"-C", b"/".join(names[:_MAX_PATH_NAME_COUNT])]
+            names = [b".", *names[_MAX_PATH_NAME_COUNT:]]
+        command += [b"stat", b"--format=", b"/".join(names)]
         result = await asyncio.get_running_loop().run_in_executor(
             self._process_threads, lambda: subprocess.run(command, capture_output=True)
         )
