@@ -1,14 +1,22 @@
 """Senders and receivers with worker processes behind one address."""
 
 import os
+import shutil
 import signal
+from pathlib import Path
 
 import psutil
 import pytest
 
-from fidsync.config import NodeConfig
-from fidsync.protocol.receiver import GetManifest, ListReceivers
-from fidsync.protocol.sender import GetHeartbeat
+from fidsync.cluster.certificates import create_certificates
+from fidsync.config import NodeConfig, find_node
+from fidsync.errors import FidsyncError
+from fidsync.protocol.receiver import (
+    GetManifest,
+    GetReceiverStatus,
+    ListReceivers,
+)
+from fidsync.protocol.sender import GetHeartbeat, GetSenderStatus
 from fidsync.rpc.client import Client
 from fidsync.rpc.membership import Lane
 from fidsync.rpc.workers import count_workers
@@ -91,3 +99,30 @@ def test_workers_end_with_their_main_process(cluster):
     os.kill(node.get_pid(), signal.SIGKILL)
     wait_until(lambda: all(not c.is_running() or c.status() == "zombie" for c in children))
     cluster.start_nodes()
+
+
+def list_children(cluster, name):
+    children = psutil.Process(cluster.get_node(name).get_pid()).children()
+    children = [child for child in children if "resource_tracker" not in str(child.cmdline())]
+    return sorted(children, key=lambda child: (child.create_time(), child.pid))
+
+
+def get_node_status(cluster, name):
+    config = cluster.config
+    node = find_node(config.senders + config.receivers, name)
+    request = GetSenderStatus() if node in config.senders else GetReceiverStatus()
+    return Client(node.address, config.primary_tls).call(request)
+
+
+def test_workers_load_renewed_certificates(create_cluster, tmp_path):
+    cluster = create_cluster(workers=2)
+    replicate_file(cluster, 1 << 20)
+    create_certificates(tmp_path / "renewed")
+    directory = Path(cluster.config.primary_tls.ca_file).parent
+    for path in (tmp_path / "renewed").iterdir():
+        shutil.copy(path, directory)
+    replicate_file(cluster, 2 << 20)
+    client = Client(cluster.config.receivers[0].address, cluster.config.primary_tls)
+    with pytest.raises(FidsyncError, match="GetManifest"):  # Only a worker refuses it.
+        client.get_worker_client(1).call(GetManifest())
+    cluster.run("verify", "--against-source")
