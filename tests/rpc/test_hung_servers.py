@@ -154,6 +154,19 @@ def test_pool_moves_a_call_from_a_hung_server_and_readmits_it(create_pool, hung_
     assert exchange_heartbeats(pool, checks) == 2
 
 
+def test_request_error_of_a_healthy_server_ends_the_call_to_a_hung_one(create_pool, hung_disk):
+    def omit_and_hang(request):
+        pool.set_members([Member("b")])
+        return hung_disk.write(request)
+
+    def raise_error(_request):
+        raise ObjectMissingError("no such object")
+
+    pool = create_pool(omit_and_hang, raise_error)
+    with pytest.raises(ObjectMissingError):
+        pool.call(Write(), Lane.CONTROL)
+
+
 @pytest.mark.parametrize(
     "heartbeat_fields",
     [{"has_failed": True}, {"blocked_seconds": 60}, {"check_seconds": 20, "blocked_seconds": 30}],

@@ -15,7 +15,6 @@ import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Set
-from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
 
@@ -98,6 +97,7 @@ class _Attempt:
     duplicate_age_seconds: float = 0.0  # Of this attempt, when its last duplicate started.
     duplicate_token: CancellationToken = field(default_factory=CancellationToken)
     duplicate_replies: list[Any] = field(default_factory=list)
+    duplicate_error: FidsyncError | None = None  # It is the request's, so it ends this attempt.
 
     @property
     def age_seconds(self) -> float:
@@ -171,6 +171,8 @@ class ServerPool:
                 with cancellation_scope(attempt.token):
                     reply = attempt.client.call(request)
             except CancelledError:
+                if attempt.duplicate_error:
+                    raise attempt.duplicate_error from None
                 if not attempt.duplicate_replies:
                     raise
                 return cast(ReplyT, attempt.duplicate_replies[0])
@@ -263,19 +265,28 @@ class ServerPool:
     def _start_duplicate(self, attempt: _Attempt, timeout_seconds: float) -> threading.Thread:
         def send_duplicate() -> None:
             telemetry.add_count("duplicate", type(attempt.request).__name__)
-            with suppress(FidsyncError), cancellation_scope(attempt.duplicate_token):
-                with cancel_after(timeout_seconds):
+            try:
+                with cancellation_scope(attempt.duplicate_token), cancel_after(timeout_seconds):
                     reply = self._call_nodes(attempt.request, attempt.lane, attempt.used_nodes)
                     attempt.duplicate_replies.append(reply)
                     if timeout_seconds < math.inf:
                         self._record_loss(attempt.node)
                     attempt.token.cancel()
-                return
-            time.sleep(min(attempt.age_seconds, _FAILURE_PENALTY_SECONDS))  # Before the next one.
+            except FidsyncError as error:
+                # The call of an avoided node may never end, so the error is handled as in failover.
+                if timeout_seconds == math.inf and self._is_request_error(error):
+                    attempt.duplicate_error = error
+                    attempt.token.cancel()
+                else:  # Delay the next duplicate.
+                    time.sleep(min(attempt.age_seconds, _FAILURE_PENALTY_SECONDS))
 
         attempt.duplicate_age_seconds = attempt.age_seconds
         attempt.duplicate = start_thread(send_duplicate)
         return attempt.duplicate
+
+    def _is_request_error(self, error: FidsyncError) -> bool:
+        is_server_error = isinstance(error, (CancelledError, *self._server_errors))
+        return error.is_request_specific or not is_server_error
 
     def _record_loss(self, node: _Node) -> None:
         """One call can be slow by chance. The limit bounds what wrong verdicts can cost."""
