@@ -8,6 +8,7 @@ import pytest
 from fidsync.control.state import Controls
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.protocol.sender import PausedError, WaitForPaths
+from fidsync.sender.worker import WorkerReport
 from tests.sender.test_stall_timeout import sender as locked_sender  # noqa: F401
 
 
@@ -47,3 +48,21 @@ def test_path_is_confirmed_only_after_the_source_has_recorded_it(sender):
     with pytest.raises(UnreachableError):
         sender._wait_for_paths(WaitForPaths([b"/file"], 7))
     assert sender._wait_for_paths(WaitForPaths([b"/file"], 7)) == 7
+
+
+@pytest.mark.parametrize(
+    ("upload_flags", "expected_shares"),
+    [
+        ([False, False, False, False], [300, 300, 300, 300]),
+        ([True, True, True, True], [300, 300, 300, 300]),
+        ([True, True, False, False], [600, 600, 300, 300]),
+    ],
+)
+def test_idle_workers_cannot_each_start_with_the_whole_bandwidth_limit(
+    sender, upload_flags, expected_shares
+):
+    reports = dict(enumerate(WorkerReport(0, flag, None) for flag in upload_flags))
+    sender._workers.get_reports = lambda: reports
+    sender._uplink.queue.max_bytes_per_second = 1200
+    shares = [sender._answer_worker(index).max_bytes_per_second for index in reports]
+    assert shares == expected_shares

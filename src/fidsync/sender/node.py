@@ -222,12 +222,12 @@ class Sender:
     def _answer_worker(self, worker_index: int) -> SenderState:
         reports = self._workers.get_reports()
         self._isolation.add_suspects(reports[worker_index].suspect_server_names)
-        other_count = sum(r.has_uploads for index, r in reports.items() if index != worker_index)
+        # All idle workers can start before their next heartbeat, as at the beginning of a window.
+        is_idle = not reports[worker_index].has_uploads
+        share_count = sum(is_idle or report.has_uploads for report in reports.values())
         limit = self._uplink.queue.max_bytes_per_second
         return SenderState(
-            self._members.receivers,
-            limit and limit / (other_count + 1),
-            self._isolation.error,
+            self._members.receivers, limit and limit / share_count, self._isolation.error
         )
 
     def _check_isolation(self) -> None:
