@@ -114,6 +114,17 @@ def get_node_status(cluster, name):
     return Client(node.address, config.primary_tls).call(request)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_stopped_worker_keeps_no_process_alive(create_cluster, signal_number):
+    """A forked worker inherits the pipes through which its older siblings watch their parent."""
+    cluster = create_cluster(workers=2)
+    cluster.run("sync")
+    children = list_children(cluster, "receiver0")
+    children[-1].suspend()
+    os.kill(cluster.get_node("receiver0").get_pid(), signal_number)
+    wait_until(lambda: all(not c.is_running() or c.status() == "zombie" for c in children))
+
+
 def test_workers_load_renewed_certificates(create_cluster, tmp_path):
     cluster = create_cluster(workers=2)
     replicate_file(cluster, 1 << 20)

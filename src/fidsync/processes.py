@@ -1,6 +1,7 @@
 """Child processes that cannot outlive their parent."""
 
 import contextlib
+import ctypes
 import functools
 import gc
 import logging
@@ -18,6 +19,7 @@ from fidsync.background import Backoff, ErrorReporter, start_thread
 from fidsync.errors import FidsyncError
 
 _BACKGROUND_NICENESS = 5
+_PR_SET_PDEATHSIG = 1
 _RESTART_DELAY_SECONDS = 1.0
 _MAX_RESTART_DELAY_SECONDS = 60.0
 
@@ -34,6 +36,7 @@ class SupervisedProcess:
     """Runs a picklable `target`, which receives its end of a pipe.
 
     Create it before any thread, because the first process is forked to share the loaded libraries.
+    The kernel kills the process when the thread that has started it ends.
     """
 
     def __init__(self, name: str, target: Callable[[Connection], None]) -> None:
@@ -101,6 +104,8 @@ def _run_in_background(target: Callable[[ErrorReporter], None], connection: Conn
 
 
 def _run_supervised(target: Callable[[Connection], None], connection: Connection) -> None:
+    # `_exit_with_parent` waits for a pipe that younger siblings inherit, and those can be stopped.
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     _initialize_worker(lambda: None)
     try:
         target(connection)
