@@ -1,8 +1,10 @@
 """Senders and receivers with worker processes behind one address."""
 
 import os
+import resource
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import psutil
@@ -123,6 +125,21 @@ def test_stopped_worker_keeps_no_process_alive(create_cluster, signal_number):
     children[-1].suspend()
     os.kill(cluster.get_node("receiver0").get_pid(), signal_number)
     wait_until(lambda: all(not c.is_running() or c.status() == "zombie" for c in children))
+
+
+def test_node_raises_its_descriptor_limit(create_cluster):
+    cluster = create_cluster(workers=1)
+    for name in ("sender0", "receiver0"):
+        cluster.kill_node(name)
+        command = ["prlimit", "--nofile=1024:4096", *cluster.get_node(name).command]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+            try:
+                main = psutil.Process(process.pid)
+                wait_until(lambda main=main: main.children() and main.net_connections())
+                limits = {item.rlimit(resource.RLIMIT_NOFILE) for item in [main, *main.children()]}
+                assert limits == {(4096, 4096)}
+            finally:
+                process.kill()
 
 
 def test_workers_load_renewed_certificates(create_cluster, tmp_path):

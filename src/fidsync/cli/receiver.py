@@ -13,7 +13,7 @@ from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
-from fidsync.processes import BackgroundProcess
+from fidsync.processes import BackgroundProcess, raise_descriptor_limit
 from fidsync.receiver.caching import open_cached_store
 from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver
@@ -36,6 +36,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     config = load_config(config_path)
     node = find_node(config.receivers, name)
     configure_logging(name)
+    raise_descriptor_limit()  # Each worker of each sender has its own connections.
     maintenance = BackgroundProcess(
         "maintenance", functools.partial(_maintain_repository, config, node)
     )

@@ -7,6 +7,7 @@ from fidsync.config import Config, NodeConfig, find_node, load_config
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
+from fidsync.processes import raise_descriptor_limit
 from fidsync.rpc.membership import Lane
 from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.rpc.workers import WorkerChannel, WorkerGroup, count_workers
@@ -20,6 +21,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     config = load_config(config_path)
     node = find_node(config.senders, name)
     _prepare_process(node)
+    raise_descriptor_limit()  # Each concurrent task has its own connections.
     lanes = [Lane.TASK] * count_workers(node, config.senders + config.receivers)
     workers = WorkerGroup[WorkerReport, SenderState](
         lanes, functools.partial(_run_worker, config, node)
