@@ -142,6 +142,23 @@ def test_node_raises_its_descriptor_limit(create_cluster):
                 process.kill()
 
 
+def test_status_reports_a_stopped_worker_while_replication_continues(create_cluster):
+    def count_reporting_nodes():
+        return sum("no heartbeat" in str(get_node_status(cluster, name).errors) for name in names)
+
+    cluster, names = create_cluster(workers=3), ("sender0", "receiver0")
+    replicate_file(cluster, 1 << 20)
+    workers = [list_children(cluster, name)[-1] for name in names]
+    for worker in workers:
+        worker.suspend()
+    replicate_file(cluster, 2 << 20)
+    wait_until(lambda: count_reporting_nodes() == 2)
+    for worker in workers:
+        worker.resume()
+    wait_until(lambda: count_reporting_nodes() == 0)
+    cluster.run("verify", "--against-source")
+
+
 def test_workers_load_renewed_certificates(create_cluster, tmp_path):
     cluster = create_cluster(workers=2)
     replicate_file(cluster, 1 << 20)

@@ -177,6 +177,6 @@ class Receiver:
             self._requests.initialization_error,
             *(report.request_error for report in self._list_reports()),
             self._maintenance_error,
-            *self._workers.errors.copy().values(),
+            *self._workers.list_errors(),
         ]
         return list(dict.fromkeys(filter(None, errors)))

@@ -28,6 +28,8 @@ StateT = TypeVar("StateT")
 
 _MAX_DEFAULT_WORKER_COUNT = 8  # They saturate a link of 25 Gb/s, and each needs memory.
 _HEARTBEATS_PER_TOTALS = 4  # The totals have a row for each source server.
+# A worker that holds the GIL in one long call of a library is busy, not hung.
+_MAX_SILENCE_SECONDS = 4 * SILENCE_TIMEOUT_SECONDS
 
 
 def count_workers(node: NodeConfig, all_nodes: Sequence[NodeConfig]) -> int:
@@ -87,7 +89,7 @@ class WorkerGroup(Generic[ReportT, StateT]):
     def __init__(
         self, lanes: Sequence[Lane], target: Callable[[WorkerChannel[ReportT, StateT]], None]
     ) -> None:
-        self.errors: dict[int, str] = {}  # Of the workers that have ended and not yet returned.
+        self._exit_errors: dict[int, str] = {}  # Of those that have ended and not yet returned.
         self._lanes = lanes
         self._reports: dict[int, ReportT] = {}
         self._report_times = [-math.inf] * len(lanes)
@@ -106,13 +108,13 @@ class WorkerGroup(Generic[ReportT, StateT]):
         def answer_report(index: int, pipe: Connection) -> None:
             self._reports[index], totals = pipe.recv()
             self._report_times[index] = time.monotonic()
-            self.errors.pop(index, None)
+            self._exit_errors.pop(index, None)
             if totals is not None:
                 telemetry.record_worker_totals(index, totals)
             pipe.send(get_state(index))
 
         def record_exit(index: int, message: str) -> None:
-            self._report_times[index], self.errors[index] = -math.inf, message
+            self._report_times[index], self._exit_errors[index] = -math.inf, message
 
         for index, process in enumerate(self._processes):
             callbacks = (
@@ -125,9 +127,16 @@ class WorkerGroup(Generic[ReportT, StateT]):
         """Return the latest of each worker that has ever reported."""
         return self._reports.copy()
 
+    def list_errors(self) -> list[str]:
+        min_time = time.monotonic() - _MAX_SILENCE_SECONDS
+        return list(self._exit_errors.copy().values()) + [
+            f"worker process {index} has sent no heartbeat for {_MAX_SILENCE_SECONDS:g} s"
+            for index, report_time in enumerate(self._report_times)
+            if -math.inf < report_time <= min_time
+        ]
+
     def list_running_workers(self) -> dict[Lane, list[int]]:
-        # A worker that holds the GIL in one long call of a library is busy, not hung.
-        min_time = time.monotonic() - 4 * SILENCE_TIMEOUT_SECONDS
+        min_time = time.monotonic() - _MAX_SILENCE_SECONDS
         workers: dict[Lane, list[int]] = {}
         for index, lane in enumerate(self._lanes):
             if self._report_times[index] > min_time:

@@ -151,7 +151,7 @@ class Sender:
             errors.add(self._coordinator.jobs.error)
         if isolation_error := self._isolation.error:
             errors.add(isolation_error)
-        errors.update(self._workers.errors.copy().values())
+        errors.update(self._workers.list_errors())
         if link_error := self._uplink.receivers.get_outage_error():
             errors.add(f"no receiver is available: {link_error}")
         return messages.SenderStatus(
