@@ -5,10 +5,12 @@ import resource
 import shutil
 import signal
 import subprocess
+import urllib.request
 from pathlib import Path
 
 import psutil
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
 from fidsync.cluster.certificates import create_certificates
 from fidsync.config import NodeConfig, find_node
@@ -157,6 +159,28 @@ def test_status_reports_a_stopped_worker_while_replication_continues(create_clus
         worker.resume()
     wait_until(lambda: count_reporting_nodes() == 0)
     cluster.run("verify", "--against-source")
+
+
+def test_counters_do_not_decrease_when_a_worker_restarts(create_cluster):
+    def read_counters():
+        with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+            families = text_string_to_metric_families(response.read().decode())
+        samples = [sample for family in families for sample in family.samples]
+        upload_count = sum(s.value for s in samples if s.name == "fidsync_link_busy_seconds_count")
+        return get_node_status(cluster, "sender0").sent_bytes, upload_count
+
+    cluster = create_cluster(workers=1)
+    metrics_address = cluster.config.senders[0].metrics_address
+    cluster.run("sync")
+    replicate_file(cluster, 4 << 20)
+    cluster.run("pause")
+    wait_until(lambda: read_counters()[0] > 4 << 20 and read_counters()[1] > 1)
+    old_counters = read_counters()
+    list_children(cluster, "sender0")[0].kill()
+    wait_until(lambda: get_node_status(cluster, "sender0").errors)
+    wait_until(lambda: not get_node_status(cluster, "sender0").errors)
+    sent_bytes, upload_count = read_counters()
+    assert (sent_bytes >= old_counters[0], upload_count >= old_counters[1]) == (True, True)
 
 
 def test_workers_load_renewed_certificates(create_cluster, tmp_path):

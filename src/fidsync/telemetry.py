@@ -109,17 +109,24 @@ def record_worker_totals(worker_index: int, totals: list[Total]) -> None:
     _worker_totals[worker_index] = totals
 
 
+def retire_worker_totals(worker_index: int) -> None:
+    """Keep the totals of a worker that has ended, because its successor counts from zero."""
+    with _lock:
+        for total in _worker_totals.pop(worker_index, []):
+            timer = _timers[total.kind, total.name, total.server]
+            timer.count += total.count
+            timer.seconds += total.seconds
+            timer.busy_seconds += total.busy_seconds
+
+
 def read_totals() -> list[Total]:
     """Return those of this process and of its workers, which can have the same keys."""
-    return [*_read_own_totals(), *itertools.chain(*_worker_totals.copy().values())]
-
-
-def _read_own_totals() -> list[Total]:
     with _lock:
         _apply_events()
         for timer in _timers.values():
             timer.advance(time.monotonic(), 0)
-        return [Total(*key, t.count, t.seconds, t.busy_seconds) for key, t in _timers.items()]
+        totals = [Total(*key, t.count, t.seconds, t.busy_seconds) for key, t in _timers.items()]
+        return [*totals, *itertools.chain(*_worker_totals.copy().values())]
 
 
 def record_peer_load(node_name: str, load: Load) -> None:

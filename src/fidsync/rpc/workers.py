@@ -115,6 +115,7 @@ class WorkerGroup(Generic[ReportT, StateT]):
 
         def record_exit(index: int, message: str) -> None:
             self._report_times[index], self._exit_errors[index] = -math.inf, message
+            telemetry.retire_worker_totals(index)
 
         for index, process in enumerate(self._processes):
             callbacks = (

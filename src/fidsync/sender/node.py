@@ -5,6 +5,7 @@ import functools
 import logging
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import Any, NoReturn
 
@@ -55,6 +56,7 @@ class Sender:
         workers: WorkerGroup[WorkerReport, SenderState],
     ) -> None:
         self._workers = workers
+        self._worker_bytes = Counter[int]()  # By index, including workers that have ended.
         self._config = config
         self._node = node
         self._source = source
@@ -142,7 +144,7 @@ class Sender:
             self._coordinate_once()
 
     def get_status(self) -> messages.SenderStatus:
-        progress, reports = self._progress, self._workers.get_reports().values()
+        progress = self._progress
         errors = set(filter(None, self._background_errors.copy().values()))
         is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
         if self._cycle_error and is_recent:
@@ -157,7 +159,7 @@ class Sender:
         return messages.SenderStatus(
             is_coordinator=self._lease.is_held,
             errors=sorted(errors),
-            sent_bytes=self._uplink.queue.stored_bytes + sum(r.sent_bytes for r in reports),
+            sent_bytes=self._uplink.queue.stored_bytes + self._worker_bytes.total(),
             activity=progress.activity or self._job_progress.activity,
             load=telemetry.summarize_load(),
             paths=self._config.paths,
@@ -221,6 +223,7 @@ class Sender:
 
     def _answer_worker(self, worker_index: int) -> SenderState:
         reports = self._workers.get_reports()
+        self._worker_bytes[worker_index] += reports[worker_index].sent_bytes
         self._isolation.add_suspects(reports[worker_index].suspect_server_names)
         # All idle workers can start before their next heartbeat, as at the beginning of a window.
         is_idle = not reports[worker_index].has_uploads

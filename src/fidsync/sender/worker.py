@@ -16,7 +16,7 @@ from fidsync.source.interface import Source
 
 
 class WorkerReport(NamedTuple):
-    sent_bytes: int  # Since the process started.
+    sent_bytes: int  # Since the previous report.
     has_uploads: bool
     suspect_server_names: list[str] | None  # See `TaskServer.take_suspects`.
 
@@ -66,8 +66,10 @@ def serve_tasks(
     channel: WorkerChannel[WorkerReport, SenderState],
 ) -> None:
     def create_report() -> WorkerReport:
+        nonlocal reported_bytes
+        previous_bytes, reported_bytes = reported_bytes, uplink.queue.stored_bytes
         return WorkerReport(
-            uplink.queue.stored_bytes, uplink.queue.has_uploads, tasks.take_suspects()
+            reported_bytes - previous_bytes, uplink.queue.has_uploads, tasks.take_suspects()
         )
 
     def apply_state(state: SenderState) -> None:
@@ -75,6 +77,7 @@ def serve_tasks(
         uplink.queue.max_bytes_per_second = state.max_bytes_per_second
         tasks.isolation_error = state.isolation_error
 
+    reported_bytes = 0
     uplink = Uplink(config, lambda: None)  # For a pause, the coordinator cancels the tasks.
     tasks = TaskServer(config, source, uplink)
     channel.serve_requests(
