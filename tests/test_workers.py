@@ -13,14 +13,16 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from fidsync.cluster.certificates import create_certificates
-from fidsync.config import NodeConfig, find_node
+from fidsync.config import KEY_FILE_VARIABLE, NodeConfig, find_node
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import (
     GetManifest,
+    GetObject,
     GetReceiverStatus,
     ListReceivers,
 )
 from fidsync.protocol.sender import GetHeartbeat, GetSenderStatus
+from fidsync.repository.store.keyring import create_key_file
 from fidsync.rpc.client import Client
 from fidsync.rpc.membership import Lane
 from fidsync.rpc.workers import count_workers
@@ -181,6 +183,31 @@ def test_counters_do_not_decrease_when_a_worker_restarts(create_cluster):
     wait_until(lambda: not get_node_status(cluster, "sender0").errors)
     sent_bytes, upload_count = read_counters()
     assert (sent_bytes >= old_counters[0], upload_count >= old_counters[1]) == (True, True)
+
+
+def test_restarted_worker_outlives_the_revocation_of_its_key_file(
+    create_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv(KEY_FILE_VARIABLE, "")  # Undoes the export by `load_config` afterwards.
+    environment = dict(os.environ)
+    create_key_file(old_key := tmp_path / "old.key")
+    cluster = create_cluster({"encryption": {"key_file": str(old_key)}}, workers=2)
+    replicate_file(cluster, 1 << 20)
+    cluster.run("key", "add", new_key := tmp_path / "new.key", env=environment)
+    cluster.update_settings({"encryption": {"key_file": str(new_key)}})
+    cluster.run("key", "revoke-others", env=environment)
+    list_children(cluster, "receiver0")[-1].kill()
+    wait_until(lambda: get_node_status(cluster, "receiver0").errors)
+    wait_until(lambda: not get_node_status(cluster, "receiver0").errors)
+
+    client = Client(cluster.config.receivers[0].address, cluster.config.primary_tls)
+    repository = Path(cluster.config.repository)
+    key = str(next(repository.glob("data/*/*.pack")).relative_to(repository))
+    assert client.get_worker_client(1).call(GetObject(key)) == client.call(GetObject(key))
+    with SimulatorClient(cluster.config) as source_client:
+        source_client.write_file("/file", os.urandom(2 << 20))
+    cluster.run("sync", env=environment)
+    cluster.run("verify", "--against-source", env=environment)
 
 
 def test_workers_load_renewed_certificates(create_cluster, tmp_path):

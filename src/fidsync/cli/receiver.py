@@ -18,7 +18,7 @@ from fidsync.receiver.caching import open_cached_store
 from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
-from fidsync.receiver.worker import WorkerReport, assign_lanes, serve_requests
+from fidsync.receiver.worker import ReceiverState, WorkerReport, assign_lanes, serve_requests
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
@@ -41,7 +41,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
         "maintenance", functools.partial(_maintain_repository, config, node)
     )
     lanes = assign_lanes(count_workers(node, config.senders + config.receivers))
-    workers = WorkerGroup[WorkerReport, str | None](
+    workers = WorkerGroup[WorkerReport, ReceiverState](
         lanes, functools.partial(_run_worker, config, node)
     )
     reduce_thread_switch_interval()
@@ -77,7 +77,7 @@ def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:
 
 
 def _run_worker(
-    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, str | None]
+    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
     configure_logging(node.name)
     reduce_thread_switch_interval()

@@ -20,7 +20,7 @@ from fidsync.receiver.leadership import Leadership
 from fidsync.receiver.members import ReceiverMembers
 from fidsync.receiver.mount_record import record_mount_point, require_mount_point
 from fidsync.receiver.peers import Peers
-from fidsync.receiver.worker import RequestServer, WorkerReport
+from fidsync.receiver.worker import ReceiverState, RequestServer, WorkerReport
 from fidsync.repository.commits.chain import ManifestChain
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import (
@@ -38,7 +38,7 @@ _PROBE_PREFIX = "probes/"
 
 class Receiver:
     def __init__(
-        self, config: Config, node: NodeConfig, workers: WorkerGroup[WorkerReport, str | None]
+        self, config: Config, node: NodeConfig, workers: WorkerGroup[WorkerReport, ReceiverState]
     ) -> None:
         self._peers = Peers(config, node)
         self._requests = RequestServer(config, self._peers)
@@ -73,7 +73,7 @@ class Receiver:
         is_initialized = self._initialize_repository()
         server = Server(node.listen_address or node.address, config.backup_tls, handlers)
         server.pass_connection = self._workers.pass_connection
-        self._workers.start_supervision(lambda _: self._requests.initialization_error)
+        self._workers.start_supervision(lambda _: self._requests.get_state())
         start_loop("heartbeats", self._send_heartbeat, HEARTBEAT_SECONDS)
         start_loop("store check", self._check_store_if_suspect, 2 * HEARTBEAT_SECONDS)
         start_restarting_thread("leader election", self.leadership.follow_leader)

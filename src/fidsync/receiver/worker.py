@@ -19,6 +19,7 @@ from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
+from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.rpc.membership import Lane
 from fidsync.rpc.workers import WorkerChannel
 
@@ -34,12 +35,20 @@ class WorkerReport(NamedTuple):
     oldest_request_seconds: float
 
 
+class ReceiverState(NamedTuple):
+    """What a worker needs from its main process."""
+
+    initialization_error: str | None
+    master_key: bytes | None  # The key slot may have been revoked or lost since the node started.
+
+
 class RequestServer:
     def __init__(self, config: Config, peers: Peers) -> None:
         store, self.cache = open_cached_store(config, peers)
         self.repository = Repository(store, BatchingChain)
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
         self.initialization_error: str | None = None
+        self._keyring = store.keyring if isinstance(store, EncryptedStore) else None
         self._error: str | None = None
         self._error_time = -math.inf
         self._start_times: list[float] = []  # Of the requests in progress.
@@ -48,6 +57,15 @@ class RequestServer:
         """A store that failed its start-up tests can still accept writes, but not safely."""
         if message := self.initialization_error:
             raise StoreError(message)
+
+    def get_state(self) -> ReceiverState:
+        master_key = self._keyring.get_loaded_master_key() if self._keyring else None
+        return ReceiverState(self.initialization_error, master_key)
+
+    def apply_state(self, state: ReceiverState) -> None:
+        if self._keyring:
+            self._keyring.adopt_master_key(state.master_key)
+        self.initialization_error = state.initialization_error
 
     def create_report(self) -> WorkerReport:
         now = time.monotonic()
@@ -79,16 +97,14 @@ def assign_lanes(worker_count: int) -> list[Lane]:
 
 
 def serve_requests(
-    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, str | None]
+    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
-    """The state of the main process is its `initialization_error`."""
     server = RequestServer(config, Peers(config, node))
     handlers = {
         request_type: functools.partial(server.execute_request, handler)
         for request_type, handler in HANDLERS.items()
         if select_lane(request_type) is not Lane.CONTROL
     }
-    apply_state = functools.partial(setattr, server, "initialization_error")
     channel.serve_requests(
-        node.address, config.backup_tls, handlers, server.create_report, apply_state
+        node.address, config.backup_tls, handlers, server.create_report, server.apply_state
     )

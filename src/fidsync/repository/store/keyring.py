@@ -70,6 +70,14 @@ class Keyring:
             self._master_key = self._read_slot(self._key_file)
         return self._master_key
 
+    def get_loaded_master_key(self) -> bytes | None:
+        return self._master_key
+
+    def adopt_master_key(self, master_key: bytes | None) -> None:
+        """Use the key of another process of this node, unless one is loaded."""
+        if self._master_key is None:
+            self._master_key = master_key
+
     def create_own_slot(self, master_key: bytes) -> tuple[str, bytes]:
         """Return the key and the content of the slot of this process's key file."""
         return self._key_file.slot_key, aes_key_wrap(self._key_file.secret, master_key)
