@@ -17,6 +17,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 
 from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import CHUNKS
 
 RUN_ROWS = 1 << 20
 RUN_BYTES = 64 << 20
@@ -32,6 +33,8 @@ RUNS_PER_PARTITION = 8  # At least, in the sorted levels.
 # After points are pruned, the runs of a table are rewritten at about this rate to free their rows.
 RECLAIM_ROWS_PER_SECOND = 50_000
 MIN_RECLAIM_INTERVAL_SECONDS = 3.0
+# Of `keep_all_seconds`. An earlier rewrite would free less than this share of a run's history.
+MIN_RECLAIMED_FRACTION = 1 / 8
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,6 +53,7 @@ class ReclaimGoal:
     repack_run_keys: Set[str]
     clock_ns: int | None  # The current time, or None to reclaim without a rate limit.
     deletion_run_keys: Sequence[str] = ()  # With much data of deleted files, the most first.
+    keep_all_seconds: float = 0
 
 
 def choose_merge(
@@ -74,6 +78,12 @@ def choose_merge(
             if claimed_keys.isdisjoint(run.object_key for run in merge.inputs):
                 return merge
     return None
+
+
+def may_have_duplicates(run: Run) -> bool:
+    """Whether release 0.3 can have coalesced several versions of a block in `run`."""
+    is_coalesced = run.table == CHUNKS.name and run.level >= FIRST_SORTED_LEVEL
+    return is_coalesced and not run.is_deduplicated and run.min_point_id < run.max_point_id
 
 
 def find_overlapping(runs: Iterable[Run], sources: list[Run]) -> list[Run]:
@@ -108,7 +118,11 @@ class _Tree:
     def __init__(self, runs: list[Run], claimed_keys: Set[str], goal: ReclaimGoal) -> None:
         self._claimed_keys = claimed_keys
         self._goal = goal
-        interval = max(_count_rows(runs) / RECLAIM_ROWS_PER_SECOND, MIN_RECLAIM_INTERVAL_SECONDS)
+        interval = max(
+            _count_rows(runs) / RECLAIM_ROWS_PER_SECOND,
+            goal.keep_all_seconds * MIN_RECLAIMED_FRACTION,
+            MIN_RECLAIM_INTERVAL_SECONDS,
+        )
         self._reclaim_interval_ns = interval * 1e9
         self._sorted_runs = [run for run in runs if run.level >= FIRST_SORTED_LEVEL]
         self._sorted_runs.sort(key=lambda run: (run.level, run.clock_ns))
@@ -181,6 +195,8 @@ class _Tree:
     def _is_due(self, run: Run) -> bool:
         goal = self._goal
         if run.object_key in goal.repack_run_keys or run.object_key in goal.deletion_run_keys:
+            return True
+        if may_have_duplicates(run):
             return True
         if goal.clock_ns is not None and goal.clock_ns - run.clock_ns < self._reclaim_interval_ns:
             return False
