@@ -4,12 +4,19 @@ Found by a model's review of the worker processes and the membership.
 
 ## Symptom
 
-By the shares that they received, N workers could send at N times the limit at the start of each window, until their
-next heartbeats. Each had also saved the burst of the whole limit. The excess was not measured on a link.
+A sender with 6 workers and a limit of 20 MB/s copied 100 files of 2 MB, three times in a row. The old and the new
+version ran at the same time, on 5 cores each. The excess is the most by which any interval exceeded the limit.
+
+| Version | Rate in MB/s | Excess in MB |
+|---|---|---|
+| Before the fix | 22.6, 26.4, 28.8 | 36, 53, 78 |
+| After the fix | 19.3, 19.9, 20.4 | 16, 15, 14 |
+| No workers | 18.7, 18.6, 18.5 | 7, 8, 8 |
 
 ## Cause
 
-A worker's share was the limit divided among itself and the workers that had uploads. Between windows, none has any.
+A worker's share was the limit divided among itself and the workers that had uploads. Between windows, none has any, so each
+began with the whole limit and with the burst of the whole limit.
 
 ## Fix
 
