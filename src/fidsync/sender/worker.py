@@ -65,6 +65,8 @@ def serve_tasks(
     source: Source,
     channel: WorkerChannel[WorkerReport, SenderState],
 ) -> None:
+    reported_bytes = 0
+
     def create_report() -> WorkerReport:
         nonlocal reported_bytes
         previous_bytes, reported_bytes = reported_bytes, uplink.queue.stored_bytes
@@ -77,7 +79,6 @@ def serve_tasks(
         uplink.queue.max_bytes_per_second = state.max_bytes_per_second
         tasks.isolation_error = state.isolation_error
 
-    reported_bytes = 0
     uplink = Uplink(config, lambda: None)  # For a pause, the coordinator cancels the tasks.
     tasks = TaskServer(config, source, uplink)
     channel.serve_requests(
