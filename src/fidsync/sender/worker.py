@@ -16,7 +16,7 @@ from fidsync.source.interface import Source
 
 
 class WorkerReport(NamedTuple):
-    sent_bytes: int  # Since the process started.
+    sent_bytes: int  # Since the previous report.
     has_uploads: bool
     suspect_server_names: list[str] | None  # See `TaskServer.take_suspects`.
 
@@ -65,9 +65,13 @@ def serve_tasks(
     source: Source,
     channel: WorkerChannel[WorkerReport, SenderState],
 ) -> None:
+    reported_bytes = 0
+
     def create_report() -> WorkerReport:
+        nonlocal reported_bytes
+        previous_bytes, reported_bytes = reported_bytes, uplink.queue.stored_bytes
         return WorkerReport(
-            uplink.queue.stored_bytes, uplink.queue.has_uploads, tasks.take_suspects()
+            reported_bytes - previous_bytes, uplink.queue.has_uploads, tasks.take_suspects()
         )
 
     def apply_state(state: SenderState) -> None:
