@@ -15,6 +15,7 @@ Each entry gives a bug, its cause and its fix.
 - [The automatic hold followed the start of an overwrite](automatic-hold-after-pause.md)
 - [New files hid a mass overwrite](automatic-hold-beside-new-files.md)
 - [A backfill job stalls on a slow link that keeps failing](backfill-on-a-flapping-link.md)
+- [Each idle worker had the whole bandwidth limit of its sender](bandwidth-limit-of-idle-workers.md)
 - [A stalled log reader stopped replication](blocked-log.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
@@ -42,6 +43,7 @@ Each entry gives a bug, its cause and its fix.
 - [`copy` overwrote intact key slots](copy-overwrote-key-slots.md)
 - [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
+- [Counters decreased when a worker restarted](counters-of-a-restarted-worker.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
@@ -66,6 +68,7 @@ Each entry gives a bug, its cause and its fix.
 - [`restore` exited with 0 after its staging directory was deleted](deleted-staging-directory.md)
 - [`restore` succeeded although its files were deleted meanwhile](deletion-during-a-restore.md)
 - [`deregister` silently left the snapshots of a stopped server](deregister-beside-a-stopped-server.md)
+- [Receivers, and senders with a Lustre source, kept a limit of 1024 descriptors](descriptor-limit-of-nodes.md)
 - [Any reader of a destination could block its recovery](destination-lock.md)
 - [`diff` and `history` omitted data that a resync had repaired](diff-of-repaired-data.md)
 - [`diff --path` printed nothing for a replaced directory](diff-of-replaced-directory.md)
@@ -122,6 +125,7 @@ Each entry gives a bug, its cause and its fix.
 - [A lost `chunks` run aborted a failback](failback-with-a-lost-chunks-run.md)
 - [A failback deleted the files whose names the backup had lost](failback-with-a-lost-entries-run.md)
 - [`failback --no-copy` needed a complete point](failback-without-a-complete-point.md)
+- [A failback missed a write to a hard link at its start](failback-write-to-link-before-scan.md)
 - [A window that kept failing kept its snapshot](failing-plan-kept-its-snapshot.md)
 - [The first exclusion could match a former path](first-pattern-on-an-inconsistent-source.md)
 - [A folded write was ignored after a shard restart](flags-after-shard-restart.md)
@@ -173,6 +177,7 @@ Each entry gives a bug, its cause and its fix.
 - [A snapshot without any OST hung the client's agent](lustre-without-any-ost.md)
 - [Files that passed through an excluded path got no hold](mass-deletion-through-an-exclusion.md)
 - [An overwrite before a server's outage got no hold](mass-overwrite-before-an-outage.md)
+- [A worker failed its requests after the revocation of its key file](master-key-of-a-worker.md)
 - [A revocation does not change the master key](master-key-rotation.md)
 - [A merge disclosed files below a mountpoint](merge-below-mountpoint.md)
 - [`--skip-existing` disclosed private files](merge-into-accessible-directory.md)
@@ -188,16 +193,21 @@ Each entry gives a bug, its cause and its fix.
 - [A mirror was refused if its root was modified while the clock was behind](mirror-root-behind-the-clock.md)
 - [Included files without data on an inconsistent source](mislinked-inodes.md)
 - [A sender that missed `resume` stopped replication](missed-resume.md)
+- [An unmounted `mount` stayed for minutes during an outage](mount-exit-during-outage.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [From 128 automatic holds on, no mass change got one](no-hold-at-the-limit.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
 - [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
+- [A stopped worker kept the other processes of its dead node alive](orphans-of-a-stopped-worker.md)
 - [An outage outlasted the point before a mass overwrite](outage-outlasted-base-of-a-counter.md)
 - [`status` showed the result of an outdated query](outdated-status-query.md)
 - [A paused copy blocked all later ones](overlapping-copies.md)
+- [Mounting an overlay during an outage deleted changes to hard links](overlay-index-deleted-at-mount.md)
 - [Hard links and long renames in a writable mount](overlay-limits.md)
+- [A changed hard link below a long path was stale after a remount](overlay-link-below-long-path.md)
+- [A failed handle lookup separated two hard links, and lost a write](overlay-unresolved-handle.md)
 - [One inode above the frame limit stopped all points](oversized-inode.md)
 - [Encryption that spared a header got no hold](overwrite-after-header.md)
 - [A few keys were overwritten without a bound](overwritten-keys.md)
@@ -247,6 +257,7 @@ Each entry gives a bug, its cause and its fix.
 - [A window built on a publication that another had replaced](replaced-publication.md)
 - [A restriction did not protect a version that `rename` had replaced](replaced-version-in-mount.md)
 - [A replay resolved a renamed directory, and ignored misspelled fields](replay-stale-directory.md)
+- [A call waited for a hung node although a healthy one had refused it](request-error-beside-a-hung-node.md)
 - [`prune` failed on a full repository of metadata](reserve-for-metadata.md)
 - [`restore` did not report damage to the scrub](restore-reports-damage.md)
 - [`restore` of the newest point continued a cancelled restore of an older one](restore-resumed-a-selected-point.md)
@@ -297,6 +308,7 @@ Each entry gives a bug, its cause and its fix.
 - [A second promotion let a mirror with the output of jobs equal its old point again](status-after-a-second-promotion.md)
 - [A store outage was reported as unreachable receivers](status-during-a-store-outage.md)
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
+- [`status` did not report a stopped worker](stopped-worker-in-status.md)
 - [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
