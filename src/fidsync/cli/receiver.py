@@ -13,12 +13,12 @@ from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
-from fidsync.processes import BackgroundProcess
+from fidsync.processes import BackgroundProcess, raise_descriptor_limit
 from fidsync.receiver.caching import open_cached_store
 from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
-from fidsync.receiver.worker import WorkerReport, assign_lanes, serve_requests
+from fidsync.receiver.worker import ReceiverState, WorkerReport, assign_lanes, serve_requests
 from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
@@ -36,11 +36,12 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     config = load_config(config_path)
     node = find_node(config.receivers, name)
     configure_logging(name)
+    raise_descriptor_limit()  # Each worker of each sender has its own connections.
     maintenance = BackgroundProcess(
         "maintenance", functools.partial(_maintain_repository, config, node)
     )
     lanes = assign_lanes(count_workers(node, config.senders + config.receivers))
-    workers = WorkerGroup[WorkerReport, str | None](
+    workers = WorkerGroup[WorkerReport, ReceiverState](
         lanes, functools.partial(_run_worker, config, node)
     )
     reduce_thread_switch_interval()
@@ -75,7 +76,7 @@ def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:
 
 
 def _run_worker(
-    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, str | None]
+    config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
     configure_logging(node.name)
     reduce_thread_switch_interval()
