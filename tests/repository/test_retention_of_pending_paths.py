@@ -3,15 +3,19 @@
 import random
 import stat
 
+import numpy as np
 import pytest
 
-from fidsync.repository.format.tables import PENDING
+from fidsync.repository.format import history, runs
+from fidsync.repository.format.tables import INODES, PENDING
+from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.pending import find_exact_point
 from fidsync.repository.retention import policy, version_points
 from fidsync.repository.retention.policy import prune_points
 from tests.recovery.model import Model
-from tests.repository.model import KEEP_NOTHING, create_maintenance
+from tests.repository.model import KEEP_NOTHING, create_maintenance, list_runs
 from tests.repository.test_mass_changes import Tree
+from tests.repository.test_patches import merge_runs
 
 
 @pytest.fixture
@@ -47,6 +51,23 @@ def test_version_stays_while_the_data_of_its_successor_is_pending(model):
         defer_write(model, "run/result")
         model.publish()
     assert prune_and_find_exact_id(model.repository, b"/run/result") == exact_id
+
+
+def test_version_stays_if_the_lookup_blocks_omit_its_row(model, monkeypatch):
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1)
+    monkeypatch.setattr(history, "MIN_OMITTED_ROWS_PER_FID", 4)
+    repository, fid = model.repository, model.add_file("run/result", b"confirmed")
+    exact_id = model.publish()
+    for _ in range(4):
+        defer_write(model, "run/result")
+        last_id = model.publish()
+    [run] = merge_runs(repository, [run for run in list_runs(repository) if run.table == "inodes"])
+    assert run.history_fids
+    ranges = KeyRanges.from_fids(INODES, np.array([fid, fid + 1], np.uint64))
+    for point_id in (last_id, last_id - 1):
+        view = repository.open_view(repository.read_manifest(), point_id)
+        assert view.read_versions(INODES, ranges).equals(view.list_versions(INODES, (fid,)))
+    assert prune_and_find_exact_id(repository, b"/run/result") == exact_id
 
 
 def test_version_stays_if_its_successor_was_pending_under_another_name_before(model):

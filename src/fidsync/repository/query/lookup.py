@@ -27,10 +27,13 @@ def lookup_versions(
     ranges: KeyRanges,
     point_id: int,
     check_runs: RunCheck,
+    *,
+    includes_history: bool = False,
 ) -> Iterator[pl.DataFrame]:
     """Yield, in any order, at least the versions that decide the keys in `ranges` at `point_id`.
 
-    The result has only the FIDs of `ranges`, but can have some versions of their other keys.
+    The result has only the FIDs of `ranges`, but can have some versions of their other keys. A row
+    can occur twice. With `includes_history`, it has all versions up to `point_id`.
     """
     # For the FID of each range, the point ID of the newest row found that hides all older ones.
     final_ids = np.full(len(ranges.fids), -1)
@@ -52,9 +55,11 @@ def lookup_versions(
         check_runs(run for run, _ in spans)
         if table is ENTRIES and tier is tiers[-1]:  # Its filters are the largest, and save least.
             open_ranges = dataclasses.replace(open_ranges, probes=None)
-        for rows in _search_runs(scanner, table, tier, spans, open_ranges, point_id):
+        for rows in _search_runs(
+            scanner, table, tier, spans, open_ranges, point_id, includes_history
+        ):
             yield rows
-            if table.has_resets or len(table.key_columns) == 1:
+            if not includes_history and (table.has_resets or len(table.key_columns) == 1):
                 point_ids = rows["point_id"].to_numpy()
                 is_final = point_ids <= point_id
                 if table.has_resets:
@@ -70,6 +75,7 @@ def _search_runs(
     spans: list[tuple[Run, slice]],
     ranges: KeyRanges,
     point_id: int,
+    includes_history: bool,
 ) -> Iterator[pl.DataFrame]:
     other_spans = [(run, span) for run, span in spans if not is_small(run)]
     is_worth_merging = len(other_spans) < len(spans) and len(ranges.fids) >= MIN_MERGING_RANGE_COUNT
@@ -89,7 +95,8 @@ def _search_runs(
     searches = (
         functools.partial(_search_row_groups, scanner, run, ranges[span], point_id)
         for run, span in spans
-        if not run.block_index or (run.history_fids and point_id < run.max_point_id)
+        if not run.block_index
+        or (run.history_fids and (includes_history or point_id < run.max_point_id))
     )
     while batch := list(itertools.islice(searches, _CONCURRENT_SEARCH_COUNT)):
         yield from itertools.chain(*scanner.store.call_concurrently(*batch))

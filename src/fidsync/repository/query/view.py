@@ -138,14 +138,18 @@ class View:
 
     def read_versions(self, table: Table, ranges: KeyRanges) -> pl.DataFrame:
         """Like `list_versions`, for the keys in `ranges`. Other keys of their FIDs can occur."""
-        frames = [
-            rows.filter(pl.col("point_id") <= self.point_id)
-            for tier in self._run_set.get_table(self._epoch, table).tiers
-            for rows in lookup_versions(  # It would skip the tiers below a newer version.
-                self.scanner, table, [tier], ranges, self.point_id, self._check_runs
-            )
-        ]
-        return sort_versions(table, table.concat_rows(frames))
+        tiers = self._run_set.get_table(self._epoch, table).tiers
+        frames = lookup_versions(
+            self.scanner,
+            table,
+            tiers,
+            ranges,
+            self.point_id,
+            self._check_runs,
+            includes_history=True,
+        )
+        rows = table.concat_rows(list(frames)).filter(pl.col("point_id") <= self.point_id)
+        return sort_versions(table, rows.unique())
 
     def lookup_entries(self, keys: pl.DataFrame) -> pl.DataFrame:
         """Return the entries that have the `parent_fid` and `name` of a row of `keys`."""
