@@ -68,14 +68,20 @@ class ParquetTables:
         return lost_runs
 
     def list_duplicate_chunks(self, point_id):
-        """Return the keys that have several rows of `point_id`, whose order is undefined."""
+        """Return the keys that have several rows of `point_id`, or data under a hole of that point.
+
+        The order of such rows is undefined.
+        """
         rows = itertools.chain.from_iterable(self._versions["chunks"].values())
-        counts = Counter(
-            (row["fid"], row["offset"], bool(row.get("is_patch")))
-            for row in rows
-            if row["point_id"] == point_id
-        )
-        return [key for key, count in counts.items() if count > 1]
+        rows = [row for row in rows if row["point_id"] == point_id]
+        counts = Counter((row["fid"], row["offset"], bool(row.get("is_patch"))) for row in rows)
+        holes = [row for row in rows if row["deleted"] and row.get("is_patch")]
+        return [key[:2] for key, count in counts.items() if count > 1] + [
+            (row["fid"], row["offset"])
+            for hole, row in itertools.product(holes, rows)
+            if row["fid"] == hole["fid"] and not row["deleted"]
+            if -row["length"] < row["offset"] - hole["offset"] < hole["length"]
+        ]
 
     def read_rows(self, table, point_id, fids=None):
         """Return the live rows whose first key column is in `fids`, by default all."""
