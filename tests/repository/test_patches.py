@@ -252,6 +252,43 @@ def test_truncation_frees_the_rows_and_then_its_own(repository):
     files.check_points()
 
 
+def test_hole_stays_while_another_run_has_a_lower_key_of_its_block(repository):
+    files = Files(repository)
+    files.publish_writes([(1, 0, b"x" * 100)])
+    files.open_window()
+    files.truncate(1, 50)
+    files.write_rows()
+    files.publish()
+    merge_runs(repository, [run for run in list_runs(repository) if run.min_point_id == 2])
+    files.check_points()
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_covered_row_still_hides_the_older_version_of_its_key(repository, monkeypatch, is_pruned):
+    monkeypatch.setattr(history, "MIN_OMITTED_ROWS_PER_FID", 1)
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1)
+    files = Files(repository)
+    for data in (b"x" * 100, b"y" * 10):  # Release 0.3 truncates a file without a hole.
+        files.open_window()
+        files.window.set_chunk(1, 0, data)
+        files.contents[1] = data
+        files.publish()
+    files.publish_writes([(1, 0, b"z" * 10), (1, 200, b"appended")])
+    if is_pruned:
+        prune_points(repository, KEEP_NOTHING)
+    inputs = [run for run in list_runs(repository) if run.min_point_id > 1]
+    merge_runs(repository, inputs, coalesces=False)
+    files.check_points()
+
+
+def test_scan_yields_no_batch_that_ends_within_a_block(repository, monkeypatch):
+    monkeypatch.setattr(scanner, "BATCH_MEMORY_BYTES", 1)
+    files = Files(repository)
+    files.publish_writes([(1, 0, b"x" * 100)])
+    files.publish_writes([(1, 50, b"patch")])
+    files.check_points()
+
+
 def test_lookup_of_the_present_reads_no_history(repository, monkeypatch):
     monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1)
     files, generator = Files(repository), random.Random(0)
