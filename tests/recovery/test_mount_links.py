@@ -5,17 +5,23 @@ import ctypes
 import errno
 import json
 import os
+import shutil
 import stat
 import subprocess
 
 import pytest
 
+from fidsync.failback.changes import OverlayChanges
+from fidsync.failback.index import FailbackError
 from fidsync.recovery.points.times import format_time
+from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.store.redundancy import get_copy_key
 from fidsync.sim.client import SimulatorClient
 from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
 from tests.recovery.test_mount import mount_point
 from tests.recovery.test_mount import pytestmark as requires_fuse
 from tests.recovery.test_revocation import FIRST_TIME_NS, select_readable
+from tests.support.cli import run_fidsync
 
 pytestmark = [requires_fuse, pytest.mark.skipif(os.geteuid() != 0, reason="requires root")]
 
@@ -183,3 +189,114 @@ def test_failback_copies_a_change_to_every_link(
     with SimulatorClient(cluster.config) as client:
         assert list(map(client.read_file, paths)) == [b"new"] * len(paths)
         assert len({client.resolve_path(path) for path in paths}) == 2
+
+
+@contextlib.contextmanager
+def hide_runs(model, table):
+    """Make both copies of each run of `table` unreadable until the block ends."""
+    repository = model.repository
+    runs = repository.catalog.list_runs(repository.read_manifest())
+    keys = [run.object_key for run in runs if run.table == table.name]
+    objects = {key: repository.store.get(key) for key in [*keys, *map(get_copy_key, keys)]}
+    for key in objects:
+        repository.store.delete(key)
+    yield
+    for key, data in objects.items():
+        repository.store.put(key, data)
+
+
+def test_unresolved_handle_does_not_separate_links(model, repository_arguments, tmp_path):
+    """Each of two overlay inodes would copy the original data, the second over a write."""
+    for name in ("a", "b"):
+        model.add_directory(name)
+    model.add_file("a/file", b"old")
+    model.link("a/file", "b/link")
+    model.add_file("single", b"old")
+    model.publish()
+    live, arguments = tmp_path / "live", [*repository_arguments, "--writable", tmp_path / "overlay"]
+    paths = [live / "a/file", live / "b/link"]
+    with mount_point(live, *arguments):
+        paths[0].chmod(0o600)
+        (live / "single").write_bytes(b"new")
+    (commands := tmp_path / "commands").mkdir()
+    for name in ("mount", "umount", "fusermount3"):
+        (commands / name).symlink_to(shutil.which(name))
+    with mount_point(live, *arguments, env=os.environ | {"PATH": str(commands)}):
+        assert (live / "single").read_bytes() == b"new"
+        for path in paths:  # The server cannot start `stat`.
+            with contextlib.suppress(OSError):
+                path.stat()
+        (commands / "stat").symlink_to(shutil.which("stat"))
+        with paths[0].open("r+b") as file:
+            file.write(b"new")
+        with contextlib.suppress(OSError):
+            paths[1].open("r+b").close()
+        assert [path.read_bytes() for path in paths] == [b"new"] * 2
+
+
+def test_unresolved_handle_does_not_delete_a_copy(model, repository_arguments, tmp_path):
+    """Only the overlay's index has the new data, and the kernel verifies that at each mount."""
+    model.add_directory("run")
+    model.add_file("run/file", b"old")
+    model.link("run/file", "run/link")
+    model.publish()
+    live, arguments = tmp_path / "live", [*repository_arguments, "--writable", tmp_path / "overlay"]
+    with mount_point(live, *arguments):
+        (live / "run/file").write_bytes(b"new")
+        (live / "run/file").unlink()
+    with hide_runs(model, ENTRIES), mount_point(live, *arguments):
+        pass
+    with mount_point(live, *arguments):
+        assert (live / "run/link").read_bytes() == b"new"
+        assert (live / "run/link").stat().st_nlink == 1
+
+
+def test_overlay_directory_is_mounted_once(model, repository_arguments, tmp_path):
+    model.publish()
+    arguments = [*repository_arguments, "--writable", tmp_path / "overlay"]
+    with mount_point(live := tmp_path / "live", *arguments):
+        result = run_fidsync("mount", *arguments, tmp_path / "second", expected_exit_code=1)
+        assert "is in use by another `fidsync mount`" in result.stderr
+        (live / "file").write_bytes(b"data")
+
+
+def test_failback_notices_a_write_to_a_link_before_its_scan(
+    create_cluster, model, repository_arguments, tmp_path, monkeypatch
+):
+    def write_and_find_changes(changes, find_changes=OverlayChanges.find_changes):
+        (live / "file").write_bytes(b"new")
+        return find_changes(changes)
+
+    model.add_directory("run")
+    model.add_file("file", b"old")
+    model.link("file", "run/link")
+    model.publish()
+    model.repository.promote_backup()
+    cluster = create_cluster(shards=1, storage_nodes=1, repository=model.repository.store.url)
+    live = tmp_path / "live"
+    with mount_point(live, *repository_arguments, "--writable", tmp_path / "overlay"):
+        with monkeypatch.context() as patch:
+            patch.setattr(OverlayChanges, "find_changes", write_and_find_changes)
+            with pytest.raises(FailbackError, match="the tree changed while it was read"):
+                run_failback(cluster, "--from", live)
+        assert run_failback(cluster, "--from", live)["is_complete"]
+    with SimulatorClient(cluster.config) as client:
+        assert list(map(client.read_file, ["/file", "/run/link"])) == [b"new"] * 2
+
+
+def test_changed_link_below_a_long_path_is_readable(model, repository_arguments, tmp_path):
+    def run_in_directory(command):
+        script = "".join(f"cd {name}; " for name in names) + command
+        return subprocess.check_output(["bash", "-ec", script], cwd=live)
+
+    names = ["d" * 255] * 32
+    for count in range(1, len(names) + 1):
+        model.add_directory(path := "/".join(names[:count]))
+    model.add_file(f"{path}/file", b"old")
+    model.link(f"{path}/file", f"{path}/link")
+    model.publish()
+    live, arguments = tmp_path / "live", [*repository_arguments, "--writable", tmp_path / "overlay"]
+    with mount_point(live, *arguments):
+        run_in_directory("printf new > file")
+    with mount_point(live, *arguments):
+        assert run_in_directory("cat file file link file") == b"new" * 4
