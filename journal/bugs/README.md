@@ -22,6 +22,8 @@ Each entry gives a bug, its cause and its fix.
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
 - [Two commands depend on changes that pruning discards](changes-in-pruned-points.md)
 - [Nothing could tell whether a mirror was modified](check-of-a-mirror.md)
+- [`mirror --check` reported an unprivileged mirror as modified](check-of-an-unprivileged-mirror.md)
+- [The checker accepted a hole over data of the same point](checker-ignored-a-hole-of-the-same-point.md)
 - [A time that the destination cannot store was not reported](clamped-times.md)
 - [The record of a rename was cleared while its subtree was pending](clear-beside-a-missing-subtree.md)
 - [Records were cleared while their file was on a stopped server](clear-beside-unread-inodes.md)
@@ -31,6 +33,7 @@ Each entry gives a bug, its cause and its fix.
 - [`verify --against-source` kept its position after a failback to a new source](comparison-across-epochs.md)
 - [The comparison of a rolled-back shard walked the subtrees of others](comparison-walked-other-shards.md)
 - [Two clusters that started together could choose the same port](concurrent-port-choice.md)
+- [Two prunings removed each other's last version](concurrent-prunings.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
 - [A lost manifest counted as confirmed](confirmation-of-a-lost-manifest.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
@@ -193,6 +196,7 @@ Each entry gives a bug, its cause and its fix.
 - [A mirror was refused if its root was modified while the clock was behind](mirror-root-behind-the-clock.md)
 - [Included files without data on an inconsistent source](mislinked-inodes.md)
 - [A sender that missed `resume` stopped replication](missed-resume.md)
+- [A directory with the mode 1700 was taken for an interrupted restore](mode-1700-refused-a-restore.md)
 - [An unmounted `mount` stayed for minutes during an outage](mount-exit-during-outage.md)
 - [`mount --all` served the content of a former repository](mount-of-replaced-repository.md)
 - [In `mount --all`, a move into a private directory protected no older path](move-into-a-private-directory.md)
@@ -226,6 +230,7 @@ Each entry gives a bug, its cause and its fix.
 - [Pending appends raise `mass_deletion`](pending-append-counts-as-overwrite.md)
 - [`restore --skip-existing` did not name a pending directory that the destination had](pending-directory-in-merge.md)
 - [`mount --all` ignored a `chmod` whose run was lost](permissions-in-a-lost-run.md)
+- [A pin could move without an overlap](pin-moved-without-overlap.md)
 - [A copy that ended let a collector damage an overlapping one](pin-of-an-overlapping-copy.md)
 - [An outage expired the pins of running readers](pins-during-outage.md)
 - [An old point looked new after a rollback](point-age-after-a-rollback.md)
@@ -271,20 +276,24 @@ Each entry gives a bug, its cause and its fix.
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
 - [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
+- [Retention pruned a replaced version after the rename of an ancestor](retention-after-a-renamed-ancestor.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
 - [Retention pruned confirmed versions whose successor was pending](retention-pruned-replaced-versions.md)
 - [Retention pruned the only copy of a file on a failed server](retention-pruned-version-of-unread-file.md)
+- [Retention pruned the last point with exact paths](retention-with-an-unchecked-server.md)
 - [Retiring a rolled-back server resumed publication](retirement-after-rollback.md)
 - [A mirror took a reused point ID for its own point](reused-point-ids-in-mirrors.md)
 - [`deregister` hid a rollback of the repository](rollback-after-deregistration.md)
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
+- [Two writers deleted both generations of a state](rotation-deleted-both-generations.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The runbook's rsync left out a file whose name an excluded directory had](rsync-failback-onto-an-excluded-directory.md)
 - [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
 - [The last failback pass succeeded beside a job that wrote through a mapping](running-mmap-writer.md)
 - [`prune --save-retention` removed points without a question](save-retention-did-not-ask.md)
+- [An upgrade discarded the scrub's position](scrub-position-after-an-upgrade.md)
 - [A second overwrite got no hold under a short retention](second-change-with-a-pruned-base.md)
 - [After a second failback, a mirror deleted the output of the first failover](second-failback-without-the-mirror.md)
 - [A resumed mirror applied a point from before a manual copy](second-manual-copy.md)
@@ -295,6 +304,7 @@ Each entry gives a bug, its cause and its fix.
 - [An untouched mirror was refused as modified by jobs](signature-after-a-renamed-link.md)
 - [Appends through two hard links overwrote each other](sim-mount-appends.md)
 - [A restored shard granted the FIDs of a running client](sim-repeated-grants.md)
+- [The repair of key slots wrote foreign and revoked ones](slot-repair-wrote-wrong-slots.md)
 - [One slow confirmation deferred all later ones](slow-confirmation.md)
 - [An overwrite in small batches gets no hold](slow-mass-change.md)
 - [One name in the source stopped a mirror](staging-name-in-the-source.md)
@@ -342,6 +352,8 @@ Each entry gives a bug, its cause and its fix.
 - [`verify --against-source` accepted a skipped file that the source can read](verify-skipped-readable-file.md)
 - [One unreadable copy aborted `verify`](verify-unreadable-copy.md)
 - [One unreadable source file stopped the comparison](verify-unreadable-source-file.md)
+- [A joining host of `verify` read the leader's configuration path](verify-used-the-leaders-configuration.md)
+- [Retention pruned the last replicated version of a file that was pending for 64 windows](version-behind-omitted-history.md)
 - [Walks on a directory cycle in a partial or damaged point (refuted)](walks-on-directory-cycles.md)
 - [A webhook URL with a password never delivered](webhook-credentials.md)
 - [Windows took minutes after the link slowed down under the lab workload](windows-on-a-slowed-link.md)

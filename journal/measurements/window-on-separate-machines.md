@@ -110,5 +110,5 @@ Senders had 5.1 busy cores and receivers 6.3, together more than the 10.7 of 8e3
 
 ## Other findings
 
-- `verify` on several hosts failed on each host whose configuration had another path than the leading host's. Symbolic links let this run finish.
+- `verify` on several hosts failed on each host whose configuration had another path than the leading host's. Symbolic links let this run finish, and it is [fixed](../bugs/verify-used-the-leaders-configuration.md).
 - Senders did not raise their limit on open files, which only the systemd unit and this run's scripts did.
