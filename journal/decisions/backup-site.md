@@ -7,7 +7,8 @@ maintenance and read each 2 KiB lookup block from the store: 2,500 and 4,270 req
 
 All figures here are single runs on a 32-core virtual machine, with MinIO behind a delay of 20 ms. Its speed varied: the
 same cut took 74 ms in one hour and 217 ms in the next. Counts are therefore more reliable than times.
-[Performance](../../docs/performance.md#the-backup-site) has the results.
+It then had a p99 age of 2.4 s with 4 receivers and 2.8 to 3.0 s with 16, at about 100 store requests per second, against 6 to 10 and 35 to 38 s for release 0.2.
+[Performance](../../docs/performance.md#a-remote-store) has the present results.
 
 ## Choices
 

@@ -78,3 +78,16 @@ if another run has rows of the same points.
 - Scans, and lookups of old points, read a file's whole history. A merge holds the history of one block in memory.
 - Under the overwrites profile, most of the leader's maintenance is the mass-change detector, which samples the
   same files again and again.
+
+## A long run
+
+`benchmarks.overwrites mix --duration 7200 --phases 12 --rate 40` ran on one core, with the default retention. It was stopped after 95 minutes and **not verified**.
+The machine was overloaded for much of that time, so its ages show little.
+
+| Minutes | Median age (s) | Cores | Mean memory (MiB) | Of the leader | Stored (MB) |
+|---|---|---|---|---|---|
+| 0 to 10 | 1.4 | 0.42 | 1,855 | 566 | 361 |
+| 40 to 50 | 3.6 | 0.45 | 2,395 | 934 | 1,519 |
+| 80 to 90 | 3.0 | 0.48 | 2,764 | 1,220 | 2,214 |
+
+Space leveled off after the first hour. The receivers' memory did not, and was already 1.5 times that of the start in total, against a goal of 1.3.

@@ -86,3 +86,28 @@ where H's had taken 27 s. The cause of that slowdown was not determined.
 
 In I, the chunk tasks end 1.6 to 1.8 s after the start of a window, and publication takes another 0.6 s.
 Chunk tasks spend half of their time on uploads and a fifth on lookups.
+
+## All changes together
+
+At fbbb553, which also has patches and the longer budget, the same command ran three times with and three times without `--tail`, alternately. All six were verified.
+
+| Run | Median age | Maximum | Cores |
+|---|---|---|---|
+| Without the tail | 4.27, 4.13, 4.11 | 6.54, 6.33, 6.36 | 4.72, 4.41, 4.56 |
+| With it | 4.53, 4.67, 4.58 | 6.66, 7.10, 7.25 | 4.03, 4.34, 4.23 |
+
+That is above the one verified run of H, which has the same nodes. Either that run was a good one, or a later change costs up to 0.5 s of median age.
+The tail adds 0.4 s to the median. It was not run without hedging.
+
+Other benchmarks ran once each, on shared cores, and were verified. Their former figures are from earlier releases and were not repeated, so these differences are
+unresolved.
+
+| Benchmark | Before | Now |
+|---|---|---|
+| `isolation burst --rate 400`: maximum age of `/home` | 11.9 s | 14.0 s |
+| `byte_costs overwrite`: link bytes per write of 4 KiB | 5.4 to 8.0 KB | 6.5 to 9.2 KB |
+| `byte_costs copy` | 8.6 KB | 11.7 KB |
+| `byte_costs netcdf` | 1.42 MB | 1.41 MB |
+
+The fault campaign with the seeds 771001 to 771005 first ran on seven oversubscribed cores, where four of the five trials exceeded their timeout of 310 s.
+On 14 cores, and after seven unrelated fixes to the workers, the same seeds passed with 103 faults. The timeouts were not analyzed further.
