@@ -70,6 +70,14 @@ class CreateSnapshot(Request[None]):
     decisions: Decisions
 
 
+class FreezeAndSnapshot(Request[None]):
+    """A storage server needs no `decisions`, so it saves one round of the barrier."""
+
+    name: str
+    generation: int
+    timeout_seconds: float
+
+
 class ListSnapshots(CrossSiteRequest[list[str]]):
     pass
 
@@ -282,7 +290,7 @@ class RelayRequest(Request[RelayReply]):
     """Sends `request` to other storage servers."""
 
     server_ids: list[int]
-    request: Freeze | Thaw | CreateSnapshot | ListSnapshots | DestroySnapshot | GetStats
+    request: FreezeAndSnapshot | Thaw | CheckGeneration | ListSnapshots | DestroySnapshot | GetStats
 
 
 class EvictClient(Request[None]):

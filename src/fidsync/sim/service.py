@@ -15,7 +15,7 @@ from fidsync.sim import messages
 from fidsync.sim.barrier import ServerBarrier
 from fidsync.sim.database import Database
 from fidsync.sim.membership import MemberState
-from fidsync.sim.messages import ClientEvictedError, ExecuteBatch, FrozenState, ServerStats
+from fidsync.sim.messages import ClientEvictedError, ExecuteBatch, ServerStats
 from fidsync.sim.operations import Query, Row
 from fidsync.sim.peers import Peers
 from fidsync.sim.tables import Table
@@ -58,9 +58,7 @@ class Service(abc.ABC):
     def get_handlers(self) -> Handlers:
         return {
             ExecuteBatch: self._execute_batch,
-            messages.Freeze: self._freeze,
             messages.Thaw: self._thaw,
-            messages.CreateSnapshot: self._create_snapshot,
             messages.ListSnapshots: lambda _: list(self.database.snapshots),
             messages.DestroySnapshot: lambda request: self.database.destroy_snapshot(request.name),
             messages.CheckGeneration: lambda request: self.has_generation(request.generation),
@@ -81,9 +79,6 @@ class Service(abc.ABC):
     @abc.abstractmethod
     async def execute_queries(self, queries: Sequence[Query]) -> list[object]:
         """Return results that reflect only durable state."""
-
-    @abc.abstractmethod
-    def get_frozen_state(self) -> FrozenState: ...
 
     @abc.abstractmethod
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
@@ -174,14 +169,12 @@ class Service(abc.ABC):
                 )
             await asyncio.sleep(_RETIREMENT_POLL_SECONDS)
 
-    def _freeze(self, request: messages.Freeze) -> FrozenState | Awaitable[FrozenState]:
-        self.barrier.freeze(request.generation, request.timeout_seconds)
+    def freeze_server(self, generation: int, timeout_seconds: float) -> None:
+        self.barrier.freeze(generation, timeout_seconds)
         if self.barrier.blocks_changes:
             self.database.slicer.pause_slices()
-        state = self.get_frozen_state()
-        return asyncio.sleep(self.barrier_seconds, state) if self.barrier_seconds else state
 
-    def _create_snapshot(self, request: messages.CreateSnapshot) -> None:
+    def create_snapshot(self, request: messages.CreateSnapshot) -> None:
         if not request.name or request.name in self.database.snapshots:
             raise FidsyncError(f"snapshot name {request.name!r} is empty or in use")
         with self.database.create_snapshot(request.name):

@@ -8,7 +8,7 @@ import secrets
 import time
 from array import array
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.config import SimulatorConfig
@@ -68,6 +68,8 @@ class MetadataService(Service):
     def get_handlers(self) -> Handlers:
         return {
             **super().get_handlers(),
+            messages.Freeze: self._freeze,
+            messages.CreateSnapshot: self.create_snapshot,
             **self._state_store.get_handlers(),
             **self._registry_handlers,
             messages.GetLogState: self._get_log_state,
@@ -112,11 +114,13 @@ class MetadataService(Service):
         await self.database.commit()
         return results
 
-    def get_frozen_state(self) -> FrozenState:
+    def _freeze(self, request: messages.Freeze) -> FrozenState | Awaitable[FrozenState]:
+        self.freeze_server(request.generation, request.timeout_seconds)
         decisions = self._shard.coordinator.list_decisions()
-        return FrozenState(
+        state = FrozenState(
             self._shard.changelog.current_index, decisions, self.peers.membership.version
         )
+        return asyncio.sleep(self.barrier_seconds, state) if self.barrier_seconds else state
 
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
         self._shard.complete_snapshot(request)

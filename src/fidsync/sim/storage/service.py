@@ -24,7 +24,7 @@ from fidsync.rpc.protocol import Request
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages, operations
 from fidsync.sim.database import Database
-from fidsync.sim.messages import ExecuteBatch, FrozenState, Ranges
+from fidsync.sim.messages import ExecuteBatch, Ranges
 from fidsync.sim.operations import Query, StorageOperation, create_os_error
 from fidsync.sim.peers import Peers
 from fidsync.sim.service import Outcomes, PeriodicTask, Service, try_query
@@ -76,6 +76,7 @@ class StorageService(Service):
     def get_handlers(self) -> Handlers:
         handlers: Handlers = {
             **super().get_handlers(),
+            messages.FreezeAndSnapshot: self._freeze_and_snapshot,
             messages.RelayRequest: self._relay_request,
             messages.EvictClient: lambda request: self.evict_client(request.client_id),
             messages.DestroyObjects: self._destroy_objects,
@@ -122,8 +123,10 @@ class StorageService(Service):
         self.stats.data_bytes += self._base.estimate_bytes() if self._base else 0
         return super().get_stats()
 
-    def get_frozen_state(self) -> FrozenState:
-        return FrozenState()
+    def _freeze_and_snapshot(self, request: messages.FreezeAndSnapshot) -> None:
+        if self.barrier.generation != request.generation:
+            self.freeze_server(request.generation, request.timeout_seconds)
+        self.create_snapshot(messages.CreateSnapshot(request.name, request.generation, {}))
 
     def complete_snapshot(self, request: messages.CreateSnapshot) -> None:
         self._data_version = max(self._data_version, request.generation)

@@ -12,7 +12,7 @@ from fidsync.config import Config
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.rpc.client import Client
-from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
+from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS, Request
 from fidsync.shards import format_shard_name
 from fidsync.sim import messages
 from fidsync.sim.client.driver import Driver
@@ -33,6 +33,7 @@ from fidsync.source_errors import BarrierError
 
 class _Barrier(Barrier, frozen=True):
     decisions: messages.Decisions
+    timeout_seconds: float
 
 
 class SimulatorStateStore:
@@ -80,7 +81,9 @@ class SimulatorSource:
         self._source_config = get_simulator_config(config)
         self._servers = Servers(config)
         self._metadata_servers = self._servers.metadata_servers
+        self._storage_names = frozenset(self._servers.storage_names.values())
         self._snapshot_barriers: dict[str, Barrier] = {}
+        self._storage_generation = 0  # Of the last barrier that has frozen the storage servers.
         self.shards: list[Shard] = [
             SimulatorShard(key, self._servers.clients[key]) for key in self._servers.shard_indexes
         ]
@@ -118,33 +121,53 @@ class SimulatorSource:
         self._servers.wait_for_restarts()
 
     def freeze(self, timeout_seconds: float) -> Barrier:
+        """Freeze the metadata servers. The storage servers freeze in `create_snapshot`.
+
+        Their snapshots must follow all metadata freezes. If the barrier does not stop storage, a
+        snapshot could otherwise have the name of a checkpoint without its data.
+        """
         self._servers.wait_for_restarts()
         membership = self._servers.check_membership()
         down_names = self._servers.list_down_names()
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
         try:
             request = messages.Freeze(generation, timeout_seconds)
-            states = self._servers.call_servers(request, down_names)
+            states = self._servers.call_servers(request, self._storage_names)
             if states[0].membership_version != membership.version:
                 raise BarrierError("the servers of the file system changed during a cut")
         except FidsyncError:
             with contextlib.suppress(FidsyncError):
-                self._servers.call_available_servers(messages.Thaw(generation))
+                self._servers.call_servers(messages.Thaw(generation), self._storage_names)
             raise
-        indexes = [state.current_index for state in states[: len(self.shards)]]
+        indexes = [state.current_index for state in states]
         decisions = {key: value for state in states for key, value in state.decisions.items()}
-        return _Barrier(generation, indexes, decisions, unavailable_servers=down_names)
+        return _Barrier(
+            generation, indexes, decisions, timeout_seconds, unavailable_servers=down_names
+        )
 
     def thaw(self, barrier: Barrier) -> float | None:
-        request = messages.Thaw(barrier.generation)
-        durations = self._servers.call_servers(request, barrier.unavailable_servers)
+        has_frozen_storage = barrier.generation == self._storage_generation
+        omitted_names = barrier.unavailable_servers if has_frozen_storage else self._storage_names
+        durations = self._servers.call_servers(messages.Thaw(barrier.generation), omitted_names)
         return None if None in durations else max(cast(list[float], durations))
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         assert isinstance(barrier, _Barrier)
-        request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
-        self._servers.call_servers(request, barrier.unavailable_servers)
-        self._snapshot_barriers[name] = barrier
+        generation, servers = barrier.generation, self._servers
+        requests: dict[Client, Request[None]] = dict.fromkeys(
+            self._metadata_servers, messages.CreateSnapshot(name, generation, barrier.decisions)
+        )
+        requests |= dict.fromkeys(
+            servers.select_storage_servers(barrier.unavailable_servers),
+            messages.FreezeAndSnapshot(name, generation, barrier.timeout_seconds),
+        )
+        try:
+            servers.execute_short_calls(requests)
+        except FidsyncError:
+            with contextlib.suppress(FidsyncError):
+                servers.call_available_servers(messages.Thaw(generation))
+            raise
+        self._snapshot_barriers[name], self._storage_generation = barrier, generation
 
     def list_snapshots(self) -> list[str]:
         names = self._servers.call_available_servers(messages.ListSnapshots())
@@ -183,10 +206,10 @@ class SimulatorSource:
         generations = {
             key: value for key, value in (generations | storage_generations).items() if value
         }
-        replies = self._servers.execute_calls(
-            (server, messages.CheckGeneration(value)) for server, value in generations.items()
+        replies = self._servers.execute_short_calls(
+            {server: messages.CheckGeneration(value) for server, value in generations.items()}
         )
-        rolled_back = set(generations) - set(itertools.compress(generations, replies))
+        rolled_back = {server for server, has_generation in replies.items() if not has_generation}
         fids = self._servers.list_changed_fids(
             snapshot_name,
             {key: value for key, value in storage_generations.items() if key not in rolled_back},

@@ -5,7 +5,7 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
 
 import msgspec
@@ -117,35 +117,48 @@ class Servers(Connections):
     def call_servers(
         self, request: Request[ReplyT], omitted_names: Collection[str] = ()
     ) -> list[ReplyT]:
-        """Return the replies of the metadata servers in order, then those of the storage servers.
+        """Send `request` to all servers but the storage servers with `omitted_names`."""
+        servers = [*self.metadata_servers, *self.select_storage_servers(omitted_names)]
+        return list(self.execute_short_calls(dict.fromkeys(servers, request)).values())
 
-        Many storage servers are reached through relays, so that the duration of a barrier grows
-        with the square root of their number.
+    def select_storage_servers(self, omitted_names: Collection[str]) -> list[Client]:
+        return [server for server, name in self.storage_names.items() if name not in omitted_names]
+
+    def execute_short_calls(
+        self, requests: Mapping[Client, Request[ReplyT]]
+    ) -> dict[Client, ReplyT]:
+        """Execute steps of a cut. A server that misses their deadline counts as down.
+
+        Many storage servers with the same request are reached through relays, so that the duration
+        of a barrier grows with the square root of their number.
         """
         start_time = time.monotonic()
-        direct_servers, groups = self._plan_relays(omitted_names)
-        calls: list[tuple[Client, Request[Any]]] = [(server, request) for server in direct_servers]
+        direct_servers, groups = self._plan_relays(requests)
+        calls: list[tuple[Client, Request[Any]]] = [(key, requests[key]) for key in direct_servers]
         for group in groups:
             server_ids = [self._storage_ids[server] for server in group]
-            calls.append((group[0], messages.RelayRequest(server_ids, cast(Any, request))))
+            request = cast(Any, requests[group[0]])
+            calls.append((group[0], messages.RelayRequest(server_ids, request)))
         # A relay needs the extra time to report which server missed the deadline.
         outcomes = self._try_calls(calls, self._deadline_seconds * (1.5 if groups else 1))
-        results = outcomes[: len(direct_servers)]
-        reply_type = get_reply_type(request.__class__)
+        results = dict(zip(direct_servers, outcomes, strict=False))
         unreached_servers: list[Client] = []
         for group, outcome in zip(groups, outcomes[len(direct_servers) :], strict=True):
             if isinstance(outcome, FidsyncError):
-                results.append(outcome)
+                results[group[0]] = outcome
                 unreached_servers += group[1:] if isinstance(outcome, UnreachableError) else ()
-                continue
-            results += [msgspec.convert(reply, reply_type) for reply in outcome.replies]
-            for server_id, message in outcome.failures.items():
-                self._mark_down(self.clients[server_id], start_time)
-                results.append(UnreachableError(message))
+            elif outcome.failures:
+                for server_id, message in outcome.failures.items():
+                    self._mark_down(self.clients[server_id], start_time)
+                    results[self.clients[server_id]] = UnreachableError(message)
+            else:
+                reply_type = get_reply_type(requests[group[0]].__class__)
+                replies = (msgspec.convert(reply, reply_type) for reply in outcome.replies)
+                results.update(zip(group, replies, strict=True))
         # Otherwise each further call would find only one dead server of a group, its next relay.
         probe = messages.ProbeDisk()
         self._try_calls([(server, probe) for server in unreached_servers], self._deadline_seconds)
-        return require_replies(results)
+        return dict(zip(results, require_replies(results.values()), strict=True))
 
     def list_changed_fids(
         self, snapshot_name: str, generations: dict[Client, int]
@@ -172,19 +185,22 @@ class Servers(Connections):
         return self.clients[ROOT_SERVER_ID].call(messages.GetMembership(snapshot_name))
 
     def _plan_relays(
-        self, omitted_names: Collection[str]
+        self, requests: Mapping[Client, object]
     ) -> tuple[list[Client], list[list[Client]]]:
         """Return the servers to call directly, and groups whose first member is their relay."""
-        servers = [key for key, name in self.storage_names.items() if name not in omitted_names]
-        if len(servers) <= _MAX_DIRECT_STORAGE_SERVERS:
-            return self.metadata_servers + servers, []
-        direct_servers: list[Client] = [*self.metadata_servers]
+        if len(self.storage_names) <= _MAX_DIRECT_STORAGE_SERVERS:
+            return list(requests), []
+        direct_servers: list[Client] = []
         relayed_servers: list[Client] = []
         cutoff_time = time.monotonic() - _DIRECT_CALL_SECONDS
-        for server in servers:
+        common_request = next(reversed(list(requests.values())), None)
+        for server, request in requests.items():
             has_failed = self._failure_times.get(server, -math.inf) > cutoff_time
-            (direct_servers if has_failed else relayed_servers).append(server)
-        size = math.isqrt(len(servers))
+            is_relayed = server in self.storage_names and request == common_request
+            (relayed_servers if is_relayed and not has_failed else direct_servers).append(server)
+        # Servers that share a host then share a relay, and no host has many relays.
+        relayed_servers.sort(key=lambda server: server.address)
+        size = math.isqrt(len(self.storage_names))
         starts = range(0, len(relayed_servers), size)
         return direct_servers, [relayed_servers[start : start + size] for start in starts]
 
