@@ -161,6 +161,14 @@ class Lookup(Request[LookupReply[ReplyT]], Generic[ReplyT], kw_only=True):
 
     plan_id: int = 0
     base_clock_ns: int = 0
+    range_index: int | None = None  # Its owner answers fastest. See `fid_ranges`.
+
+    def get_owner_key(self) -> int | None:
+        return self.range_index
+
+
+class LoadBase(Lookup[None]):
+    """Read the base and the newest runs, which the lookups of a window would all wait for."""
 
 
 class BaseInodes(msgspec.Struct, frozen=True):

@@ -23,6 +23,7 @@ _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.PutObject: commits.put_object,
     messages.GetObject: commits.get_object,
     messages.ListKeys: commits.list_keys,
+    messages.LoadBase: lookups.load_base,
     messages.LookupInodes: lookups.lookup_inodes,
     messages.LookupAncestors: lookups.lookup_ancestors,
     messages.CheckLinkCounts: lookups.check_link_counts,

@@ -1,7 +1,6 @@
 """Lookups of inodes, links and pending ranges in the base of a plan or a backfill job."""
 
 import stat
-import threading
 
 import polars as pl
 from msgspec.structs import replace
@@ -21,9 +20,11 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 _PENDING_PAGE_FILE_COUNT = 20_000
 _MIN_JOB_PAGE_ROW_COUNT = 100_000  # A job's tasks wait for each page.
-_MIN_PATCHED_FILE_BYTES = 64 << 10
-_MIN_PATCHED_FILE_COUNT = 100
 _PROBED_FILE_BYTES = 8 << 20
+
+
+def load_base(repository: Repository, request: messages.LoadBase) -> None:
+    repository.open_plan_view(request.plan_id).load_recent_runs(INODES, CHUNKS, CONTENTS)
 
 
 def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> messages.BaseInodes:
@@ -39,9 +40,6 @@ def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> mes
         has_data = is_in_bitmap(to_bitmap(view.read_chunks(starts.cast(RANGE_SCHEMA))["fid"]))
         is_trusted = has_data | ~has_file_type(stat.S_IFREG) | (pl.col("size") == 0)
         inodes = inodes.with_columns(data_version=pl.when(is_trusted).then("data_version"))
-    if (inodes["size"] > _MIN_PATCHED_FILE_BYTES).sum() >= _MIN_PATCHED_FILE_COUNT:
-        # Chunk tasks will follow, and would all wait for this.
-        threading.Thread(target=view.load_recent_runs, args=[CHUNKS, CONTENTS], daemon=True).start()
     rows = encode_frame(inodes.with_columns(hash_xattrs(inodes)))
     return messages.BaseInodes(rows, pending_fids, job_fids)
 

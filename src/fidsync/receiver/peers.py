@@ -13,15 +13,15 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
-from blake3 import blake3
 
 from fidsync.config import Config, NodeConfig, parse_address
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
+from fidsync.repository.format.fid_ranges import parse_range_tag
 from fidsync.repository.maintenance.compaction import Claim, CompactionResult, MergeRequest
 from fidsync.repository.store.base import ObjectRange
 from fidsync.rpc.client import Client
-from fidsync.rpc.membership import Heartbeat, Member
+from fidsync.rpc.membership import Heartbeat, Member, rank_owner
 from fidsync.rpc.protocol import BackupSiteRequest, ReplyT, Request
 from fidsync.telemetry import Total
 
@@ -89,6 +89,9 @@ class Peers:
         self.own_index = config.receivers.index(node)
         addresses = list(map(get_peer_address, config.receivers))
         self._hosts = [parse_address(address)[0] for address in addresses]
+        self._hosts_by_name = {
+            item.name: host for item, host in zip(config.receivers, self._hosts, strict=True)
+        }
         self.host = self._hosts[self.own_index]
         addresses[self.own_index] = node.listen_address or node.address
         self._clients = [Client(item, config.backup_tls, _TIMEOUT_SECONDS) for item in addresses]
@@ -115,8 +118,11 @@ class Peers:
         return None
 
     def select_host(self, key: str) -> str:
-        """Rendezvous hashing: adding or removing a host moves only the runs of that host."""
-        return max(set(self._hosts), key=lambda host: blake3(f"{host} {key}".encode()).digest())
+        """Return the host that caches the object: that of its range's owner, if it has one."""
+        if (range_index := parse_range_tag(key)) is None:
+            return max(set(self._hosts), key=lambda host: rank_owner(host, key))
+        names = self._hosts_by_name
+        return names[max(names, key=lambda name: rank_owner(name, range_index))]
 
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_host: dict[str, list[ObjectRange]] = {}

@@ -6,11 +6,13 @@ execute any request, and a caller still fails over by itself.
 """
 
 import enum
+import functools
 import math
 import time
 from collections.abc import Callable
 
 import msgspec
+from blake3 import blake3
 
 from fidsync.errors import FidsyncError
 
@@ -39,6 +41,12 @@ class Heartbeat(msgspec.Struct, frozen=True):
     has_failed: bool = False  # The node's last check,
     check_seconds: float = 0.0  # the duration of the last one that passed,
     blocked_seconds: float = 0.0  # and the age of the one in progress.
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def rank_owner(name: str, key: int | str) -> int:
+    """The name with the highest rank owns `key`. Adding or removing one moves only its own keys."""
+    return int.from_bytes(blake3(f"{name} {key}".encode()).digest(8))
 
 
 class OwnCheck:

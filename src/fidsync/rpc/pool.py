@@ -29,7 +29,13 @@ from fidsync.rpc.cancellation import (
     check_cancellation,
 )
 from fidsync.rpc.client import Client
-from fidsync.rpc.membership import HEARTBEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, Lane, Member
+from fidsync.rpc.membership import (
+    HEARTBEAT_SECONDS,
+    SILENCE_TIMEOUT_SECONDS,
+    Lane,
+    Member,
+    rank_owner,
+)
 from fidsync.rpc.protocol import ReplyT, Request
 
 logger = logging.getLogger(__name__)
@@ -68,6 +74,7 @@ class _Penalty:
 
 @dataclass(eq=False)
 class _Node:
+    name: str
     client: Client  # Of its main process.
     workers: dict[Lane, list[int]] = field(default_factory=dict)
     omission_time: float = math.inf  # Since when the list of members omits it.
@@ -109,7 +116,7 @@ class _Attempt:
 
 
 class ServerPool:
-    """Sends each request to the least busy process of its lane. Thread-safe."""
+    """Sends each request to its owner, or to the least busy process of its lane. Thread-safe."""
 
     def __init__(
         self,
@@ -118,7 +125,7 @@ class ServerPool:
         coordinator_name: str | None = None,
     ) -> None:
         """The main process of `coordinator_name` gets fewer calls, because others wait for it."""
-        self._nodes = {name: _Node(client) for name, client in clients.items()}
+        self._nodes = {name: _Node(name, client) for name, client in clients.items()}
         self._coordinator = clients.get(coordinator_name or "")
         self._server_errors = server_errors
         self._attempts = defaultdict[Client, set[_Attempt]](set)
@@ -140,6 +147,10 @@ class ServerPool:
     def list_clients(self, lane: Lane) -> list[Client]:
         """Return those of the processes that now get the requests of `lane`."""
         return [client for node in self._select_nodes() for client in node.list_clients(lane)]
+
+    def find_owner(self, lane: Lane, key: int) -> Client:
+        """Return the process that now gets the requests of `lane` with this owner `key`."""
+        return _select_owner(self._select_nodes(), lane, key)[1]
 
     def is_slow(self, name: str) -> bool:
         return self._nodes[name].slow_penalty.is_active
@@ -208,10 +219,13 @@ class ServerPool:
             return None
         nodes = nodes[:1] if lane is Lane.CONTROL else nodes
         with self._lock:
-            node, client = min(
-                ((node, client) for node in nodes for client in node.list_clients(lane)),
-                key=lambda pair: (self._count_load(pair[1]), random.random()),
-            )
+            if (key := request.get_owner_key()) is not None:
+                node, client = _select_owner(nodes, lane, key)
+            else:
+                node, client = min(
+                    ((node, client) for node in nodes for client in node.list_clients(lane)),
+                    key=lambda pair: (self._count_load(pair[1]), random.random()),
+                )
             attempt = _Attempt(request, lane, node, client, used_nodes | {node})
             self._attempts[client].add(attempt)
             if not self._has_watchdog and len(self._nodes) > 1:
@@ -297,6 +311,12 @@ class ServerPool:
             node.slow_penalty.start_period(_SLOW_PENALTY_SECONDS)
             extra = {"address": node.client.address, "seconds": node.slow_penalty.seconds}
             logger.warning("avoiding a slow server", extra=extra)
+
+
+def _select_owner(nodes: list[_Node], lane: Lane, key: int) -> tuple[_Node, Client]:
+    node = max(nodes, key=lambda node: rank_owner(node.name, key))
+    clients = node.list_clients(lane)
+    return node, clients[rank_owner(node.name, key) % len(clients)]
 
 
 def _select_cause(errors: Iterable[FidsyncError]) -> FidsyncError:

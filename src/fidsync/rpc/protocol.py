@@ -29,7 +29,7 @@ from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, U
 logger = logging.getLogger(__name__)
 
 # Decoders ignore unknown fields, so any change of a message requires a new version.
-PROTOCOL_NAME = "fidsync/5"
+PROTOCOL_NAME = "fidsync/6"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0
@@ -61,6 +61,10 @@ class Request(msgspec.Struct, Generic[ReplyT], tag=True):
     def get_size_class(self) -> int:
         """Requests of one type and size class are expected to take about equally long."""
         return 0
+
+    def get_owner_key(self) -> int | None:
+        """Requests with the same key go to the same process, while that is healthy."""
+        return None
 
 
 class CrossSiteRequest(Request[ReplyT]):

@@ -17,7 +17,7 @@ from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.store.base import StoreError, compute_checksum
 from fidsync.rpc.cancellation import cancel_after, check_cancellation
 from fidsync.rpc.client import Client
-from fidsync.rpc.membership import SILENCE_TIMEOUT_SECONDS
+from fidsync.rpc.membership import SILENCE_TIMEOUT_SECONDS, Lane
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sender.admission import AdmissionQueue, Upload
@@ -53,6 +53,9 @@ class Uplink:
     @property
     def has_bandwidth_limit(self) -> bool:
         return bool(self.queue.max_bytes_per_second)
+
+    def find_owner(self, range_index: int) -> object:
+        return self.receivers.find_owner(Lane.TASK, range_index)
 
     def read_clock(self) -> float:
         return time.monotonic()

@@ -161,6 +161,12 @@ class Snapshot(Protocol):
     ) -> pl.DataFrame:
         """Return at least those parts of the `RANGE_SCHEMA` rows that are on these servers."""
 
+    def split_by_server(self, fids: BitMap64, part_count: int) -> list[BitMap64]:
+        """Divide `fids` into at most `part_count` similar parts that each need few storage servers.
+
+        Return no part if that would save no calls. The result depends only on the arguments.
+        """
+
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         """Map the old or new FID of each partly migrated directory in `fids` to its new FID.
 

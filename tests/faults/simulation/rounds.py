@@ -44,10 +44,7 @@ class RoundCounter:
             for future in vars(executor).pop("futures", []):
                 self.join_rounds(future.rounds)
 
-        with (
-            mock.patch.multiple(ThreadPoolExecutor, submit=submit, shutdown=shutdown),
-            mock.patch("fidsync.repository.query.view.View.load_recent_runs"),  # Nothing waits.
-        ):
+        with mock.patch.multiple(ThreadPoolExecutor, submit=submit, shutdown=shutdown):
             yield
 
 

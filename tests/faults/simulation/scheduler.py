@@ -1,10 +1,12 @@
 """Deterministic concurrency: a virtual clock, and coroutines of which only one runs at a time."""
 
+import contextlib
 import itertools
 import threading
 from collections import Counter, defaultdict
 from concurrent.futures import Future
 
+from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import PutObject
 from fidsync.protocol.tasks import ChunkTask, InodeTask
 from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
@@ -193,6 +195,13 @@ class LocalExecutor:
                 return call_inline(lambda: False) if is_admitted else None
         self.put_object(key, data)
         return call_inline(lambda: True)
+
+    def find_owner(self, range_index):
+        return range_index % 2
+
+    def broadcast_hint(self, request):
+        with contextlib.suppress(FidsyncError):
+            self.call(request)
 
     def read_clock(self):
         return self._clock.read_seconds()

@@ -261,6 +261,10 @@ class MemorySnapshot:
         rows = self._state.rows
         return pl.DataFrame([rows[fid] for fid in fids if fid in rows], INODE_SCHEMA)
 
+    def split_by_server(self, fids, part_count):
+        parts = (BitMap64(list(fids)[index::part_count]) for index in range(part_count))
+        return list(filter(len, parts))
+
     def list_directories(self, fids):
         self._record_idle_reads(fids)
         if rows := [row for row in self._state.entries if row[0] in fids]:

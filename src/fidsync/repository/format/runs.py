@@ -163,6 +163,10 @@ class RunWriter:
     def size(self) -> int:
         return self._buffer.tell() + (self._blocks.size if self._blocks else 0)
 
+    @property
+    def first_fid(self) -> int:
+        return self._groups[0].first_fid
+
     def write_rows(self, rows: pl.DataFrame) -> None:
         """Append at least one row."""
         arrow_rows = rows.to_arrow().combine_chunks()

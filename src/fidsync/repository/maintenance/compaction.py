@@ -19,6 +19,7 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.repository.commits.chain import CLAIM_RANK
 from fidsync.repository.commits.publication import MERGED_RUN_INFIX
 from fidsync.repository.format.catalog import Catalog
+from fidsync.repository.format.fid_ranges import format_range_tag
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
 from fidsync.repository.format.runs import Run, RunWriter
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
@@ -287,7 +288,8 @@ class CompactionJob:
 
     def _store_run(self, writer: RunWriter) -> Run:
         suffix = f"{MERGED_RUN_INFIX}{self._table.name}.parquet"
-        run, data = writer.finish_run(generate_key(self._id, suffix))
+        key = generate_key(self._id, format_range_tag(writer.first_fid) + suffix)
+        run, data = writer.finish_run(key)
         put_redundant(self._repository.store, run.object_key, data)
         return run
 

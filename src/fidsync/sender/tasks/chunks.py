@@ -128,9 +128,13 @@ def _hash_stored_ranges(
     def hash_ranges(ranges: pl.DataFrame, point_id: int | None) -> pl.DataFrame:
         if ranges.is_empty():
             return HASHED_RANGE_SCHEMA.to_frame()
-        encoded = encode_frame(ranges.select(*RANGE_SCHEMA, "is_damaged").sort("fid", "offset"))
-        request = messages.HashRanges(encoded, point_id)
-        return decode_frame(context.lookup(request))
+        ranges = ranges.select(*RANGE_SCHEMA, "is_damaged").sort("fid", "offset")
+
+        def create_request(fids: BitMap64) -> messages.HashRanges:
+            return messages.HashRanges(encode_frame(ranges.filter(is_in_bitmap(fids))), point_id)
+
+        replies = context.lookup_by_owner(to_bitmap(ranges["fid"]), create_request)
+        return pl.concat(map(decode_frame, replies))
 
     stored_ranges: _StoredRanges = {}
     overlap = pl.min_horizontal(END, "stored_size") - pl.col("offset")

@@ -19,6 +19,7 @@ from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.protocol.receiver import Lookup
 from fidsync.protocol.results import TaskOutput, WindowId
 from fidsync.protocol.tasks import UploadClass
+from fidsync.repository.format.fid_ranges import split_by_range
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.packs import encode_pack
 from fidsync.repository.format.runs import Run
@@ -38,6 +39,8 @@ _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 # Beside a larger task, or one of a backfill job, all slots are busy. More threads would then only
 # contend for the GIL.
 _MAX_PIPELINED_TASK_BYTES = 48 << 20
+# So many lookups in one range justify loading it on any receiver. Its owner would be a hot spot.
+_MIN_UNOWNED_FID_COUNT = 8192
 
 
 class NotAdmittedError(FidsyncError):
@@ -63,6 +66,9 @@ class Backup(Protocol):
 class DataBackup(Backup, Protocol):
     @property
     def has_bandwidth_limit(self) -> bool: ...
+
+    def find_owner(self, range_index: int) -> object:
+        """Return equal values for the ranges of FIDs that one process of a receiver owns."""
 
     def start_pack(
         self, key: str, data: bytes, upload_class: UploadClass, deadline: float
@@ -102,6 +108,22 @@ class TaskContext(TaskOutput):
 
     def lookup(self, request: Lookup[T]) -> T:
         return send_lookup(self.backup, self.window, self.read_runs, request)
+
+    def lookup_by_owner(
+        self, fids: BitMap64, create_request: Callable[[BitMap64], Lookup[T]]
+    ) -> list[T]:
+        """Send each owner a request for its part of `fids`, and return the replies in any order."""
+        parts: dict[object, tuple[int | None, BitMap64]] = {}
+        for range_index, part in split_by_range(fids):
+            key = range_index if len(part) < _MIN_UNOWNED_FID_COUNT else None
+            owner = None if key is None else self.backup.find_owner(key)
+            parts.setdefault(owner, (key, BitMap64()))[1].update(part)
+        first, *others = [
+            replace(create_request(part), range_index=key)
+            for key, part in parts.values() or [(None, fids)]
+        ]
+        calls = [self.start_call(self.lookup, request) for request in others]
+        return [self.lookup(first), *(call.result() for call in calls)]
 
     def start_call(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """A task mostly waits for servers, so it overlaps the calls that are independent."""

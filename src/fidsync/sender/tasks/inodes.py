@@ -4,6 +4,7 @@ import contextlib
 import functools
 import stat
 from concurrent.futures import Future
+from typing import NamedTuple
 
 import polars as pl
 from msgspec.structs import asdict, replace
@@ -53,6 +54,12 @@ _MIN_PACK_COUNT = 3
 _MAX_XATTR_BYTES = 224 << 20  # Of one inode. Its run must fit into an RPC frame.
 
 _Paths = Future[LinkedPaths] | None  # None without path rules.
+
+
+class _BaseInodes(NamedTuple):
+    rows: pl.DataFrame
+    pending_fids: BitMap64
+    job_fids: BitMap64
 
 
 def copy_inodes(context: TaskContext, task: InodeTask) -> InodeResult:
@@ -124,8 +131,8 @@ def _store_inodes(
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
-    reply = context.lookup(LookupInodes(lookup_fids, optional_fids))
-    suspects = mark_suspects(context, task, inodes, decode_frame(reply.rows), reply.pending_fids)
+    reply = _lookup_inodes(context, lookup_fids, optional_fids)
+    suspects = mark_suspects(context, task, inodes, reply.rows, reply.pending_fids)
     task, base = suspects.task, suspects.base
     new_fids = task.created_fids | (lookup_fids - to_bitmap(base["fid"]))
     directories |= select_fids(base, IS_DIRECTORY)
@@ -174,6 +181,20 @@ def _store_inodes(
         searched_fids=large.searched_fids,
         predecessors=list(large.predecessors.result().items()),
         skipped_count_changes=count_skipped_changes(inodes, base),
+    )
+
+
+def _lookup_inodes(context: TaskContext, fids: BitMap64, optional_fids: BitMap64) -> _BaseInodes:
+    def create_request(part: BitMap64) -> LookupInodes:
+        # Every receiver knows which files are pending, so one request has all `optional_fids`.
+        is_first = not fids or fids.min() in part
+        return LookupInodes(part, optional_fids if is_first else BitMap64())
+
+    replies = context.lookup_by_owner(fids, create_request)
+    return _BaseInodes(
+        pl.concat([decode_frame(reply.rows) for reply in replies]).sort("fid"),
+        union_bitmaps(reply.pending_fids for reply in replies),
+        union_bitmaps(reply.job_fids for reply in replies),
     )
 
 

@@ -132,7 +132,7 @@ def find_changes(
         walk=walk,
         included=included,
         audit=audit,
-        hints=InodeHints(template, rebuild.has_lost_inodes),
+        hints=InodeHints(template, rebuild.has_lost_inodes, snapshot.split_by_server),
         listed_directories=migration.add_striped_directories(
             scan.flagged_directories | unrecorded_fids
         )

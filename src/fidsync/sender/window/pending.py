@@ -164,8 +164,12 @@ class SpanQueue:
 
     def sort_spans(self) -> None:
         if self._unsorted:
-            order = ~is_in_bitmap(self.priority_fids), DATA_BYTES.sum().over("fid"), "fid", "offset"
-            self._spans, self._unsorted = self.list_spans().sort(*order), []
+            # Small changes stay in the order of their inode tasks, which follow the servers.
+            change_bytes = DATA_BYTES.sum().over("fid").clip(_SPAN_COST_BYTES)
+            first_index = pl.col("index").min().over("fid")
+            order = ~is_in_bitmap(self.priority_fids), change_bytes, first_index, "offset"
+            self._spans = self.list_spans().with_row_index().sort(*order).drop("index")
+            self._unsorted = []
 
     def take_spans(self, task_bytes: int) -> pl.DataFrame:
         """Remove about `task_bytes` of work. No block is divided."""

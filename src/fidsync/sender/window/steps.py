@@ -31,6 +31,7 @@ from fidsync.protocol.receiver import (
     CheckLinks,
     FidPage,
     InodeSelection,
+    LoadBase,
     Lookup,
     LookupAncestors,
     ReduceResult,
@@ -55,6 +56,7 @@ from fidsync.sender.tasks.context import send_lookup
 from fidsync.sender.tasks.inodes import restrict_task
 from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
 from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, ResultT
+from fidsync.sender.window.partitions import ServerSplitter, regroup_by_server
 
 # The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
 # that a failure loses.
@@ -65,6 +67,7 @@ _LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
 _MAX_BUFFERED_SCAN_RESULTS = 256
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
+_MIN_PRELOADING_RECORD_COUNT = 10_000  # The lookups of such a window reach most receivers.
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
 
@@ -89,6 +92,7 @@ class Metadata(NamedTuple):
 class InodeHints(NamedTuple):
     template: InodeTask  # Its sets cover the whole window.
     has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
+    split_by_server: ServerSplitter
 
 
 @dataclasses.dataclass(frozen=True)
@@ -131,7 +135,11 @@ class WindowSteps:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
-        is_small = sum(cut.indexes) - sum(self.plan.start_indexes) <= _MAX_FORWARDED_RECORD_COUNT
+        record_count = sum(cut.indexes) - sum(self.plan.start_indexes)
+        is_small = record_count <= _MAX_FORWARDED_RECORD_COUNT
+        if record_count >= _MIN_PRELOADING_RECORD_COUNT:
+            request = LoadBase(plan_id=self.plan_id, base_clock_ns=self.base_clock_ns)
+            self.executor.broadcast_hint(request)
         tasks = [
             ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id, is_small)
             for shard_name, indexes, recheck_index, boot_id in zip(
@@ -222,6 +230,7 @@ class WindowSteps:
         if hints.has_lost_inodes:
             template = replace(template, damaged_fids=fids - template.created_fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
+        partitions = regroup_by_server(partitions, hints.split_by_server)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
         template = replace(template, max_data_seconds=seconds)

@@ -92,6 +92,9 @@ class LustreSnapshot:
             )
         return union_bitmaps(parts)
 
+    def split_by_server(self, fids: BitMap64, part_count: int) -> list[BitMap64]:
+        return []  # A task calls agents, whose kernels call the storage servers.
+
     def select_stored_ranges(
         self, ranges: pl.DataFrame, server_names: Collection[str]
     ) -> pl.DataFrame:

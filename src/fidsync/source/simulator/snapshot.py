@@ -37,6 +37,8 @@ _BYTES_PER_REQUEST = 8 << 20  # Well below the frame limit.
 # Below this mean length, an additional copy of the data is faster than a Python step per range.
 _MAX_VECTORIZED_RANGE_BYTES = 1024
 
+_MIN_SERVERS_PER_PART = 4
+
 _VARIABLE_FIELD_SCHEMA = {name: INODE_SCHEMA[name] for name in ("fid", "symlink_target", "xattrs")}
 
 
@@ -134,6 +136,16 @@ class SimulatorSnapshot:
         return parts.filter(
             self._placement.match_stripes(fids, offsets // STRIPE_BYTES, server_names)
         )
+
+    def split_by_server(self, fids: BitMap64, part_count: int) -> list[BitMap64]:
+        if len(self._servers.storage_servers) < part_count * _MIN_SERVERS_PER_PART:
+            return []
+        values = np.frombuffer(fids.to_array(), np.int64)
+        # The further stripes of a file are on the servers that follow its first.
+        server_ids = self._placement.find_servers(values, np.zeros_like(values))
+        order = server_ids.astype(np.uint16).argsort(kind="stable")
+        parts = np.array_split(values[order], part_count)
+        return [to_bitmap(pl.Series(np.sort(part))) for part in parts if len(part)]
 
     def _list_entries(
         self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64
