@@ -44,8 +44,10 @@ def write_data(client, fid, offset=0):
 
 def stop_storage_server(file_system, name):
     file_system.stop_servers(name)
+    barrier = file_system.source.freeze(30)
     with pytest.raises(UnreachableError):
-        file_system.source.freeze(30)
+        file_system.source.create_snapshot(str(barrier.generation), barrier)
+    assert file_system.source.thaw(barrier) is None
 
 
 def start_storage_servers(file_system):

@@ -25,8 +25,20 @@ def test_barrier_can_leave_storage_servers_running(create_file_system):
     file_system = create_file_system(shards=1, storage_nodes=1, barrier_stops_storage=False)
     handle = file_system.client.open("/file", os.O_WRONLY | os.O_CREAT)
     barrier = file_system.source.freeze(30)
+    file_system.source.create_snapshot("name", barrier)
     file_system.client.write(handle, 0, b"data")
     assert file_system.source.thaw(barrier)
+
+
+def test_storage_snapshots_follow_the_freeze_of_all_metadata_servers(create_file_system):
+    """A snapshot could otherwise have the name of a checkpoint without its data."""
+    file_system = create_file_system(shards=2, storage_nodes=1, barrier_stops_storage=False)
+    handle = file_system.client.open("/file", os.O_WRONLY | os.O_CREAT)
+    barrier = file_system.source.freeze(30)
+    file_system.client.write(handle, 0, b"data")
+    file_system.source.create_snapshot("name", barrier)
+    assert file_system.source.thaw(barrier)
+    assert read_content(file_system.source.open_snapshot("name"), handle.fid) == b"data"
 
 
 def test_barrier_and_mount_take_the_configured_time(create_file_system):

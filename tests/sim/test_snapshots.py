@@ -153,6 +153,7 @@ def test_barrier_blocks_metadata_and_data_until_thaw(file_system):
     barrier = source.freeze(60)
     with pytest.raises(BarrierError):
         source.freeze(60)
+    source.create_snapshot("name", barrier)
     tasks = [client.fids.write(handle, 0, b"data"), client.paths.mknod("/other")]
     with ThreadPoolExecutor() as executor, SimulatorClient(file_system.config) as reader:
         executor.submit(client.run_tasks, tasks)
@@ -168,6 +169,7 @@ def test_barrier_does_not_hold_after_timeout_or_restart(file_system):
     file_system.client.mknod("/file")
     assert not file_system.source.thaw(barrier)
     barrier = file_system.source.freeze(60)
+    file_system.source.create_snapshot("name", barrier)
     file_system.stop_servers("oss1")
     file_system.start_servers()
     assert not file_system.source.thaw(barrier)
@@ -178,8 +180,9 @@ def test_unreachable_server_is_an_error_and_ends_the_barrier(create_file_system)
     fid = file_system.client.write_file("/file", b"data")
     snapshot = take_snapshot(file_system.source)
     file_system.stop_servers("oss0")
+    barrier = file_system.source.freeze(60)
     with pytest.raises(UnreachableError):
-        file_system.source.freeze(60)
+        file_system.source.create_snapshot("name", barrier)
     with pytest.raises(UnreachableError):
         read_inode(snapshot, fid)
     file_system.start_servers()

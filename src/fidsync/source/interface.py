@@ -240,6 +240,7 @@ class Source(Protocol):
     def freeze(self, timeout_seconds: float) -> Barrier:
         """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
 
+        If the barrier also stops the storage servers, it may do so only from `create_snapshot` on.
         Every metadata server is required. A storage server that is down is omitted, here and in
         the other calls on this cut; the call that first finds it down may fail.
         Raises `BarrierError` if another barrier is active, and fails if `check_servers` would
