@@ -48,7 +48,7 @@ from fidsync.sender.coordinator.planning import (
 )
 from fidsync.sender.coordinator.sync_requests import SyncRequests
 from fidsync.sender.uplink import Uplink
-from fidsync.sender.window.budget import Budget
+from fidsync.sender.window.budget import Budget, DataRate
 from fidsync.sender.window.exclusions import expire_exclusions
 from fidsync.sender.window.executor import Executor
 from fidsync.sender.window.replication import replicate_window
@@ -116,6 +116,7 @@ class Coordinator:
         self._needs_job = False  # The last window left ranges that it could have read.
         self._reservation: _Reservation | None = None
         self._confirmation_seconds = 0.0  # Of the last one.
+        self._data_rate = DataRate()
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
@@ -374,6 +375,7 @@ class Coordinator:
             has_job=base.backfill is not None,
             max_span_bytes=self.jobs.get_link_share(),
             elapsed_seconds=(cut_time_ns - previous_time_ns) / 1e9,
+            data_rate=self._data_rate,
         )
 
     def _bound_request(self, request: Publish) -> Publish:

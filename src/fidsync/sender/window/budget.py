@@ -1,5 +1,6 @@
 """How much a window may spend on data and on a walk. No I/O."""
 
+import dataclasses
 import math
 from typing import NamedTuple
 
@@ -16,12 +17,20 @@ _SHORT_JOB_SHARE = 1 / 8  # Of the objective.
 _MIN_LINK_SECONDS = 0.05  # Per window, so that no job delays the smallest changes.
 
 
+@dataclasses.dataclass
+class DataRate:
+    """That of the last window's chunk tasks. The next window assumes it until it knows its own."""
+
+    bytes_per_second: float = 0.0
+
+
 class Budget(NamedTuple):
     settings: ReplicationConfig
     cut_interval_seconds: float
     has_job: bool
     max_span_bytes: float = math.inf  # Beside a job, outside the priority paths.
     elapsed_seconds: float = 0.0  # Between the previous cut and this one.
+    data_rate: DataRate | None = None
 
     @property
     def small_file_seconds(self) -> float:

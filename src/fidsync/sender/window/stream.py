@@ -17,7 +17,7 @@ from fidsync.protocol.tasks import ChunkResult, ChunkTask, InodeResult, UploadCl
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.rpc.protocol import Request
 from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
-from fidsync.sender.window.budget import Budget
+from fidsync.sender.window.budget import Budget, DataRate
 from fidsync.sender.window.executor import TASKS_PER_SERVER
 from fidsync.sender.window.pending import (
     MAX_PREDECESSOR_SEARCHES,
@@ -52,6 +52,8 @@ class SpanStream:
         self._start_time = math.inf  # Of the first chunk task.
         self._remaining_seconds = budget.data_seconds
         self._deadline = math.inf
+        self._rate = budget.data_rate or DataRate()
+        self._previous_rate = self._rate.bytes_per_second
 
     def add_replacements(self, entries: ReduceResult) -> None:
         """Spans that are added later are compared with the files whose names they took over."""
@@ -160,12 +162,17 @@ class SpanStream:
     def _extend_deadline(self, now: float) -> float:
         """A job would cost a publication and two commits, and then share the link with windows."""
         late_deadline = self._deadline + self._budget.extension_seconds
-        if not self._copied_bytes:
-            return self._deadline
-        end_time = self._start_time + (
-            (now - self._start_time) * self._added_bytes / self._copied_bytes
-        )
-        return late_deadline if end_time < late_deadline else self._deadline
+        return late_deadline if self._estimate_end_time(now) < late_deadline else self._deadline
+
+    def _estimate_end_time(self, now: float) -> float:
+        """Only finished tasks report their bytes, so this window's rate is too low at first."""
+        start_time, end_time = min(self._start_time, now), math.inf
+        if self._copied_bytes:
+            end_time = start_time + (now - start_time) * self._added_bytes / self._copied_bytes
+        if self._previous_rate:
+            expected_time = start_time + self._added_bytes / self._previous_rate
+            return min(expected_time, end_time) if now <= expected_time else end_time
+        return end_time
 
     def _finish_task(self, task: ChunkTask, result: ChunkResult) -> None:
         self._running_count -= 1
@@ -179,3 +186,5 @@ class SpanStream:
             self._failed_spans.append(remaining.filter(has_failed))
             self._added_bytes -= count_data_bytes(self._failed_spans[-1])
             self._queue.add_spans(remaining.remove(has_failed))
+        if seconds := self._steps.executor.read_clock() - self._start_time:
+            self._rate.bytes_per_second = self._copied_bytes / seconds
