@@ -125,7 +125,7 @@ def test_seed_reproduces_the_history():
     histories = []
     for _ in range(2):
         violations, events = run_simulation(
-            4,
+            6,
             40,
             fault_names=[],
             actions=WORKLOADS[1],

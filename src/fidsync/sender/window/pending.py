@@ -30,6 +30,7 @@ _SPAN_COST_BYTES = 32 << 10
 _SMALL_FILE_SPAN_COST_BYTES = 1 << 10  # Such a file is usually replaced without a lookup.
 _HOLE_BYTES_PER_COST_BYTE = 16 << 10
 _MAX_TASKS_PER_HOLE = 64
+_MAX_UNORDERED_CHANGE_BYTES = 4 << 10
 _EAGERLY_SORTED_SPAN_COUNT = 50_000  # A longer queue is sorted whenever it has grown by an eighth.
 
 
@@ -165,7 +166,7 @@ class SpanQueue:
     def sort_spans(self) -> None:
         if self._unsorted:
             # Small changes stay in the order of their inode tasks, which follow the servers.
-            change_bytes = DATA_BYTES.sum().over("fid").clip(_SPAN_COST_BYTES)
+            change_bytes = DATA_BYTES.sum().over("fid").clip(_MAX_UNORDERED_CHANGE_BYTES)
             first_index = pl.col("index").min().over("fid")
             order = ~is_in_bitmap(self.priority_fids), change_bytes, first_index, "offset"
             self._spans = self.list_spans().with_row_index().sort(*order).drop("index")
