@@ -70,6 +70,7 @@ _timers = collections.defaultdict[_Key, _Timer](_Timer)
 _events = collections.deque[tuple[_Key, float, int, int, float]]()
 _lock = threading.Lock()
 _samples = collections.deque[tuple[float, list[Total]]](maxlen=_RECENT_SAMPLE_COUNT)
+_loads = collections.deque([Load()], maxlen=1)
 _worker_totals: dict[int, list[Total]] = {}  # By the index of a worker of this node.
 _peer_loads: dict[str, tuple[float, Load]] = {}  # With the time of the reply.
 
@@ -145,6 +146,11 @@ def get_peer_loads() -> dict[str, Load]:
         }
 
 
+def get_load() -> Load:
+    """Return that of the last sample. With hundreds of servers, a summary takes 50 ms."""
+    return _loads[-1]
+
+
 def summarize_load() -> Load:
     if not _samples:
         return Load()
@@ -177,6 +183,7 @@ def sample_process() -> None:
     tracing.start_writer()
     cpu_seconds = time.process_time()
     while True:
+        _loads.append(summarize_load())
         _samples.append((time.monotonic(), read_totals()))
         for _ in range(_DELAYS_PER_SAMPLE):
             time.sleep(_DELAY_INTERVAL_SECONDS)

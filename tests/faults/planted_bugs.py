@@ -29,9 +29,9 @@ def cut_without_barrier():
 
     # The simulator takes no snapshot without a barrier, so only the indexes are read outside it.
     @wrap_function(SimulatorSource, "freeze")
-    def freeze_source(original, source, timeout_seconds):
+    def freeze_source(original, source, *arguments):
         indexes = [shard.get_log_state("fidsync").current_index for shard in source.shards]
-        return replace(original(source, timeout_seconds), indexes=indexes)
+        return replace(original(source, *arguments), indexes=indexes)
 
 
 def ignore_unknown_servers():

@@ -46,9 +46,9 @@ def test_failed_cut_is_due_again_unless_it_froze_the_source(source, failing_meth
 def test_cut_waits_for_the_barrier_of_another_process(source, is_trial):
     controller, other_barriers = create_controller(source), [source.freeze(60)]
 
-    def freeze_and_end_other(timeout_seconds, freeze=source.freeze):
+    def freeze_and_end_other(*arguments, freeze=source.freeze):
         try:
-            return freeze(timeout_seconds)
+            return freeze(*arguments)
         finally:
             if other_barriers:
                 assert source.thaw(other_barriers.pop()) is not None

@@ -264,7 +264,7 @@ class SourceController:
         start_time = time.monotonic()
         barrier = frozen_seconds = None
         try:
-            barrier = self._source.freeze(timeout_seconds)
+            barrier = self._source.freeze(timeout_seconds, name)
             self._source.create_snapshot(name, barrier)
         finally:
             duration = time.monotonic() - start_time

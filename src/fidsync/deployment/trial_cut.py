@@ -61,7 +61,7 @@ def _measure_cut(source: Source, config: Config) -> CutTimes:
     name = format_trial_name(settings.consumer, time.time_ns())
     timeout_seconds = max(settings.barrier_timeout_seconds, settings.max_barrier_timeout_seconds)
     source.prepare_barrier()
-    barrier = retry_barrier_conflicts(lambda: source.freeze(timeout_seconds), timeout_seconds)
+    barrier = retry_barrier_conflicts(lambda: source.freeze(timeout_seconds, name), timeout_seconds)
     try:
         try:
             source.create_snapshot(name, barrier)

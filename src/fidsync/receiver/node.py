@@ -63,7 +63,7 @@ class Receiver:
             for request_type, handler in HANDLERS.items()
         }
         handlers[messages.GetReceiverStatus] = lambda _: messages.ReceiverStatus(
-            self._list_errors(), self.leadership.is_leader, telemetry.summarize_load()
+            self._list_errors(), self.leadership.is_leader, telemetry.get_load()
         )
         handlers |= {**extra_handlers, **self.leadership.handlers, **self._members.handlers}
         if cache := self._requests.cache:

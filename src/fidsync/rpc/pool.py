@@ -7,6 +7,7 @@ One rule hedges a call: another node gets a duplicate if the call's node is omit
 the call has taken `_SLOWDOWN_FACTOR` times as long as comparable ones. The first reply counts.
 """
 
+import itertools
 import logging
 import math
 import random
@@ -123,8 +124,14 @@ class ServerPool:
         clients: Mapping[str, Client],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
         coordinator_name: str | None = None,
+        caller_index: int | None = None,
     ) -> None:
-        """The main process of `coordinator_name` gets fewer calls, because others wait for it."""
+        """The main process of `coordinator_name` gets fewer calls, because others wait for it.
+
+        Each caller sees only its own load. Those with consecutive values of `caller_index` prefer
+        different processes, of which random choices would give some thrice the mean.
+        """
+        self._caller_index = caller_index
         self._nodes = {name: _Node(name, client) for name, client in clients.items()}
         self._coordinator = clients.get(coordinator_name or "")
         self._server_errors = server_errors
@@ -222,16 +229,23 @@ class ServerPool:
             if (key := request.get_owner_key()) is not None:
                 node, client = _select_owner(nodes, lane, key)
             else:
-                node, client = min(
-                    ((node, client) for node in nodes for client in node.list_clients(lane)),
-                    key=lambda pair: (self._count_load(pair[1]), random.random()),
-                )
+                candidates = self._order_processes(nodes, lane)
+                node, client = min(candidates, key=lambda pair: self._count_load(pair[1]))
             attempt = _Attempt(request, lane, node, client, used_nodes | {node})
             self._attempts[client].add(attempt)
             if not self._has_watchdog and len(self._nodes) > 1:
                 self._has_watchdog = True
                 start_restarting_thread("call watchdog", self._run_watchdog)
         return attempt
+
+    def _order_processes(self, nodes: list[_Node], lane: Lane) -> list[tuple[_Node, Client]]:
+        """Return the preferred process first. Consecutive ones are on different nodes."""
+        columns = ([(node, client) for client in node.list_clients(lane)] for node in nodes)
+        pairs = [pair for row in itertools.zip_longest(*columns) for pair in row if pair]
+        if self._caller_index is None:
+            return random.sample(pairs, len(pairs))
+        start = self._caller_index % len(pairs)
+        return pairs[start:] + pairs[:start]
 
     def _count_load(self, client: Client) -> float:
         own_load = min(len(self._nodes) * _COORDINATOR_LOAD_PER_NODE, _MAX_COORDINATOR_LOAD)

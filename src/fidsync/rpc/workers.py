@@ -45,6 +45,7 @@ def count_workers(node: NodeConfig, all_nodes: Sequence[NodeConfig]) -> int:
 class WorkerChannel(NamedTuple, Generic[ReportT, StateT]):
     """A worker's connection to its main process."""
 
+    worker_index: int
     lane: Lane
     sockets: socket.socket  # It receives the descriptors of the connections.
     pipe: Connection
@@ -98,8 +99,8 @@ class WorkerGroup(Generic[ReportT, StateT]):
         for own_end in self._sockets:
             own_end.setblocking(False)
         self._processes = [
-            SupervisedProcess("worker", functools.partial(_run_worker, target, lane, worker_end))
-            for lane, (_, worker_end) in zip(lanes, pairs, strict=True)
+            SupervisedProcess("worker", functools.partial(_run_worker, target, index, lane, end))
+            for index, (lane, (_, end)) in enumerate(zip(lanes, pairs, strict=True))
         ]
 
     def start_supervision(self, get_state: Callable[[int], StateT]) -> None:
@@ -155,9 +156,10 @@ class WorkerGroup(Generic[ReportT, StateT]):
 
 def _run_worker(
     target: Callable[[WorkerChannel[ReportT, StateT]], None],
+    index: int,
     lane: Lane,
     sockets: socket.socket,
     pipe: Connection,
 ) -> None:
     with contextlib.suppress(EOFError, ConnectionError):  # The main process has ended.
-        target(WorkerChannel(lane, sockets, pipe))
+        target(WorkerChannel(index, lane, sockets, pipe))

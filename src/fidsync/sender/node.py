@@ -161,7 +161,7 @@ class Sender:
             errors=sorted(errors),
             sent_bytes=self._uplink.queue.stored_bytes + self._worker_bytes.total(),
             activity=progress.activity or self._job_progress.activity,
-            load=telemetry.summarize_load(),
+            load=telemetry.get_load(),
             paths=self._config.paths,
             replication=self._config.replication,
         )

@@ -7,11 +7,12 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 from fidsync import telemetry, tracing
 from fidsync.background import Backoff
 from fidsync.config import Config
-from fidsync.errors import UnreachableError
+from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.protocol.receiver import PutObject, select_lane
 from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.store.base import StoreError, compute_checksum
@@ -31,7 +32,10 @@ _MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for oth
 class Uplink:
     """Thread-safe. Calls wait for a link outage to end, so tasks keep their progress."""
 
-    def __init__(self, config: Config, check_pause: Callable[[], None]) -> None:
+    def __init__(
+        self, config: Config, check_pause: Callable[[], None], process_index: int | None = None
+    ) -> None:
+        """`process_index` numbers the workers of all senders."""
         self.receivers = ServerPool(
             {
                 node.name: Client(node.address, config.primary_tls, compresses_messages=True)
@@ -39,6 +43,7 @@ class Uplink:
             },
             server_errors=(UnreachableError, StoreError),
             coordinator_name=config.receivers[0].name if config.receivers else None,  # The leader.
+            caller_index=process_index,
         )
         self._check_pause = check_pause
         self.queue = AdmissionQueue()  # Other modules use only its attributes.
@@ -81,6 +86,16 @@ class Uplink:
     def call_once(self, request: Request[ReplyT]) -> ReplyT:
         """Raises `UnreachableError` as soon as each receiver has failed."""
         return self.receivers.call(request, select_lane(type(request)))
+
+    def broadcast_hint(self, request: Request[Any]) -> None:
+        """Send `request` to each process that serves lookups. Wait for no reply or error."""
+
+        def send_hint(client: Client) -> None:
+            with contextlib.suppress(FidsyncError):
+                client.call(request)
+
+        for client in self.receivers.list_clients(Lane.TASK):
+            self._threads.submit(send_hint, client)
 
     def put_object(self, key: str, data: bytes) -> None:
         upload = self._admit_upload(UploadClass.METADATA, len(data), math.inf)

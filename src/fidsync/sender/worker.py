@@ -79,7 +79,9 @@ def serve_tasks(
         uplink.queue.max_bytes_per_second = state.max_bytes_per_second
         tasks.isolation_error = state.isolation_error
 
-    uplink = Uplink(config, lambda: None)  # For a pause, the coordinator cancels the tasks.
+    process_index = channel.worker_index * len(config.senders) + config.senders.index(node)
+    # For a pause, the coordinator cancels the tasks.
+    uplink = Uplink(config, lambda: None, process_index)
     tasks = TaskServer(config, source, uplink)
     channel.serve_requests(
         node.address, config.primary_tls, tasks.handlers, create_report, apply_state

@@ -237,10 +237,11 @@ class Source(Protocol):
     def prepare_barrier(self) -> None:
         """Do what shortens the next barrier, and fail if it could not hold. Blocks no client."""
 
-    def freeze(self, timeout_seconds: float) -> Barrier:
+    def freeze(self, timeout_seconds: float, snapshot_name: str | None = None) -> Barrier:
         """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
 
-        If the barrier also stops the storage servers, it may do so only from `create_snapshot` on.
+        With `snapshot_name`, which must be unused, a source may begin the `create_snapshot` that
+        follows. If the barrier also stops the storage servers, it does so when that has returned.
         Every metadata server is required. A storage server that is down is omitted, here and in
         the other calls on this cut; the call that first finds it down may fail.
         Raises `BarrierError` if another barrier is active, and fails if `check_servers` would

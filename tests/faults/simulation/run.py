@@ -35,7 +35,7 @@ THRESHOLDS = {
     "fidsync.sender.window.pending._SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.window.pending._SMALL_FILE_SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.window.steps._INODES_PER_TASK": (8, 8),
-    "fidsync.sender.window.steps._MIN_PRELOADING_RECORD_COUNT": 30,
+    "fidsync.sender.coordinator.cycle._MIN_PRELOADING_RECORD_COUNT": 30,
     "fidsync.repository.format.fid_ranges._RANGE_BITS": 2,
     "fidsync.sender.coordinator.sync_requests._POLL_SECONDS": 0,
     "fidsync.repository.maintenance.levels.FANOUT": 2,

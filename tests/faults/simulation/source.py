@@ -160,7 +160,7 @@ class MemorySource:
     def prepare_barrier(self):
         pass
 
-    def freeze(self, _timeout_seconds):
+    def freeze(self, _timeout_seconds, _snapshot_name=None):
         self._run_clients(is_before_barrier=True)
         indexes = [len(shard.records) for shard in self.shards]
         return Barrier(0, indexes, unavailable_servers=self.unavailable_servers)

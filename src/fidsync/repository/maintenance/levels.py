@@ -27,6 +27,7 @@ FIRST_SORTED_LEVEL_RUNS = 8  # Its capacity, in full runs.
 LEVEL_RATIO = 4
 FANOUT = 8  # Windows per merge in level 0, and runs in level 1.
 MAX_OVERLAPPING_INPUTS = 256  # A merge holds one row group of each in memory.
+_MAX_LEVEL_0_ROWS = 400_000  # Each process that serves lookups keeps its small runs decoded.
 MAX_PARTITION_COUNT = 8
 RUNS_PER_PARTITION = 8  # At least, in the sorted levels.
 
@@ -142,6 +143,7 @@ class _Tree:
             # The batches of a backfill job share a point ID.
             commit_count = len({(run.min_point_id, run.clock_ns) for run in runs})
             is_full = commit_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS // 2
+            is_full |= commit_count > 1 and _count_rows(runs) >= _MAX_LEVEL_0_ROWS
             if is_eligible and (is_full or (self._split_fids and any(map(self._is_due, runs)))):
                 yield Merge(_limit_inputs(runs), 1, self._split_fids)
 

@@ -16,7 +16,7 @@ from fidsync.repository.format.tables import TABLES, Table
 from fidsync.repository.query.cache import RunCache, estimate_cached_bytes
 from fidsync.repository.store.base import Store, StoreError
 
-MAX_MERGED_BYTES = 64 << 20
+MAX_MERGED_BYTES = 128 << 20
 
 _CACHE_BYTES = 384 << 20  # For all of level 0. A lookup would evict each tier before its next use.
 _READ_ERRORS = CorruptDataError, StoreError, pl.exceptions.PolarsError, pl.exceptions.PanicException

@@ -26,7 +26,7 @@ from fidsync.control.cut import SourceController
 from fidsync.control.state import Publication, SourceState
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, UnreachableError
-from fidsync.protocol.receiver import GetManifest, OpenPlan, Publish, ReplicationState
+from fidsync.protocol.receiver import GetManifest, LoadBase, OpenPlan, Publish, ReplicationState
 from fidsync.protocol.sender import PausedError
 from fidsync.repository.commits.publication import (
     RESERVATION_SECONDS,
@@ -71,6 +71,7 @@ _PLAN_ERRORS = (
 _TRANSIENT_ERRORS = (CancelledError, PausedError, StalePlanError, StoreError, UnreachableError)
 _MAX_PLAN_FAILURES = 3
 _MAX_RUNS_PER_MESSAGE = 4096
+_MIN_PRELOADING_RECORD_COUNT = 10_000  # The lookups after such a window reach most receivers.
 _MAX_RESERVATION_AGE_SECONDS = RESERVATION_SECONDS / 2
 
 
@@ -304,6 +305,10 @@ class Coordinator:
         with telemetry.measure("step", "publish"):
             request = replace(self._bound_request(request), reserves_id=reserves_id)
             state = self._uplink.call(request)
+        is_large = request.stats.record_count >= _MIN_PRELOADING_RECORD_COUNT
+        if is_large and state.plan_id == state.sequence:
+            hint = LoadBase(plan_id=state.sequence, base_clock_ns=state.clock_ns)
+            self._uplink.broadcast_hint(hint)  # It is the base of the next window.
         is_complete = state.complete_point_id == position.point_id
         tracing.annotate_span(
             window_id=request.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete

@@ -2,13 +2,11 @@
 
 import contextlib
 import dataclasses
-import functools
 import logging
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from typing import Any
 
 from fidsync import telemetry
 from fidsync.background import start_restarting_thread
@@ -19,7 +17,6 @@ from fidsync.protocol.results import TaskResult
 from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
-from fidsync.rpc.client import Client
 from fidsync.rpc.membership import Lane
 from fidsync.rpc.pool import ServerPool
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
@@ -103,14 +100,6 @@ class Dispatcher:
 
     def count_slots(self) -> int:
         return len(self._senders.list_clients(Lane.TASK)) * TASKS_PER_SERVER
-
-    def broadcast_hint(self, request: Request[Any]) -> None:
-        def send_hint(client: Client) -> None:
-            with contextlib.suppress(FidsyncError):
-                client.call(request)
-
-        for client in self._uplink.receivers.list_clients(Lane.TASK):
-            self.submit(functools.partial(send_hint, client))
 
     def run_tasks(
         self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0

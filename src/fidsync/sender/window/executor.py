@@ -1,7 +1,7 @@
 """All that a window or a backfill job can do to other nodes."""
 
 from collections.abc import Iterable, Iterator
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 from fidsync.protocol.results import TaskResult
 from fidsync.rpc.protocol import Request
@@ -15,9 +15,6 @@ TASKS_PER_SERVER = 3  # One reads, one computes and one uploads.
 class Executor(Backup, Protocol):
     def count_slots(self) -> int:
         """Return how many tasks may run at once on the senders that are available."""
-
-    def broadcast_hint(self, request: Request[Any]) -> None:
-        """Send `request` to each process that serves lookups. Wait for no reply or error."""
 
     def run_tasks(
         self, tasks: Iterable[Request[ResultT] | None], metadata_task_count: int = 0

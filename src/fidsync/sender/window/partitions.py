@@ -6,10 +6,10 @@ from collections.abc import Callable
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import union_bitmaps
-from fidsync.repository.format.runs import MIN_LOOKUP_BLOCK_RUN_ROWS
 
 # The runs of that many tasks overlap, and the new files of a directory lie in that many packs.
 _MAX_GROUP_COUNT = 8
+_MAX_TASK_COUNT = 64
 
 ServerSplitter = Callable[[BitMap64, int], list[BitMap64]]
 
@@ -19,9 +19,10 @@ def regroup_by_server(
 ) -> list[BitMap64]:
     """Return as many parts as the ranges `partitions`, each with a wider range on fewer servers.
 
-    A lookup searches the small runs of a window as one table, so only those may overlap.
+    Many tasks keep their ranges: each has enough FIDs per call, and their runs would form
+    too many overlapping sets.
     """
-    if len(partitions) < 2 or max(map(len, partitions)) >= MIN_LOOKUP_BLOCK_RUN_ROWS:
+    if not 1 < len(partitions) <= _MAX_TASK_COUNT:
         return partitions
     ranges = sorted(partitions, key=BitMap64.min)
     count = -(-len(ranges) // _MAX_GROUP_COUNT)

@@ -31,7 +31,6 @@ from fidsync.protocol.receiver import (
     CheckLinks,
     FidPage,
     InodeSelection,
-    LoadBase,
     Lookup,
     LookupAncestors,
     ReduceResult,
@@ -67,7 +66,6 @@ _LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
 _MAX_BUFFERED_SCAN_RESULTS = 256
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
-_MIN_PRELOADING_RECORD_COUNT = 10_000  # The lookups of such a window reach most receivers.
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
 
@@ -135,11 +133,7 @@ class WindowSteps:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
-        record_count = sum(cut.indexes) - sum(self.plan.start_indexes)
-        is_small = record_count <= _MAX_FORWARDED_RECORD_COUNT
-        if record_count >= _MIN_PRELOADING_RECORD_COUNT:
-            request = LoadBase(plan_id=self.plan_id, base_clock_ns=self.base_clock_ns)
-            self.executor.broadcast_hint(request)
+        is_small = sum(cut.indexes) - sum(self.plan.start_indexes) <= _MAX_FORWARDED_RECORD_COUNT
         tasks = [
             ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id, is_small)
             for shard_name, indexes, recheck_index, boot_id in zip(

@@ -171,7 +171,7 @@ class LustreSource:
     def prepare_barrier(self) -> None:
         self._barriers.prepare_barrier()
 
-    def freeze(self, timeout_seconds: float) -> Barrier:
+    def freeze(self, timeout_seconds: float, snapshot_name: str | None = None) -> Barrier:
         return self._barriers.freeze(timeout_seconds)
 
     def thaw(self, barrier: Barrier) -> float | None:

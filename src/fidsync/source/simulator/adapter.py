@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
-from collections.abc import Collection, Sequence
-from typing import cast
+from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextvars import copy_context
+from typing import Any, cast
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
@@ -12,7 +15,7 @@ from fidsync.config import Config
 from fidsync.encoding import Buffer
 from fidsync.errors import FidsyncError
 from fidsync.rpc.client import Client
-from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS, Request
+from fidsync.rpc.protocol import INACTIVITY_TIMEOUT_SECONDS
 from fidsync.shards import format_shard_name
 from fidsync.sim import messages
 from fidsync.sim.client.driver import Driver
@@ -34,6 +37,7 @@ from fidsync.source_errors import BarrierError
 class _Barrier(Barrier, frozen=True):
     decisions: messages.Decisions
     timeout_seconds: float
+    storage_calls: dict[str, Future[Any]]  # By the name of the snapshot that each creates.
 
 
 class SimulatorStateStore:
@@ -83,7 +87,7 @@ class SimulatorSource:
         self._metadata_servers = self._servers.metadata_servers
         self._storage_names = frozenset(self._servers.storage_names.values())
         self._snapshot_barriers: dict[str, Barrier] = {}
-        self._storage_generation = 0  # Of the last barrier that has frozen the storage servers.
+        self._storage_thread = ThreadPoolExecutor(1)
         self.shards: list[Shard] = [
             SimulatorShard(key, self._servers.clients[key]) for key in self._servers.shard_indexes
         ]
@@ -120,54 +124,70 @@ class SimulatorSource:
     def prepare_barrier(self) -> None:
         self._servers.wait_for_restarts()
 
-    def freeze(self, timeout_seconds: float) -> Barrier:
-        """Freeze the metadata servers. The storage servers freeze in `create_snapshot`.
+    def freeze(self, timeout_seconds: float, snapshot_name: str | None = None) -> Barrier:
+        """A storage server freezes and creates its snapshot in one call.
 
-        Their snapshots must follow all metadata freezes. If the barrier does not stop storage, a
-        snapshot could otherwise have the name of a checkpoint without its data.
+        Unless the barrier stops storage, that call must follow all metadata freezes. A snapshot
+        could otherwise have the name of a checkpoint without its data.
         """
         self._servers.wait_for_restarts()
         membership = self._servers.check_membership()
         down_names = self._servers.list_down_names()
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
-        try:
+        barrier = _Barrier(generation, [], {}, timeout_seconds, {}, unavailable_servers=down_names)
+        with self._undo_after_error(barrier):
+            if snapshot_name and self._source_config.barrier_stops_storage:
+                self._start_storage_snapshot(snapshot_name, barrier)
             request = messages.Freeze(generation, timeout_seconds)
             states = self._servers.call_servers(request, self._storage_names)
             if states[0].membership_version != membership.version:
                 raise BarrierError("the servers of the file system changed during a cut")
-        except FidsyncError:
-            with contextlib.suppress(FidsyncError):
-                self._servers.call_servers(messages.Thaw(generation), self._storage_names)
-            raise
         indexes = [state.current_index for state in states]
         decisions = {key: value for state in states for key, value in state.decisions.items()}
-        return _Barrier(
-            generation, indexes, decisions, timeout_seconds, unavailable_servers=down_names
-        )
+        return replace(barrier, indexes=indexes, decisions=decisions)
 
     def thaw(self, barrier: Barrier) -> float | None:
-        has_frozen_storage = barrier.generation == self._storage_generation
-        omitted_names = barrier.unavailable_servers if has_frozen_storage else self._storage_names
-        durations = self._servers.call_servers(messages.Thaw(barrier.generation), omitted_names)
+        assert isinstance(barrier, _Barrier)
+        wait(barrier.storage_calls.values())
+        omitted = barrier.unavailable_servers if barrier.storage_calls else self._storage_names
+        durations = self._servers.call_servers(messages.Thaw(barrier.generation), omitted)
         return None if None in durations else max(cast(list[float], durations))
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         assert isinstance(barrier, _Barrier)
-        generation, servers = barrier.generation, self._servers
-        requests: dict[Client, Request[None]] = dict.fromkeys(
-            self._metadata_servers, messages.CreateSnapshot(name, generation, barrier.decisions)
+        with self._undo_after_error(barrier):
+            if name not in barrier.storage_calls:
+                self._start_storage_snapshot(name, barrier)
+            request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
+            self._servers.call_servers(request, self._storage_names)
+            barrier.storage_calls[name].result()
+        self._snapshot_barriers[name] = barrier
+
+    def _start_storage_snapshot(self, name: str, barrier: _Barrier) -> None:
+        request = messages.FreezeAndSnapshot(name, barrier.generation, barrier.timeout_seconds)
+        servers = self._servers.select_storage_servers(barrier.unavailable_servers)
+        barrier.storage_calls[name] = self._storage_thread.submit(
+            copy_context().run, self._servers.execute_short_calls, dict.fromkeys(servers, request)
         )
-        requests |= dict.fromkeys(
-            servers.select_storage_servers(barrier.unavailable_servers),
-            messages.FreezeAndSnapshot(name, generation, barrier.timeout_seconds),
-        )
+
+    @contextlib.contextmanager
+    def _undo_after_error(self, barrier: _Barrier) -> Iterator[None]:
+        """Thaw the servers that answer. A caller that repeats the cut can reuse the name."""
         try:
-            servers.execute_short_calls(requests)
+            yield
         except FidsyncError:
+            thaw = messages.Thaw(barrier.generation)
+            with contextlib.suppress(FidsyncError):  # A hung storage server must not delay this.
+                self._servers.call_servers(thaw, self._storage_names)
+            wait(barrier.storage_calls.values())
+            names = list(barrier.storage_calls)
+            barrier.storage_calls.clear()
             with contextlib.suppress(FidsyncError):
-                servers.call_available_servers(messages.Thaw(generation))
+                if names:
+                    self._servers.call_available_servers(thaw)
+                if names and not barrier.indexes:
+                    self.destroy_snapshot(names[0])
             raise
-        self._snapshot_barriers[name], self._storage_generation = barrier, generation
 
     def list_snapshots(self) -> list[str]:
         names = self._servers.call_available_servers(messages.ListSnapshots())
@@ -259,4 +279,5 @@ class SimulatorSource:
                 return None
 
     def close(self) -> None:
+        self._storage_thread.shutdown(wait=False)
         self._servers.close()
