@@ -129,3 +129,23 @@ def test_late_window_after_an_outage_needs_a_job_only_if_it_cannot_complete(
         assert OpenBackfill not in request_types
         assert simulation.run_cycle().last_point.is_complete == (job_count == 0)
     assert request_types.count(OpenBackfill) == job_count
+
+
+@pytest.mark.parametrize(("previous_rate", "is_extended"), [(0, False), (1, False), (1e9, True)])
+def test_first_chunk_task_gets_the_extension_if_the_last_rate_suffices(
+    simulation, previous_rate, is_extended
+):
+    """Tasks would otherwise all stop at the end of the budget, and be started again."""
+
+    def record_task(original, executor, task):
+        tasks.append(task)
+        return original(executor, task)
+
+    tasks = []
+    write_blocks(simulation, "file", data_seed=1, block_count=6)
+    simulation.clock.advance_time(15)
+    simulation._coordinator._data_rate.bytes_per_second = previous_rate
+    with patch_function(LocalExecutor, "_execute_task", record_task):
+        simulation.run_cycle()
+    first_task = next(task for task in tasks if isinstance(task, ChunkTask))
+    assert (first_task.max_seconds > 10) == is_extended
