@@ -19,6 +19,7 @@ from fidsync.background import Backoff, ErrorReporter, start_thread
 from fidsync.errors import FidsyncError
 
 _BACKGROUND_NICENESS = 5
+_POLL_COUNT = 10
 _PR_SET_PDEATHSIG = 1
 _RESTART_DELAY_SECONDS = 1.0
 _MAX_RESTART_DELAY_SECONDS = 60.0
@@ -45,15 +46,19 @@ class SupervisedProcess:
         self._start_process(multiprocessing.get_context("fork").Process)
 
     def serve_process(
-        self, receive_message: Callable[[Connection], None], report_exit: Callable[[str], None]
+        self,
+        receive_message: Callable[[Connection], None],
+        report_exit: Callable[[str], None],
+        max_silence_seconds: float | None = None,
     ) -> None:
-        """Read the messages of the process, and restart it whenever it ends. Never returns."""
+        """Read the messages of the process, and restart it if it ends or hangs. Never returns."""
         backoff = Backoff(_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS)
         while True:
             start_time = time.monotonic()
             with contextlib.suppress(EOFError, OSError), self._connection:
-                while True:
+                while max_silence_seconds is None or self._wait_for_message(max_silence_seconds):
                     receive_message(self._connection)
+                self._process.kill()
             self._process.join()
             message = f"the {self._name} process ended with exit code {self._process.exitcode}"
             logger.error("restarting a process", extra={"error": message})
@@ -62,6 +67,10 @@ class SupervisedProcess:
                 backoff.record_success()
             time.sleep(backoff.record_failure())
             self._start_process(multiprocessing.get_context("spawn").Process)
+
+    def _wait_for_message(self, timeout_seconds: float) -> bool:
+        """A pause of the whole host uses up only one of the polls."""
+        return any(self._connection.poll(timeout_seconds / _POLL_COUNT) for _ in range(_POLL_COUNT))
 
     def _start_process(self, process_class: type[multiprocessing.process.BaseProcess]) -> None:
         self._connection, child_connection = multiprocessing.Pipe()

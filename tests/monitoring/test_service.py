@@ -91,3 +91,31 @@ def test_sites_report_mass_deletion_and_a_silent_primary(create_cluster, webhook
     assert (status["state"], status["backlog_records"]) == ("lagging", None)
     assert status["point_id"] > point_id
     assert status["point_age_seconds"] > 10
+
+
+def test_nodes_poll_each_other_only_while_something_is_wrong(create_cluster):
+    def sum_samples(node, prefix):
+        return sum(float(x.split()[-1]) for x in scrape_metrics(node) if x.startswith(prefix))
+
+    def count_calls(node, request_name):
+        return sum_samples(node, f'fidsync_call_seconds_count{{request="{request_name}"')
+
+    def copies_status(node):
+        poll_count = count_calls(node, "GetReceiverStatus")
+        copy_count = count_calls(node, "GetSharedStatus")
+        wait_until(lambda: count_calls(node, "GetSharedStatus") > copy_count + 3)
+        return count_calls(node, "GetReceiverStatus") == poll_count
+
+    settings = {"monitoring": {"poll_interval_seconds": 0.3}}
+    cluster = create_cluster(settings, shards=1, storage_nodes=1, senders=3, receivers=3)
+    cluster.run("sync")
+    nodes = cluster.config.senders[-1], cluster.config.receivers[-1]
+    for node in nodes:
+        wait_until(lambda node=node: copies_status(node))
+        assert sum_samples(node, 'fidsync_state{state="ok"}') == 1
+        assert sum_samples(node, "fidsync_point_age_seconds") > 0
+    for name in ("receiver0", "receiver1"):
+        cluster.kill_node(name)
+    for node in nodes:
+        wait_until(lambda node=node: not copies_status(node))
+        wait_until(lambda node=node: sum_samples(node, "fidsync_alert{") > 0)

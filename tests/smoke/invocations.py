@@ -132,6 +132,7 @@ INVOCATIONS = [
         "--senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
     ),
     Invocation("benchmarks/time_table.py", "--help"),  # The rehearsal prints its tables.
+    Invocation("benchmarks/idle_calls.py", "--nodes 2 --duration 1", "SETTLING_SECONDS = 0"),
     Invocation("benchmarks/host_resources.py", "{} --duration 0.1"),
     Invocation("benchmarks/link.py", "--repeats 1", "DURATION_SECONDS = 0.01"),
     Invocation(

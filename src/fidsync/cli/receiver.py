@@ -46,7 +46,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     )
     reduce_thread_switch_interval()
     receiver = Receiver(config, node, workers)
-    start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
+    handlers = start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
     observer = BackupObserver(receiver.repository, lambda: receiver.leadership.is_leader)
 
     def supervise_maintenance(report_error: ErrorReporter) -> None:
@@ -54,7 +54,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
         _start_slot_repair(receiver, errors)
         maintenance.supervise_process(functools.partial(errors.set_error, ""))
 
-    receiver.run(observer.handlers, supervise_maintenance)
+    receiver.run({**handlers, **observer.handlers}, supervise_maintenance)
 
 
 def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:

@@ -26,8 +26,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     workers = WorkerGroup[WorkerReport, SenderState](
         lanes, functools.partial(_run_worker, config, node)
     )
-    start_monitoring(config, node)
-    Sender(config, node, open_source(config), workers).run()
+    monitoring_handlers = start_monitoring(config, node)
+    Sender(config, node, open_source(config), workers).run(monitoring_handlers)
 
 
 def _prepare_process(node: NodeConfig) -> None:

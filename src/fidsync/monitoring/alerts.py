@@ -16,7 +16,7 @@ from fidsync.text import escape_text
 _CAP_WARNING_FRACTION = 0.5
 # The recovery from lost records can end between two polls, so its alert outlasts it.
 _LOSS_ALERT_SECONDS = 3600
-_CERTIFICATE_WARNING_SECONDS = 30 * 86400
+CERTIFICATE_WARNING_SECONDS = 30 * 86400
 
 
 def list_alerts(
@@ -238,7 +238,7 @@ def _format_names(names: list[str], total_count: int) -> str:
 
 def _check_certificates(observation: Observation) -> Iterator[Alert]:
     for site, seconds in observation.certificate_seconds_left.items():
-        if seconds < _CERTIFICATE_WARNING_SECONDS:
+        if seconds < CERTIFICATE_WARNING_SECONDS:
             state = f"expires in {format_duration(seconds)}" if seconds > 0 else "has expired"
             yield Alert(
                 AlertName.CERTIFICATE_EXPIRING, f"the certificate of the {site} site {state}"

@@ -68,8 +68,8 @@ class StatusCollector(Collector):
         self._node_name = node_name
         self._sample: tuple[Status, float] | None = None
 
-    def set_status(self, status: Status) -> None:
-        self._sample = status, time.monotonic()
+    def set_status(self, status: Status, age_seconds: float = 0.0) -> None:
+        self._sample = status, time.monotonic() - age_seconds
 
     def collect(self) -> Iterator[Metric]:
         if not self._sample:

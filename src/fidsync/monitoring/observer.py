@@ -141,7 +141,7 @@ class Observer:
             self._sites[config.backup_tls] = "backup"
         self._leader_replied = threading.Event()
         self._partial_replies: dict[str, _NodeReply] = {}  # Of receivers that wait for their store.
-        self._last_backup: tuple[BackupStatus, float] | None = None  # With its monotonic time.
+        self._last_point_time: float | None = None  # Of its cut, on the monotonic clock.
         self._subtree_probes: dict[str, Probe[list[Subtree] | None]] = {}
         self._state_probes: list[Probe[SourceObservation]] = []
         self._shard_probes: dict[int, Probe[ShardObservation]] = {}
@@ -183,8 +183,8 @@ class Observer:
         ]
         # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
         if backup := max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None):
-            self._last_backup = backup, time.monotonic()
-        last_backup = advance_ages(*self._last_backup) if self._last_backup else None
+            self.record_age(backup.point_age_seconds, time.monotonic())
+        point_time = self._last_point_time
         return Observation(
             time_ns=time.time_ns(),
             includes_primary=self.source is not None,
@@ -192,8 +192,8 @@ class Observer:
             shards=shards,
             nodes=[reply.node for reply in replies],
             backup=backup,
-            last_known_age_seconds=last_backup.point_age_seconds if last_backup else None,
-            certificate_seconds_left=self._check_certificates(),
+            last_known_age_seconds=None if point_time is None else time.monotonic() - point_time,
+            certificate_seconds_left=self.check_certificates(),
             loads=_collect_loads(replies),
             sender_settings={item.node.name: item.settings for item in replies if item.settings},
         )
@@ -208,7 +208,11 @@ class Observer:
                 return None if isinstance(subtrees, FidsyncError) else subtrees
         return None
 
-    def _check_certificates(self) -> dict[str, float]:
+    def record_age(self, age_seconds: float | None, poll_time: float) -> None:
+        """Remember the newest point's age for when no receiver can read the repository."""
+        self._last_point_time = None if age_seconds is None else poll_time - age_seconds
+
+    def check_certificates(self) -> dict[str, float]:
         seconds_left = {}
         for tls, site in self._sites.items():
             with contextlib.suppress(ConfigurationError):

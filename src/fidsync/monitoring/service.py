@@ -1,6 +1,7 @@
 """The monitoring inside every sender and receiver: metrics, log events and the webhook."""
 
 import logging
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -10,11 +11,14 @@ from fidsync import telemetry
 from fidsync.background import start_loop, start_restarting_thread
 from fidsync.config import Config, NodeConfig, parse_address
 from fidsync.errors import ConfigurationError
+from fidsync.monitoring.alerts import CERTIFICATE_WARNING_SECONDS
 from fidsync.monitoring.metrics import StatusCollector, TelemetryCollector
 from fidsync.monitoring.model import AlertName, State, Status
 from fidsync.monitoring.observer import Observer
+from fidsync.monitoring.sharing import GetSharedStatus, StatusSharing
 from fidsync.monitoring.status import evaluate_status
 from fidsync.monitoring.webhook import Event, Webhook, build_event
+from fidsync.rpc.router import Handlers
 
 logger = logging.getLogger(__name__)
 
@@ -51,8 +55,8 @@ def start_monitoring(
     config: Config,
     node: NodeConfig,
     get_maintenance_totals: Callable[[], list[telemetry.Total]] = list,
-) -> None:
-    """Monitor from daemon threads until the process ends."""
+) -> Handlers:
+    """Monitor from daemon threads until the process ends. The node must serve the handlers."""
     collector = StatusCollector(node.name)
     if node.metrics_address:
         registry = CollectorRegistry()
@@ -71,9 +75,21 @@ def start_monitoring(
     webhook = Webhook(url, interval_seconds) if url else None
     detector = ChangeDetector(node.name, "sender" if node in config.senders else "receiver")
 
+    sharing = StatusSharing(config, node)
+
+    def update_status() -> Status:
+        seconds_left = min(observer.check_certificates().values(), default=0)
+        if seconds_left >= CERTIFICATE_WARNING_SECONDS and (shared := sharing.fetch_status()):
+            status = msgspec.structs.replace(shared.status, certificate_seconds_left=seconds_left)
+            observer.record_age(status.point_age_seconds, time.monotonic() - shared.age_seconds)
+            collector.set_status(status, shared.age_seconds)
+        else:
+            sharing.offer_status(status := evaluate_status(observer.observe_sites(), config))
+            collector.set_status(status)
+        return status
+
     def poll_status() -> None:
-        status = evaluate_status(observer.observe_sites(), config)
-        collector.set_status(status)
+        status = update_status()
         if event := detector.detect_change(status):
             level = logging.WARNING if event.alerts else logging.INFO
             extra = {"state": event.state, "alerts": msgspec.to_builtins(event.alerts)}
@@ -82,3 +98,4 @@ def start_monitoring(
                 webhook.enqueue_event(event)
 
     start_loop("status poll", poll_status, interval_seconds, initial_delay_seconds=interval_seconds)
+    return {GetSharedStatus: sharing.answer_request}

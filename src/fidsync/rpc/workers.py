@@ -30,6 +30,7 @@ _MAX_DEFAULT_WORKER_COUNT = 8  # They saturate a link of 25 Gb/s, and each needs
 _HEARTBEATS_PER_TOTALS = 4  # The totals have a row for each source server.
 # A worker that holds the GIL in one long call of a library is busy, not hung.
 _MAX_SILENCE_SECONDS = 4 * SILENCE_TIMEOUT_SECONDS
+_RESTART_SILENCE_SECONDS = 15 * _MAX_SILENCE_SECONDS
 
 
 def count_workers(node: NodeConfig, all_nodes: Sequence[NodeConfig]) -> int:
@@ -123,7 +124,8 @@ class WorkerGroup(Generic[ReportT, StateT]):
                 functools.partial(answer_report, index),
                 functools.partial(record_exit, index),
             )
-            start_restarting_thread("worker supervision", process.serve_process, *callbacks)
+            serve = functools.partial(process.serve_process, *callbacks, _RESTART_SILENCE_SECONDS)
+            start_restarting_thread("worker supervision", serve)
 
     def get_reports(self) -> Mapping[int, ReportT]:
         """Return the latest of each worker that has ever reported."""

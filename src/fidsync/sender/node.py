@@ -25,6 +25,7 @@ from fidsync.repository.store.base import StoreError
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.rpc.client import Client
 from fidsync.rpc.membership import Lane, Member
+from fidsync.rpc.router import Handlers
 from fidsync.rpc.server import Server
 from fidsync.rpc.workers import WorkerGroup
 from fidsync.sender.coordinator.cycle import Coordinator
@@ -103,10 +104,11 @@ class Sender:
         self._background_errors: dict[str, str | None] = {}
         self._cycle_backoff = Backoff(_POLL_INTERVAL_SECONDS)
 
-    def run(self) -> NoReturn:
+    def run(self, extra_handlers: Handlers) -> NoReturn:
         config, node = self._config, self._node
         handlers: dict[type, Callable[[Any], object]] = {
             **self._tasks.handlers,
+            **extra_handlers,
             messages.GetSenderStatus: lambda _: self.get_status(),
             messages.GetHeartbeat: lambda _: self._members.check.create_heartbeat(
                 Member(node.name, self._workers.list_running_workers())

@@ -1,0 +1,56 @@
+"""While all is well, the first node of a site polls the others, and they copy its status.
+
+Polls would otherwise grow with the square of the number of nodes. No doubtful status is shared:
+each node then observes for itself, so one node's wrong view raises no alert on the others.
+"""
+
+import time
+
+import msgspec
+
+from fidsync.config import Config, NodeConfig
+from fidsync.errors import FidsyncError
+from fidsync.monitoring.model import State, Status
+from fidsync.monitoring.observer import Probe
+from fidsync.rpc.client import Client
+from fidsync.rpc.protocol import CrossSiteRequest
+
+_MAX_AGE_POLL_COUNT = 2
+
+
+class SharedStatus(msgspec.Struct, frozen=True):
+    status: Status
+    age_seconds: float
+
+
+class GetSharedStatus(CrossSiteRequest[SharedStatus | None]):
+    pass
+
+
+class StatusSharing:
+    def __init__(self, config: Config, node: NodeConfig) -> None:
+        self._max_age_seconds = _MAX_AGE_POLL_COUNT * config.monitoring.poll_interval_seconds
+        self._sample: tuple[Status, float] | None = None
+        is_sender = node in config.senders
+        first_node = (config.senders if is_sender else config.receivers)[0]
+        client = Client(first_node.address, config.primary_tls if is_sender else config.backup_tls)
+        self._probe = None if node == first_node else Probe(lambda: client.call(GetSharedStatus()))
+
+    def offer_status(self, status: Status) -> None:
+        has_errors = any(node.errors or not node.is_reachable for node in status.nodes)
+        is_healthy = status.state is State.OK and not (status.alerts or has_errors)
+        self._sample = (status, time.monotonic()) if is_healthy else None
+
+    def answer_request(self, _request: GetSharedStatus) -> SharedStatus | None:
+        if not (sample := self._sample):
+            return None
+        age_seconds = time.monotonic() - sample[1]
+        return SharedStatus(sample[0], age_seconds) if age_seconds < self._max_age_seconds else None
+
+    def fetch_status(self) -> SharedStatus | None:
+        """Return None if this node must observe the sites itself."""
+        if not self._probe:
+            return None
+        self._probe.start_query()
+        reply = self._probe.wait_for_result()
+        return None if isinstance(reply, FidsyncError) else reply
