@@ -1,5 +1,6 @@
 """`fidsync points`."""
 
+import functools
 from typing import Annotated
 
 import typer
@@ -25,11 +26,12 @@ def run_command(
     """List the retained recovery points, oldest first."""
     repository = open_repository(config_path, url)
     catalog = repository.catalog
+    list_points = functools.partial(catalog.list_points, omits_fid_sets=not as_json)
     try:
-        manifest, points = repository.chain.apply_to_newest(catalog.list_points)
+        manifest, points = repository.chain.apply_to_newest(list_points)
     except LOSS_ERRORS as error:
         manifest = repository.chain.read_newest()
-        points = call_despite_losses(catalog, manifest, catalog.list_points)
+        points = call_despite_losses(catalog, manifest, list_points)
         print_warning(f"some points are lost: {error}")
     points = [point for point in points if point.is_complete or includes_partial]
     labels: dict[int, list[str]] = {point.point_id: [] for point in points}

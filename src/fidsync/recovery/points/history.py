@@ -43,7 +43,7 @@ def list_versions(
 
     def read_versions(manifest: Manifest) -> list[Version]:
         versions: list[Version] = []
-        points = repository.catalog.list_points(manifest)
+        points = repository.catalog.list_points(manifest, omits_fid_sets=True)
         for _, group in itertools.groupby(
             points, lambda point: (point.epoch, manifest.list_rollbacks(0, point.point_id))
         ):

@@ -264,4 +264,4 @@ def _add_point(
         refreshed = replace(previous, **{name: getattr(point, name) for name in names})
         return set_last_point(manifest, refreshed)
     manifest = catalog.add_point(manifest, point, plan_id)
-    return hold_before_mass_deletion(manifest, catalog.scan_points(manifest))
+    return hold_before_mass_deletion(manifest, catalog.scan_points(manifest, omits_fid_sets=True))

@@ -5,16 +5,13 @@ little however large the repository is. Removing an item clears a bit in the pag
 """
 
 import functools
-import threading
-from collections.abc import Callable, Iterator, MutableMapping, Sequence, Set
-from typing import Any, TypeVar
+from collections.abc import Callable, Iterator, Sequence, Set
 
-import cachetools
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.errors import FidsyncError
-from fidsync.repository.format.fid_sets import Decoded, FidSetReader, FidSetWriter
+from fidsync.repository.format.fid_sets import FidSetWriter
 from fidsync.repository.format.manifest import (
     Manifest,
     Point,
@@ -23,18 +20,16 @@ from fidsync.repository.format.manifest import (
     RunPage,
     generate_key,
 )
+from fidsync.repository.format.pages import PageReader
 from fidsync.repository.format.runs import Run
-from fidsync.repository.query.scanner import CACHE_SECONDS
 from fidsync.repository.store.base import Store, compute_checksum
-from fidsync.repository.store.redundancy import LOSS_ERRORS, get_redundant, put_redundant
+from fidsync.repository.store.redundancy import LOSS_ERRORS, put_redundant
 
 POINTS_PER_PAGE = 32
 RUNS_PER_PAGE = 256
 PATCHES_FEATURE = "patches"  # The column `is_patch`, and lookup blocks without history.
 
-_CACHED_PAGE_COUNT = 1024
-
-T = TypeVar("T")
+_PREFETCHED_PAGE_COUNT = 32
 
 
 class PointMissingError(FidsyncError):
@@ -44,17 +39,13 @@ class PointMissingError(FidsyncError):
 class Catalog:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._pages: MutableMapping[str, Any] = cachetools.TTLCache(
-            _CACHED_PAGE_COUNT, CACHE_SECONDS
-        )
-        self._lock = threading.Lock()
-        self._fid_sets = FidSetReader(store)
+        self._pages = PageReader(store)
 
     def list_objects(self, manifest: Manifest) -> dict[str, str]:
         """Return the checksum, by key, of every page, FID set and run that `manifest` refers to."""
         references = [*manifest.fid_sets, *manifest.point_pages, *manifest.run_pages]
-        for page in manifest.point_pages:
-            references += self._decode_page(page, list[Point]).fid_sets
+        for page in self._pages.read_pages(manifest, manifest.point_pages):
+            references += page.decoded.fid_sets
         checksums = {reference.key: reference.checksum for reference in references}
         return checksums | {run.object_key: run.checksum for run in self.list_runs(manifest)}
 
@@ -62,32 +53,38 @@ class Catalog:
         return set(self.list_objects(manifest))
 
     def find_lost_pages(self, manifest: Manifest) -> set[str]:
-        pages: list[tuple[Reference, type]] = [(page, list[Point]) for page in manifest.point_pages]
+        pages: list[Reference] = [*manifest.point_pages, *manifest.run_pages]
+        self._pages.prefetch_pages(manifest, pages)
         lost_keys = set()
-        for page, page_type in [*pages, *((page, list[Run]) for page in manifest.run_pages)]:
+        for page in pages:
             try:
-                self._decode_page(page, page_type)
+                self._pages.read_pages(manifest, [page])
             except LOSS_ERRORS:
                 lost_keys.add(page.key)
         return lost_keys
 
     def get_cached_page(self, checksum: str) -> bytes | None:
-        with self._lock:
-            decoded: Decoded[object] | None = self._pages.get(checksum)
-        return decoded.data if decoded else None
+        return self._pages.get_cached_data(checksum)
 
-    def scan_points(self, manifest: Manifest) -> Iterator[Point]:
-        """Yield the retained points, complete and partial, newest first."""
+    def scan_points(self, manifest: Manifest, *, omits_fid_sets: bool = False) -> Iterator[Point]:
+        """Yield the retained points, complete and partial, newest first.
+
+        With `omits_fid_sets`, `open_fids` and `excluded_fids` can be empty, which saves up to two
+        requests for each point. Such a point must not be stored.
+        """
         if manifest.last_point:
             yield manifest.last_point
         yield from reversed(manifest.inline_points)
-        for page in reversed(manifest.point_pages):
-            points = self._read_page(page, list[Point])
-            yield from (point for point in reversed(points) if point.point_id in page.point_ids)
+        pages = manifest.point_pages[::-1]
+        for index, page in enumerate(pages):
+            if index % _PREFETCHED_PAGE_COUNT == 1:  # Most scans end in the first page.
+                self._pages.prefetch_pages(manifest, pages[index:][:_PREFETCHED_PAGE_COUNT])
+            yield from self._pages.read_points(manifest, page, omits_fid_sets=omits_fid_sets)[::-1]
 
-    def list_points(self, manifest: Manifest) -> list[Point]:
-        """Return the retained points, complete and partial, oldest first."""
-        return list(self.scan_points(manifest))[::-1]
+    def list_points(self, manifest: Manifest, *, omits_fid_sets: bool = False) -> list[Point]:
+        """Like `scan_points`, oldest first."""
+        self._pages.read_pages(manifest, manifest.point_pages)
+        return list(self.scan_points(manifest, omits_fid_sets=omits_fid_sets))[::-1]
 
     def find_point(self, manifest: Manifest, point_id: int | None) -> Point:
         """Return a retained point, or the newest complete one if `point_id` is None."""
@@ -96,8 +93,11 @@ class Catalog:
         if point_id is None or manifest.last_point is None:
             raise PointMissingError(f"repository {self._store.url} has no recovery point yet")
         if 0 <= point_id <= manifest.last_point_id:
-            pages = [page for page in manifest.point_pages if point_id in page.point_ids]
-            for point in self.scan_points(replace(manifest, point_pages=pages)):
+            points = [manifest.last_point, *manifest.inline_points]
+            for page in manifest.point_pages:
+                if point_id in page.point_ids:
+                    points += self._pages.read_points(manifest, page)
+            for point in points:
                 if point.point_id == point_id:
                     return point
         raise PointMissingError(
@@ -129,8 +129,7 @@ class Catalog:
         def update_page(page: PointPage) -> PointPage:
             if page.point_ids.max() < first_point_id:
                 return page
-            points = self._read_page(page, list[Point])
-            updated = [update_point(point) for point in points if point.point_id in page.point_ids]
+            updated = list(map(update_point, self._pages.read_points(manifest, page)))
             return self._write_point_page(manifest, updated, job_id)
 
         manifest = replace(
@@ -152,7 +151,7 @@ class Catalog:
 
     def list_runs(self, manifest: Manifest) -> list[Run]:
         """Return the live runs of all tables and epochs."""
-        pages = map(self._read_live_runs, manifest.run_pages)
+        pages = self._read_live_runs(manifest)
         return [run for page in pages for run in page if run] + manifest.inline_runs
 
     def add_runs(self, manifest: Manifest, added_runs: Sequence[Run], plan_id: int) -> Manifest:
@@ -173,11 +172,8 @@ class Catalog:
     def remove_runs(self, manifest: Manifest, keys: Set[str]) -> Manifest:
         runs = [run for run in manifest.inline_runs if run.object_key not in keys]
         pages = []
-        for page in manifest.run_pages:
-            kept = [
-                run if run and run.object_key not in keys else None
-                for run in self._read_live_runs(page)
-            ]
+        for page, live_runs in zip(manifest.run_pages, self._read_live_runs(manifest), strict=True):
+            kept = [run if run and run.object_key not in keys else None for run in live_runs]
             flags = "".join("1" if run else "0" for run in kept)
             if flags.count("1") < RUNS_PER_PAGE // 4:  # Bounds the page count.
                 runs += filter(None, kept)
@@ -185,24 +181,12 @@ class Catalog:
                 pages.append(replace(page, live_flags=flags))
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
-    def _read_live_runs(self, page: RunPage) -> list[Run | None]:
-        """Return None in place of each removed run."""
-        items = zip(self._read_page(page, list[Run]), page.live_flags, strict=False)
-        return [run if flag == "1" else None for run, flag in items]
-
-    def _read_page(self, page: Reference, page_type: type[T]) -> T:
-        """A lost FID set of a point is empty. No restore depends on one."""
-        return self._decode_page(page, page_type).value
-
-    def _decode_page(self, page: Reference, page_type: type[T]) -> Decoded[T]:
-        with self._lock:
-            decoded: Decoded[T] | None = self._pages.get(page.checksum)
-        if decoded is None:
-            data = get_redundant(self._store, page.key, page.checksum)
-            decoded = self._fid_sets.decode_json(data, page_type, f"object {page.key}")
-            with self._lock:
-                self._pages[page.checksum] = decoded
-        return decoded
+    def _read_live_runs(self, manifest: Manifest) -> Iterator[list[Run | None]]:
+        """Yield the runs of each page, with None in place of each removed run."""
+        cached_pages = self._pages.read_pages(manifest, manifest.run_pages)
+        for page, cached in zip(manifest.run_pages, cached_pages, strict=True):
+            items = zip(cached.decoded.value, page.live_flags, strict=False)
+            yield [run if flag == "1" else None for run, flag in items]
 
     def _write_point_page(self, base: Manifest, points: list[Point], plan_id: int) -> PointPage:
         key, checksum = self._write_page(base, points, plan_id, "points")

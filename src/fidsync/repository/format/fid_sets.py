@@ -11,6 +11,7 @@ import msgspec
 from pyroaring import BitMap64
 
 from fidsync.encoding import decode_bitmap, translate_decoding_errors
+from fidsync.errors import CorruptDataError
 from fidsync.repository.format.manifest import Reference, generate_key
 from fidsync.repository.store.base import Store, compute_checksum
 from fidsync.repository.store.redundancy import LOSS_ERRORS, get_redundant, put_redundant
@@ -39,33 +40,71 @@ class FidSetReader:
     """Thread-safe. Decoded values share the cached bitmaps, which must not be modified."""
 
     def __init__(self, store: Store) -> None:
-        cache: MutableMapping[Any, BitMap64] = cachetools.TTLCache(
+        self._store = store
+        self._cache: MutableMapping[Reference, BitMap64] = cachetools.TTLCache(
             _CACHED_FID_COUNT, _CACHE_SECONDS, getsizeof=len
         )
-
-        @cachetools.cached(cache, lock=threading.Lock())
-        def read_fid_set(reference: Reference) -> BitMap64:
-            return BitMap64.deserialize(get_redundant(store, reference.key, reference.checksum))
-
-        self._read_fid_set = read_fid_set
+        self._lock = threading.Lock()
 
     def decode_json(self, data: bytes, value_type: type[T], description: str) -> Decoded[T]:
-        fid_sets, lost_keys = set(), set()
+        decoded = decode_without_fid_sets(data, value_type, description)
+        return self.add_fid_sets(decoded, value_type, description)
 
-        def resolve_bitmap(bitmap_type: type, value: Any) -> BitMap64:
-            if not isinstance(value, dict):
-                return decode_bitmap(bitmap_type, value)
-            reference = msgspec.convert(value, Reference)
-            fid_sets.add(reference)
-            try:
-                return self._read_fid_set(reference)
-            except LOSS_ERRORS:
-                lost_keys.add(reference.key)
-                return LostFids()
+    def add_fid_sets(
+        self, decoded: Decoded[T], value_type: type[T], description: str
+    ) -> Decoded[T]:
+        """Read the FID sets of a result of `decode_without_fid_sets`, concurrently."""
+        if not decoded.fid_sets:
+            return decoded
+        references = sorted(decoded.fid_sets, key=lambda reference: reference.key)
+        with self._lock:
+            bitmaps = {
+                item: fids for item in references if (fids := self._cache.get(item)) is not None
+            }
+        missing = [reference for reference in references if reference not in bitmaps]
+        reads = (functools.partial(self._read_fid_set, reference) for reference in missing)
+        bitmaps.update(zip(missing, self._store.call_concurrently(*reads), strict=True))
+        value = _decode_json(decoded.data, value_type, description, bitmaps.__getitem__)
+        lost_keys = {item.key for item, fids in bitmaps.items() if isinstance(fids, LostFids)}
+        return Decoded(decoded.data, value, decoded.fid_sets, lost_keys)
 
-        with translate_decoding_errors(description):
-            value = msgspec.json.decode(data, type=value_type, dec_hook=resolve_bitmap)
-        return Decoded(data, value, fid_sets, lost_keys)
+    def _read_fid_set(self, reference: Reference) -> BitMap64:
+        try:
+            data = get_redundant(self._store, reference.key, reference.checksum)
+        except LOSS_ERRORS:
+            return LostFids()
+        try:
+            fids = BitMap64.deserialize(data)
+        except (IndexError, ValueError) as error:
+            raise CorruptDataError(f"object {reference.key} is malformed: {error}") from error
+        if len(fids) <= _CACHED_FID_COUNT:
+            with self._lock:
+                self._cache[reference] = fids
+        return fids
+
+
+def decode_without_fid_sets(data: bytes, value_type: type[T], description: str) -> Decoded[T]:
+    """Make no request. Each bitmap that is a reference is empty in the result."""
+    fid_sets = set()
+
+    def record_reference(reference: Reference) -> BitMap64:
+        fid_sets.add(reference)
+        return BitMap64()
+
+    value = _decode_json(data, value_type, description, record_reference)
+    return Decoded(data, value, fid_sets, set())
+
+
+def _decode_json(
+    data: bytes, value_type: type[T], description: str, get_fids: Callable[[Reference], BitMap64]
+) -> T:
+    def resolve_bitmap(bitmap_type: type, value: Any) -> BitMap64:
+        if isinstance(value, dict):
+            return get_fids(msgspec.convert(value, Reference))
+        return decode_bitmap(bitmap_type, value)
+
+    with translate_decoding_errors(description):
+        return msgspec.json.decode(data, type=value_type, dec_hook=resolve_bitmap)
 
 
 class FidSetWriter:

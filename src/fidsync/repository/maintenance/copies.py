@@ -1,6 +1,7 @@
 """Checking and repairing both copies of metadata objects, and recording the loss of both."""
 
 import contextlib
+import functools
 import logging
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -15,7 +16,7 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.repository.commits.losses import add_damage, describe_unknown_rows, remove_lost_objects
 from fidsync.repository.format.fid_sets import LostFids
-from fidsync.repository.format.manifest import Manifest, close_writers, get_manifest_key
+from fidsync.repository.format.manifest import Manifest, Reference, close_writers, get_manifest_key
 from fidsync.repository.format.position import Walk
 from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
 from fidsync.repository.maintenance.ledger import Ledger
@@ -41,6 +42,21 @@ def read_copies(store: Store, key: str, checksum: str) -> Copies:
         except (CorruptDataError, StoreError) as error:
             errors[copy_key] = error
     return Copies(data, errors)
+
+
+def find_failing_pages(store: Store, manifest: Manifest) -> set[str]:
+    """Return the keys of the pages whose first copy is not intact. Readers cache every page."""
+
+    def check_page(page: Reference) -> list[str]:
+        try:
+            read_verified_object(store, page.key, page.checksum)
+        except (CorruptDataError, StoreError):
+            return [page.key]
+        return []
+
+    pages = [*manifest.point_pages, *manifest.run_pages]
+    checks = (functools.partial(check_page, page) for page in pages)
+    return {key for keys in store.call_concurrently(*checks) for key in keys}
 
 
 def repair_copies(repository: Repository, key: str, checksum: str) -> bool:

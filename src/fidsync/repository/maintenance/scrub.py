@@ -19,6 +19,7 @@ from fidsync.errors import FidsyncError, UnrestorableError
 from fidsync.repository.format.manifest import Manifest, find_data_keys
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
 from fidsync.repository.maintenance.copies import (
+    find_failing_pages,
     read_copies,
     record_losses,
     repair_manifests,
@@ -51,6 +52,7 @@ NEW_OBJECT_TIME_FRACTION = 0.03
 MAX_PASS_SECONDS = 30 * 86400
 METADATA_PASSES_PER_PERIOD = 30
 MIN_PASS_SECONDS = 4.0
+PAGE_CHECK_SECONDS = 60.0  # Between two reads of all pages.
 MIN_MEDIA_ERROR_SECONDS = 60.0  # Before it counts as damage. NFS also reports a timeout as EIO.
 MIN_UNREADABLE_SECONDS = 10.0  # Before any other read error makes a point unrestorable.
 _MAX_EXAMINED_ERROR_COUNT = 8  # In one call. The other suspects wait for their turn.
@@ -109,6 +111,7 @@ class Scrub:
         self._max_pass_seconds = max(period_seconds, MAX_PASS_SECONDS)
         self._sample_limit = _RateLimit(PASS_TIME_FRACTION)
         self._sample_counts = itertools.count()
+        self._page_check_time = time.monotonic() + PAGE_CHECK_SECONDS
         self._new_object_limit = _RateLimit(NEW_OBJECT_TIME_FRACTION)
         self._object_limit = _RateLimit(PASS_TIME_FRACTION)
         self._chunk_limit = _RateLimit(PASS_TIME_FRACTION / node_count)
@@ -139,6 +142,9 @@ class Scrub:
             manifest, checksums, sizes = self._list_objects(repair_manifests(self._repository))
             if self._sample_limit.is_due():
                 reported_keys |= self._sample_objects(manifest, checksums)
+            if time.monotonic() >= self._page_check_time:
+                reported_keys |= find_failing_pages(self._store, manifest)
+                self._page_check_time = time.monotonic() + PAGE_CHECK_SECONDS
             self._reported_packs.extend(key for key in reported_keys if key.endswith(".pack"))
             self._repair_objects(sorted(reported_keys & checksums.keys()), checksums)
 

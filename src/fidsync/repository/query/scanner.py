@@ -33,7 +33,6 @@ from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
 
 BATCH_MEMORY_BYTES = 16 << 20
-CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
 
 # Its lookups in compacted runs bypass that cache, and its sampling queries would only fill it.
 RECEIVER_ROW_CACHE_BYTES = 48 << 20
