@@ -1,7 +1,6 @@
 """The requests that store objects and commit them."""
 
 import functools
-import itertools
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,7 +21,7 @@ from fidsync.repository.format.manifest import (
     is_data_key,
     is_pack_key,
 )
-from fidsync.repository.format.runs import Run, read_pack_usage, read_run
+from fidsync.repository.format.runs import Run, read_run, scan_pack_usage
 from fidsync.repository.format.tables import PENDING, WEIGHTS
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.locks import get_lock_end
@@ -176,22 +175,23 @@ def _check_key(key: str, is_valid: Callable[[str], bool] = is_data_key) -> None:
 
 def _check_outputs(repository: Repository, plan_id: int, runs: Sequence[Run]) -> None:
     """Detect a repository that lost objects, or was rolled back, while the plan was open."""
-    if keys := _list_output_keys(repository, plan_id, runs):
-        keys.difference_update(repository.store.list_keys(get_plan_prefix(plan_id)))
+    if not runs:
+        return
+    with ThreadPoolExecutor(1) as executor:
+        listing = executor.submit(repository.store.list_keys, get_plan_prefix(plan_id))
+        keys = _list_output_keys(repository, plan_id, runs).difference(listing.result())
     if keys:
         raise ObjectMissingError(f"object {min(keys)} was stored, but has disappeared")
 
 
 def _list_output_keys(repository: Repository, plan_id: int, runs: Sequence[Run]) -> set[str]:
-    def list_new_packs(run: Run) -> list[str]:
+    for run in runs:
         _check_key(run.object_key)
-        pack_keys = set(run.pack_key_range or ())
-        if len(pack_keys) > 1:
-            pack_keys = set(read_pack_usage(repository.store, run)["pack_key"])
-        for key in pack_keys:
-            _check_key(key, is_pack_key)
-        return [key for key in pack_keys if key.startswith(get_plan_prefix(plan_id))]
-
-    with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        pack_keys = executor.map(list_new_packs, runs)
-        return {*(run.object_key for run in runs), *itertools.chain.from_iterable(pack_keys)}
+    pack_keys = {key for run in runs for key in run.pack_key_range or ()}
+    runs_with_several_packs = [run for run in runs if len(set(run.pack_key_range or ())) > 1]
+    for usage in scan_pack_usage(repository.store, runs_with_several_packs):
+        pack_keys.update(usage["pack_key"])
+    for key in pack_keys:
+        _check_key(key, is_pack_key)
+    new_keys = (key for key in pack_keys if key.startswith(get_plan_prefix(plan_id)))
+    return {*(run.object_key for run in runs), *new_keys}

@@ -17,6 +17,7 @@ from fidsync.repository.commits.chain import ManifestChain
 from fidsync.repository.commits.epochs import PRELOAD_EPOCH, PRELOAD_POINT_ID, accept_source
 from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.catalog import Catalog
+from fidsync.repository.format.envelope import store_fid_sets
 from fidsync.repository.format.manifest import (
     Manifest,
     Point,
@@ -151,9 +152,11 @@ class Repository:
         outputs = position, runs, stats, pending_changes or PendingChanges(), reserves_id
 
         def publish_outputs(manifest: Manifest) -> Manifest:
-            finish_checks()
             clock_ns = self.chain.read_clock()
-            return publication.publish_window(self.catalog, manifest, clock_ns, plan_id, *outputs)
+            result = publication.publish_window(self.catalog, manifest, clock_ns, plan_id, *outputs)
+            result = store_fid_sets(self.store, result)  # Beside the checks, like the new pages.
+            finish_checks()
+            return result
 
         return self.chain.commit(publish_outputs, is_tentative=True)
 

@@ -45,6 +45,13 @@ def encode_manifest(store: Store, manifest: Manifest) -> tuple[Manifest, bytes]:
     return manifest, encode_json(_Envelope(compute_checksum(body), msgspec.Raw(body)))
 
 
+def store_fid_sets(store: Store, manifest: Manifest) -> Manifest:
+    """Do the writes of `encode_manifest` early, for the result of an update in a commit."""
+    writer = FidSetWriter(store, manifest.sequence + 1, manifest.fid_sets)
+    writer.encode_json(manifest)
+    return replace(manifest, fid_sets=manifest.fid_sets | writer.fid_sets)
+
+
 def verify_envelope(key: str, data: bytes) -> bytes:
     """Return the body of the manifest object `key`, which can be either copy."""
     require_plaintext(data)

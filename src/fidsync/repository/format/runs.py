@@ -373,15 +373,25 @@ def encode_run(table: Table, rows: pl.DataFrame, key: str) -> tuple[Run, bytes]:
 
 def read_pack_usage(store: Store, run: Run) -> pl.DataFrame:
     """Return `pack_key`, `pack_data_bytes` and `live_bytes`. Requires `run.pack_key_range`."""
-    if run.pack_usage is None:
-        return RunReader(store, run).read_pack_usage()
-    [data] = read_sections(store, [(run.object_key, run.pack_usage)])
-    with translate_decoding_errors(run.object_key):
+    return next(scan_pack_usage(store, [run]))
+
+
+def scan_pack_usage(store: Store, runs: Sequence[Run]) -> Iterator[pl.DataFrame]:
+    """Like `read_pack_usage` for each of `runs`, with one round of requests."""
+    sections = [(run.object_key, run.pack_usage) for run in runs if run.pack_usage]
+    contents = iter(read_sections(store, sections))
+    for run in runs:
+        if run.pack_usage is None:
+            yield RunReader(store, run).read_pack_usage()
+        else:
+            yield _decode_pack_usage(run.object_key, next(contents))
+
+
+def _decode_pack_usage(key: str, data: bytes) -> pl.DataFrame:
+    with translate_decoding_errors(key):
         content = zstandard.ZstdDecompressor().decompressobj().decompress(data)
         columns = decode_msgpack(
-            content,
-            tuple[list[str], list[UInt63], list[UInt63]],
-            f"pack usage of run {run.object_key}",
+            content, tuple[list[str], list[UInt63], list[UInt63]], f"pack usage of run {key}"
         )
         return pl.DataFrame(columns, _PACK_USAGE_SCHEMA, orient="col")
 
