@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from fidsync.errors import UnreachableError
 from fidsync.receiver import leadership
-from fidsync.receiver.peers import GetLeaderStatus, LeaderStatus, Peers
+from fidsync.receiver.peers import CheckObjects, GetLeaderStatus, LeaderStatus, Peers
 from fidsync.repository.maintenance.compaction import Claim, MergeRequest
 from fidsync.repository.maintenance.levels import Merge
+from fidsync.repository.store.base import ObjectMissingError
 from fidsync.rpc.server import Server
 
 
@@ -58,3 +59,25 @@ def test_leader_claims_merges_on_a_slow_store(config, monkeypatch):
         assert client.poll_leadership()
         assert (reply := client.claim_merge(MergeRequest()))
         assert reply.compaction_id == claim.compaction_id
+
+
+@pytest.mark.parametrize(
+    ("lost_keys", "is_peer_up", "expected_count"),
+    [([], True, 500), (["999"], True, 500), (["0", "999"], True, 1000), (["0"], False, 1000)],
+)
+def test_receivers_share_many_checks_and_miss_no_loss(
+    config, lost_keys, is_peer_up, expected_count
+):
+    def check_locally(keys):
+        checked_keys.extend(keys)
+        return {key: ObjectMissingError(key) for key in keys if key in lost_keys}
+
+    def check_as_peer(request):
+        if not is_peer_up:
+            raise UnreachableError("injected")
+        return set(request.keys).isdisjoint(lost_keys)
+
+    checked_keys, handlers = [], {CheckObjects: check_as_peer}
+    with serve_as_first_receiver(config, config.backup_tls, handlers) as (_, peers):
+        errors = peers.check_objects(list(map(str, range(1000))), check_locally)
+    assert sorted(errors) == lost_keys and len(checked_keys) == expected_count

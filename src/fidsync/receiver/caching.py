@@ -8,6 +8,7 @@ from fidsync.background import start_loop
 from fidsync.config import Config
 from fidsync.receiver.peers import (
     AddCachedObject,
+    CheckObjects,
     DiscardCachedObject,
     ListLiveObjects,
     Peers,
@@ -41,6 +42,7 @@ def create_cache_handlers(cache: CachedStore) -> Handlers:
     return {
         ReadCachedRanges: lambda request: cache.read_ranges(request.ranges, peers=None),
         AddCachedObject: lambda request: cache.add_object(request.key, request.data),
+        CheckObjects: lambda request: not cache.check_locally(request.keys),
         DiscardCachedObject: lambda request: cache.discard_file(request.key),
     }
 

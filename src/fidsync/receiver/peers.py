@@ -9,7 +9,7 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -27,6 +27,7 @@ from fidsync.telemetry import Total
 
 _TIMEOUT_SECONDS = 1.5  # Within one site.
 _FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads.
+_MAX_CHECKED_KEY_COUNT = 512  # By one peer: one round of requests, and about 0.5 s of its CPU.
 _MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further objects from the store.
 
 
@@ -69,6 +70,12 @@ class AddCachedObject(BackupSiteRequest[None]):
 
 class DiscardCachedObject(BackupSiteRequest[None]):
     key: str
+
+
+class CheckObjects(BackupSiteRequest[bool]):
+    """The reply is whether the storage itself has all of them."""
+
+    keys: list[str]
 
 
 def get_peer_address(node: NodeConfig) -> str:
@@ -146,13 +153,30 @@ class Peers:
         if (host := self.select_host(key)) != self.host:
             self._call_host(host, DiscardCachedObject(key))
 
+    def check_objects(
+        self, keys: Sequence[str], check_locally: Callable[[Sequence[str]], dict[str, FidsyncError]]
+    ) -> dict[str, FidsyncError]:
+        """Share many `keys` with the other receivers. Check again what one does not confirm."""
+        if len(keys) <= _MAX_CHECKED_KEY_COUNT:
+            return check_locally(keys)
+        now = time.monotonic()
+        indexes = [i for i, t in enumerate(self._retry_times) if t < now and i != self.own_index]
+        count = min(len(keys) // (len(indexes) + 1), _MAX_CHECKED_KEY_COUNT)
+        requests = [CheckObjects(list(keys[i * count :][:count])) for i in range(len(indexes))]
+        replies = self._threads.map(self._call_receiver, indexes, requests)
+        errors = check_locally(keys[len(indexes) * count :])
+        failed = [request for request, reply in zip(requests, replies, strict=True) if not reply]
+        return errors | check_locally([key for request in failed for key in request.keys])
+
     def _call_host(self, host: str, request: Request[ReplyT]) -> ReplyT | None:
         now = time.monotonic()
         indexes = [i for i, h in enumerate(self._hosts) if h == host and self._retry_times[i] < now]
-        if indexes:
-            try:
-                return self.call(index := random.choice(indexes), request, _TIMEOUT_SECONDS)
-            except FidsyncError as error:
-                if not error.is_request_specific:
-                    self._retry_times[index] = time.monotonic() + _FAILURE_DELAY_SECONDS
+        return self._call_receiver(random.choice(indexes), request) if indexes else None
+
+    def _call_receiver(self, index: int, request: Request[ReplyT]) -> ReplyT | None:
+        try:
+            return self.call(index, request, _TIMEOUT_SECONDS)
+        except FidsyncError as error:
+            if not error.is_request_specific:
+                self._retry_times[index] = time.monotonic() + _FAILURE_DELAY_SECONDS
         return None

@@ -52,6 +52,11 @@ class Peers(Protocol):
 
     def discard_object(self, key: str) -> None: ...
 
+    def check_objects(
+        self, keys: Sequence[str], check_locally: Callable[[Sequence[str]], dict[str, FidsyncError]]
+    ) -> dict[str, FidsyncError]:
+        """Return what `check_locally` would. Other receivers can send some of the requests."""
+
 
 class CachedStore(Store):
     def __init__(self, store: Store, directory: Path, peers: Peers | None = None) -> None:
@@ -85,6 +90,11 @@ class CachedStore(Store):
         self._store.require_object(key)
 
     def check_objects(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
+        if self._peers:
+            return self._peers.check_objects(keys, self.check_locally)
+        return self.check_locally(keys)
+
+    def check_locally(self, keys: Sequence[str]) -> dict[str, FidsyncError]:
         return self._store.check_objects(keys)
 
     def get(self, key: str) -> bytes:
