@@ -79,6 +79,15 @@ class View:
         ranges = KeyRanges.from_fids(table, to_series(fids).to_numpy())
         return self._select_live(table, self._lookup_versions(table, ranges))
 
+    def read_few_rows(self, table: Table, fids: BitMap64, max_count: int) -> pl.DataFrame | None:
+        """Like `read_rows`, but return None once over `max_count` versions have been read."""
+        ranges, frames = KeyRanges.from_fids(table, to_series(fids).to_numpy()), []
+        for rows in self._lookup_versions(table, ranges):
+            if (max_count := max_count - rows.height) < 0:
+                return None
+            frames.append(rows)
+        return self._select_live(table, frames)
+
     def read_chunks(self, ranges: pl.DataFrame) -> pl.DataFrame:
         """Return the chunks that overlap one of the `RANGE_SCHEMA` rows."""
         start = pl.col("offset").cast(pl.UInt64)
