@@ -17,7 +17,7 @@ from fidsync.repository.format.manifest import WindowStats, get_manifest_key
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.maintenance import runner
-from fidsync.repository.mass_changes import subtree
+from fidsync.repository.mass_changes import subtree, survivors
 from fidsync.repository.mass_changes.changes import FID_HASH
 from fidsync.repository.mass_changes.counters import COUNTERS_KEY, read_counters, write_state_object
 from fidsync.repository.mass_changes.detector import detect_mass_changes
@@ -364,6 +364,7 @@ def test_few_changes_list_no_directory(repository, monkeypatch):
     tree = Tree(repository)
     tree.publish(Tree.delete_file, create_project(tree)[:100])
     monkeypatch.delattr(View, "list_entries")
+    monkeypatch.delattr(View, "read_few_rows")
     assert tree.apply_retention() == []
 
 
@@ -651,3 +652,69 @@ def test_retention_keeps_the_clean_point_during_an_outage_that_splits_an_overwri
         tree.apply_retention()
     tree.publish(Tree.overwrite_unread_file, files[160:360])
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id]
+
+
+def test_scattered_changes_in_a_large_subtree_are_not_compared(repository, monkeypatch):
+    tree = Tree(repository)
+    files = create_project(tree, 10_000)
+    tree.publish()
+    tree.apply_retention()
+    with monkeypatch.context() as patch:
+        patch.delattr(subtree, "_sample_files")
+        tree.publish(Tree.append_to_file, files[:500])
+        assert tree.apply_retention() == []
+    assert read_counters(repository.store).rows["change_count"].max() >= 250
+    for start in range(500, 7000, 1300):
+        tree.publish(Tree.delete_file, files[start : start + 1300])
+        changes = tree.apply_retention()
+    assert [change.path for change in changes] == [b"/projects/ocean\xff"]
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_added_old_files_are_no_survivors(repository, is_moved):
+    tree = Tree(repository)
+    files = create_project(tree)
+    if is_moved:
+        tree.create_files(b"/archive", 12_000)
+    clean_id = tree.publish()
+    tree.apply_retention()
+    if is_moved:
+        tree.move_directory(b"/archive", b"/projects/ocean\xff/archive")
+    else:
+        tree.create_files(b"/projects/ocean\xff/archive", 12_000)
+    tree.publish(Tree.delete_file, files)
+    assert [change.clean_point_id for change in tree.apply_retention()] == [clean_id]
+
+
+def test_survivors_of_a_huge_directory_are_estimated_from_its_first_page(repository, monkeypatch):
+    monkeypatch.setattr(survivors, "_MAX_LISTED_ROW_COUNT", 100)
+    tree = Tree(repository)
+    fids = [tree.create_files(b"/%d" % count, count)[0].parent_fid for count in (500, 20)]
+    subtrees = pl.DataFrame({"directory_fid": [*fids, ROOT_FID, 1]}, {"directory_fid": pl.UInt64})
+    subtrees = subtrees.with_columns(base_point_id=tree.publish(), max_mtime_ns=OLD_NS)
+    with repository.open_point() as view:
+        counts = survivors.estimate_surviving_files(view, subtrees)
+    assert counts.to_list() == pytest.approx([500, 20, 520, 0])
+
+
+def test_initial_sync_looks_up_only_the_files_that_changed_during_it(repository, monkeypatch):
+    def publish_rows(ctime_ns, *arguments):
+        for row in tree._window.rows[INODES].values():
+            row["ctime_ns"] = ctime_ns
+        return tree.publish(*arguments)
+
+    tree = Tree(repository)
+    files = tree.create_files(b"/project", 1000)
+    tree.mark_unread(tree.create_file(ROOT_FID, None))
+    publish_rows(OLD_NS)
+    tree.create_files(b"/walked", 1000)
+    clean_id = publish_rows(OLD_NS)
+    with monkeypatch.context() as patch:
+        patch.delattr(View, "read_inodes")
+        detect_mass_changes(repository)
+    for file in files:
+        tree.overwrite_file(file)
+    publish_rows(NOW_NS)
+    detect_mass_changes(repository)
+    [change] = list_unacknowledged_changes(repository.read_manifest())
+    assert change.clean_point_id == clean_id

@@ -31,11 +31,16 @@ _BATCH_FILE_COUNT = 100_000
 
 
 def scan_inode_versions(
-    view: View, base_point_id: int, fids: BitMap64 | None = None, sampling_interval: int = 1
+    view: View,
+    base_point_id: int,
+    fids: BitMap64 | None = None,
+    sampling_interval: int = 1,
+    min_ctime_ns: int | None = None,
 ) -> Iterator[pl.DataFrame]:
     """Yield the versions after the base, of all or of the given `fids`, in any order.
 
-    They have only `_VERSION_COLUMNS`, because decoding is most of the cost.
+    They have only `_VERSION_COLUMNS`, because decoding is most of the cost. With `min_ctime_ns`,
+    the versions with an earlier change time are omitted.
     """
 
     def may_match(bounds: Bounds) -> bool:
@@ -45,14 +50,20 @@ def scan_inode_versions(
         pl.col("point_id").is_between(base_point_id + 1, view.point_id),
         FID_HASH % sampling_interval == 0 if fids is None else is_in_bitmap(fids),
     ]
+    columns = _VERSION_COLUMNS
+    if min_ctime_ns is not None:
+        columns = [*columns, "ctime_ns"]
+        predicates.append(pl.col("deleted") | (pl.col("ctime_ns") >= min_ctime_ns).fill_null(True))
     for reader in map(view.scanner.open_run, filter(may_match, view.list_runs(INODES))):
         for is_match, groups in itertools.groupby(reader.groups, may_match):
             if is_match:
-                yield reader.read_columns(list(groups), _VERSION_COLUMNS).filter(predicates)
+                yield reader.read_columns(list(groups), columns).filter(predicates)[
+                    _VERSION_COLUMNS
+                ]
 
 
 def list_changed_fids(
-    view: View, points: Sequence[Point], sampling_interval: int = 1
+    view: View, points: Sequence[Point], sampling_interval: int = 1, min_ctime_ns: int | None = None
 ) -> list[list[BitMap64]]:
     """Return batches of the FIDs that changed after each of `points`, up to the next one.
 
@@ -60,7 +71,7 @@ def list_changed_fids(
     """
     point_ids = pl.Series([point.point_id for point in points])
     fids: dict[int, BitMap64] = defaultdict(BitMap64)
-    for rows in scan_inode_versions(view, point_ids[0], None, sampling_interval):
+    for rows in scan_inode_versions(view, point_ids[0], None, sampling_interval, min_ctime_ns):
         rows = rows.select("fid", index=point_ids.search_sorted(rows["point_id"], "left") - 1)
         for (index,), group in rows.group_by("index"):
             fids[index] |= to_bitmap(group["fid"])

@@ -25,6 +25,7 @@ from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.changes import (
     FID_HASH,
+    OLD_FILE_AGE_NS,
     add_name_stems,
     compare_files,
     list_changed_fids,
@@ -50,6 +51,7 @@ from fidsync.repository.mass_changes.subtree import (
     Scope,
     SubtreeComparison,
 )
+from fidsync.repository.mass_changes.survivors import estimate_surviving_files
 from fidsync.repository.query.directories import join_first_links, read_parent_directories
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
@@ -70,6 +72,9 @@ _MAX_OLD_SAMPLING_INTERVAL = 16
 _WINDOWS_PER_STEP = 64
 _WINDOWS_PER_COMPARISON = 16
 _RECOUNT_INTERVAL_NS = 3600 * 10**9  # Without a cursor.
+_SURVIVORS_PER_CHANGE = 8  # A subtree with more is not compared. A mass change leaves less than 1.
+_SUBTREES_PER_ESTIMATE = 64
+_MAX_CLOCK_SKEW_NS = 3600 * 10**9  # Between the clocks that set change times and cut times.
 
 
 def detect_mass_changes(repository: Repository) -> Callable[[int], bool]:
@@ -86,7 +91,7 @@ def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
     The cursor's point precedes every undetected change, and is the base once the detector recovers.
     """
     counters = read_counters(repository.store)
-    _, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    _, points = _read_points(repository)
     if not points:
         return lambda _: False
     points = [point for point in points if point.epoch == points[-1].epoch]
@@ -99,9 +104,14 @@ def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
     return lambda point_id: point_id not in protected_ids
 
 
+def _read_points(repository: Repository) -> tuple[Manifest, list[Point]]:
+    list_points = functools.partial(repository.catalog.list_points, omits_fid_sets=True)
+    return repository.chain.apply_to_newest(list_points)
+
+
 def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
     counters = read_counters(repository.store)
-    manifest, points = repository.chain.apply_to_newest(repository.catalog.list_points)
+    manifest, points = _read_points(repository)
     if not points or not manifest.has_parent_index:  # Each window would scan all entries.
         return lambda point_id: point_id < manifest.last_point_id
     last_point = points[-1]
@@ -139,10 +149,13 @@ def _hold_points(
 def _examine_windows(
     repository: Repository, counters: ChangeCounters, points: list[Point], retained: list[Point]
 ) -> None:
+    min_ctime_ns = _get_min_change_time(points, retained)
     points = _select_compared_points(points)
     interval = min(*map(_get_sampling_interval, points), _MAX_OLD_SAMPLING_INTERVAL)
     windows = _apply_to_views(
-        repository, points[-1:], lambda view: list_changed_fids(view, points, interval)
+        repository,
+        points[-1:],
+        lambda view: list_changed_fids(view, points, interval, min_ctime_ns),
     )
 
     def count_window(
@@ -162,6 +175,7 @@ def _examine_windows(
         ]
         if any(map(len, counts)):
             counters.add_window(base, point, pl.concat(counts))
+            counters.replace_counters(_postpone_counters(repository, counters, retained, point))
             counters.replace_counters(
                 [_examine_subtree(repository, due, retained, point) for due in counters.list_due()]
             )
@@ -177,6 +191,43 @@ def _examine_windows(
                 complete, point, [], _apply_to_views(repository, [complete, point], search)
             )
         counters.point_id = point.point_id
+
+
+def _get_min_change_time(points: list[Point], retained: list[Point]) -> int | None:
+    """Most rows of an initial sync are of unchanged files, and need no lookup in the base.
+
+    A change on an unavailable server can appear at any time after it was made.
+    """
+    if any(p.is_complete for p in retained) or any(p.unavailable_servers for p in points):
+        return None
+    return points[0].first_cut_time_ns - _MAX_CLOCK_SKEW_NS
+
+
+def _postpone_counters(
+    repository: Repository, counters: ChangeCounters, retained: list[Point], point: Point
+) -> list[ChangeCounter]:
+    """Return, with a higher `due_count`, the due counters of subtrees that are mostly intact."""
+    # The losses since `loss_point_id` are not in `change_count`.
+    due = [item for item in counters.list_due() if not (item.includes_recent or item.loss_point_id)]
+    postponed = []
+    for start in range(0, len(due), _SUBTREES_PER_ESTIMATE):
+        batch = due[start : start + _SUBTREES_PER_ESTIMATE]
+        bases = [_find_retained_point(retained, counter.base_point_id) for counter in batch]
+        subtrees = pl.DataFrame(
+            {
+                "directory_fid": pl.Series([item.directory_fid for item in batch], dtype=pl.UInt64),
+                "base_point_id": [base.point_id for base in bases],
+                "max_mtime_ns": [base.cut_time_ns - OLD_FILE_AGE_NS for base in bases],
+            }
+        )
+        estimate = functools.partial(estimate_surviving_files, subtrees=subtrees)
+        limits = _apply_to_views(repository, [point], estimate) / _SURVIVORS_PER_CHANGE
+        postponed += [
+            counter._replace(due_count=math.ceil((counter.change_count + limit) / 2))
+            for counter, limit in zip(batch, limits, strict=True)
+            if limit > counter.change_count
+        ]
+    return postponed
 
 
 def _hold_before_exclusion(repository: Repository, base: Point) -> None:

@@ -286,7 +286,9 @@ def _list_some_directories(view: View, fids: BitMap64) -> tuple[pl.DataFrame, in
     while listed_count < len(fids) and entry_count < _LISTED_ENTRIES_PER_LEVEL:
         batch = shuffled.slice(listed_count, max(listed_count, 16))
         listed_count += len(batch)
-        for page in view.list_entries(to_bitmap(batch)):
+        # A scan decodes a row group of each run for each directory, but can stop in a huge one.
+        entries = view.read_few_rows(ENTRIES, to_bitmap(batch), 4 * _LISTED_ENTRIES_PER_LEVEL)
+        for page in view.list_entries(to_bitmap(batch)) if entries is None else [entries]:
             pages.append(page)
             if (entry_count := entry_count + len(page)) > 4 * _LISTED_ENTRIES_PER_LEVEL:
                 break
