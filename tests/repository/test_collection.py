@@ -193,7 +193,10 @@ def test_pass_reads_only_what_has_changed(repository, monkeypatch):
     store.scan_prefixes = functools.partial(Store.scan_prefixes, store)
     assert create_maintenance(Repository(store)).collect_garbage().deleted_count == 2
     keys = [
-        key for _, (key, *_), _ in store.method_calls if isinstance(key, str) and "data/" in key
+        key
+        for _, arguments, _ in store.method_calls
+        for key in arguments[:1]
+        if isinstance(key, str) and "data/" in key
     ]
     assert min(key.removeprefix("copies/") for key in keys) > get_plan_prefix(old_sequence)
 

@@ -10,6 +10,7 @@ A pass reads the pack usage of only the runs that have entered or left the roots
 
 import contextlib
 import dataclasses
+import functools
 import itertools
 import logging
 import threading
@@ -18,6 +19,7 @@ from collections.abc import Iterable, Iterator
 
 import polars as pl
 
+from fidsync.errors import FidsyncError
 from fidsync.repository.commits.chain import KEPT_MANIFEST_COUNT
 from fidsync.repository.copy_fence import CollectionSuspendedError, read_copy_token
 from fidsync.repository.format.damage import Damage
@@ -32,7 +34,7 @@ from fidsync.repository.format.manifest import (
 from fidsync.repository.format.runs import Run, read_pack_usage
 from fidsync.repository.format.tables import CHUNKS
 from fidsync.repository.maintenance.ledger import Ledger, LedgerInvalidError, sum_counts
-from fidsync.repository.maintenance.listing import take_prefix_ids
+from fidsync.repository.maintenance.listing import scan_all_keys, take_prefix_ids
 from fidsync.repository.pins import PinMonitor
 from fidsync.repository.query.damage import omit_failed_object
 from fidsync.repository.repository import Repository
@@ -41,6 +43,9 @@ from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_co
 
 KEYS_PER_BATCH = 200_000  # Bounds memory, and the work that a crash discards.
 
+# A batch of counts can change every segment of the ledger, so it grows with their number.
+_SEGMENTS_PER_BATCH_FACTOR, _MAX_BATCH_FACTOR = 500, 10
+_CONCURRENT_RUN_COUNT = 32
 _TABLE_SUFFIXES = (".parquet", ".runs.json")
 
 logger = logging.getLogger(__name__)
@@ -197,42 +202,64 @@ class _Pass:
         frames: list[pl.DataFrame] = []
         self._unreadable_runs.clear()
         # In key order, the inputs and outputs of a compaction cancel before they fill a batch.
-        for run in sorted(runs, key=lambda run: run.first_row_key):
-            if self._stop.is_set() or (changes := self._count_run(run)) is None:
+        changed_runs = sorted(
+            (run for run in runs if any(self._get_changes(run))), key=lambda run: run.first_row_key
+        )
+        for run, usage in self._scan_pack_usage(changed_runs):
+            if self._stop.is_set():
+                break
+            if (changes := self._count_run(run, usage)) is None:
                 continue
             frames.append(changes)
-            if sum(map(len, frames)) >= 2 * KEYS_PER_BATCH:
+            factor = len(self._state.segments) // _SEGMENTS_PER_BATCH_FACTOR + 1
+            key_count = KEYS_PER_BATCH * min(factor, _MAX_BATCH_FACTOR)
+            if sum(map(len, frames)) >= 2 * key_count:
                 frames = [_sum_changes(frames)]
-                if frames[0].height >= KEYS_PER_BATCH:
+                if frames[0].height >= key_count:
                     self._ledger.add_counts(frames.pop())
                     self._ledger.save_state()
         return frames
 
-    def _count_run(self, run: Run) -> pl.DataFrame | None:
-        state, key = self._state, run.object_key
-        was_counted, is_counted = key in state.counted_runs, key in self._roots.runs
+    def _get_changes(self, run: Run) -> tuple[int, int]:
+        """Return whether `run` enters (1) or leaves (-1) the roots, and the newest manifest."""
+        state, roots, key = self._state, self._roots, run.object_key
+        was_counted = key in state.counted_runs
         was_live = was_counted and key not in state.held_run_keys
-        is_live = key in self._roots.live_run_keys
-        if (was_counted, was_live) == (is_counted, is_live):
-            return None
-        try:
-            usage = read_pack_usage(self._store, run)
-        except LOSS_ERRORS as error:
-            if was_counted:
-                raise LedgerInvalidError(str(error)) from error
-            logger.info("keeping the packs of an unreadable run", extra={"error": str(error)})
+        return (key in roots.runs) - was_counted, (key in roots.live_run_keys) - was_live
+
+    def _scan_pack_usage(
+        self, runs: list[Run]
+    ) -> Iterator[tuple[Run, pl.DataFrame | FidsyncError]]:
+        """Yield the error in place of the usage of a lost run."""
+
+        def read_usage(run: Run) -> pl.DataFrame | FidsyncError:
+            try:
+                return read_pack_usage(self._store, run)
+            except LOSS_ERRORS as error:
+                return error
+
+        for start in range(0, len(runs), _CONCURRENT_RUN_COUNT):
+            batch = runs[start : start + _CONCURRENT_RUN_COUNT]
+            reads = (functools.partial(read_usage, run) for run in batch)
+            yield from zip(batch, self._store.call_concurrently(*reads), strict=True)
+
+    def _count_run(self, run: Run, usage: pl.DataFrame | FidsyncError) -> pl.DataFrame | None:
+        state, key = self._state, run.object_key
+        count_change, live_change = self._get_changes(run)
+        if isinstance(usage, FidsyncError):
+            if key in state.counted_runs:
+                raise LedgerInvalidError(str(usage)) from usage
+            logger.info("keeping the packs of an unreadable run", extra={"error": str(usage)})
             self._unreadable_runs.append(run)
             return None
         state.held_run_keys.discard(key)
-        if is_counted:
+        if key in self._roots.runs:
             state.counted_runs[key] = run
-            state.held_run_keys.update([] if is_live else [key])
+            state.held_run_keys.update([] if key in self._roots.live_run_keys else [key])
         else:
             del state.counted_runs[key]
             state.released_run_keys.add(key)
-        return usage.with_columns(
-            pl.col("live_bytes") * (is_live - was_live), run_count=is_counted - was_counted
-        )
+        return usage.with_columns(pl.col("live_bytes") * live_change, run_count=count_change)
 
     def _sweep_objects(self, frames: list[pl.DataFrame], prefixes: list[str]) -> None:
         """Add the changes in `frames`, and delete the garbage that they or a listing reveal."""
@@ -257,9 +284,13 @@ class _Pass:
 
     def _scan_keys(self, prefixes: list[str]) -> Iterator[str]:
         if prefixes == [DATA_PREFIX]:
-            listings = map(self._store.scan_keys, [DATA_PREFIX, get_copy_key(DATA_PREFIX)])
+            listings = [
+                scan_all_keys(self._store, self._state.segments),
+                self._store.scan_keys(get_copy_key(DATA_PREFIX)),
+            ]
         else:
-            listings = map(self._store.scan_prefixes, [prefixes, list(map(get_copy_key, prefixes))])
+            copy_prefixes = list(map(get_copy_key, prefixes))
+            listings = list(map(self._store.scan_prefixes, [prefixes, copy_prefixes]))
         return (key.removeprefix(COPY_PREFIX) for listing in listings for key in listing)
 
     def _sweep_packs(self, packs: pl.DataFrame) -> pl.DataFrame:

@@ -4,9 +4,11 @@ Each generation lists the runs that it has counted, so it is exact by itself, wh
 to the manifests since. No manifest refers to it. It is a cache that is rebuilt after any damage.
 """
 
-import bisect
 import contextlib
-from collections.abc import Callable
+import functools
+import itertools
+import weakref
+from collections.abc import Callable, Sequence
 
 import msgspec
 import polars as pl
@@ -28,6 +30,12 @@ from fidsync.repository.store.base import (
 
 LEDGER_PREFIX = "ledger/"
 SEGMENT_ROWS = 1 << 15
+
+_CONCURRENT_SEGMENT_COUNT = 32
+_LISTED_SEGMENTS_PER_GENERATION = 100  # On average, to find the objects that a crash has left.
+
+# The last generation that this process has seen. A listing from there on omits most segments.
+_seen_generations = weakref.WeakKeyDictionary[Store, int]()
 
 PACKS_SCHEMA = pl.Schema(
     {
@@ -82,9 +90,13 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
 
 def find_newest_generation(store: Store) -> int:
-    keys = store.list_keys(LEDGER_PREFIX)
-    generations = (parse_sequence(key) or 0 for key in keys if key.endswith(".state"))
-    return max(generations, default=0)
+    def find_generation(min_generation: int) -> int:
+        keys = store.list_keys(LEDGER_PREFIX, f"{LEDGER_PREFIX}{min_generation:012d}")
+        return max((parse_sequence(key) or 0 for key in keys if key.endswith(".state")), default=0)
+
+    seen = _seen_generations.get(store, 0)
+    generation = _seen_generations[store] = (seen and find_generation(seen)) or find_generation(0)
+    return generation
 
 
 class Ledger:
@@ -92,6 +104,7 @@ class Ledger:
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._written_keys: set[str] = set()
         self.generation, self._saved_state = 0, LedgerState()
         while self.generation != (generation := find_newest_generation(store)):
             self.generation = generation
@@ -117,12 +130,18 @@ class Ledger:
         data = bytes.fromhex(compute_checksum(data)) + data
         if not (self.is_current() and self._store.create(self._get_key("state", 1), data)):
             raise LedgerInvalidError(f"ledger generation {self.generation} was replaced")
+        old_keys = {self._get_key("state"), *self._written_keys}
+        old_keys.update(segment.object_key for segment in self._saved_state.segments)
         self.generation += 1
-        self._saved_state = _copy_state(self.state)
-        used_keys = {self._get_key("state"), *(item.object_key for item in self.state.segments)}
-        for key in set(self._store.scan_keys(LEDGER_PREFIX)) - used_keys:
-            if 0 < (parse_sequence(key) or 0) <= self.generation:
-                self._store.delete(key)
+        self._saved_state, self._written_keys = _copy_state(self.state), set()
+        listing_interval = len(self.state.segments) // _LISTED_SEGMENTS_PER_GENERATION + 1
+        if self.generation % listing_interval == 0:
+            old_keys = set(self._store.scan_keys(LEDGER_PREFIX))
+        old_keys -= {self._get_key("state"), *(item.object_key for item in self.state.segments)}
+        old_keys = {key for key in old_keys if key.startswith(LEDGER_PREFIX)}
+        self._store.delete_objects(
+            sorted(key for key in old_keys if 0 < (parse_sequence(key) or 0) <= self.generation)
+        )
 
     def reset_counts(self) -> None:
         """Count no run. The packs stay listed, so those that no run adds again are deleted."""
@@ -136,25 +155,58 @@ class Ledger:
 
     def add_counts(self, changes: pl.DataFrame, sweep_packs: PackSweeper | None = None) -> None:
         """Add `changes`, which are sorted by pack. Only the segments that change are written."""
-        segments: list[Segment] = []
-        old_segments = self.state.segments
-        ends = [bisect.bisect_left(changes["pack_key"], s.first_pack_key) for s in old_segments[1:]]
-        for index, (start, end) in enumerate(zip([0, *ends], [*ends, changes.height], strict=True)):
-            old = old_segments[index : index + 1]  # Empty if the table is.
-            if start == end and not (sweep_packs and old and old[0].has_unused_packs):
-                segments += old
-                continue
-            old_rows = self.read_segments(old)
-            rows = sum_counts([old_rows, changes[start:end]])
-            if sweep_packs:
-                kept_rows = sweep_packs(rows.filter(run_count=0))
-                rows = rows.remove(run_count=0).merge_sorted(kept_rows, "pack_key")
-            is_unchanged = old and old[0].has_valid_counts and rows.equals(old_rows)
-            segments += old if is_unchanged else self._write_segments(rows)
-        self.state.segments = segments
+        groups = [[segment] for segment in self.state.segments] or [[]]
+        first_keys = pl.Series(
+            [item.first_pack_key for item in self.state.segments[1:]], dtype=pl.String
+        )
+        bounds = [0, *changes["pack_key"].search_sorted(first_keys, "left"), changes.height]
+        changes_by_index = {
+            index: changes[start:end]
+            for index, (start, end) in enumerate(itertools.pairwise(bounds))
+            if start < end or (sweep_packs and any(item.has_unused_packs for item in groups[index]))
+        }
+        remaining_indexes = iter(changes_by_index)
+        while indexes := list(itertools.islice(remaining_indexes, _CONCURRENT_SEGMENT_COUNT)):
+            new_groups = self._update_segments(
+                [groups[index] for index in indexes],
+                [changes_by_index[index] for index in indexes],
+                sweep_packs,
+            )
+            for index, group in zip(indexes, new_groups, strict=True):
+                groups[index] = group
+        self.state.segments = list(itertools.chain.from_iterable(groups))
+
+    def _update_segments(
+        self,
+        groups: Sequence[list[Segment]],
+        changes: Sequence[pl.DataFrame],
+        sweep_packs: PackSweeper | None,
+    ) -> list[list[Segment]]:
+        """Return what replaces each of `groups`: one segment, or none in an empty table."""
+        old_frames = self._store.call_concurrently(
+            *(functools.partial(self.read_segments, group) for group in groups)
+        )
+        frames = [sum_counts(list(pair)) for pair in zip(old_frames, changes, strict=True)]
+        if sweep_packs:
+            unused = pl.concat(rows.filter(run_count=0) for rows in frames)
+            deleted = unused.join(sweep_packs(unused), "pack_key", "anti")
+            if deleted.height:
+                frames = [
+                    rows.join(deleted, "pack_key", "anti", maintain_order="left") for rows in frames
+                ]
+
+        def write_group(index: int) -> list[Segment]:
+            old, rows = groups[index], frames[index]
+            is_unchanged = old and old[0].has_valid_counts and rows.equals(old_frames[index])
+            return old if is_unchanged else self._write_segments(rows)
+
+        return self._store.call_concurrently(
+            *(functools.partial(write_group, index) for index in range(len(groups)))
+        )
 
     def read_segments(self, segments: list[Segment]) -> pl.DataFrame:
-        return pl.concat([PACKS_SCHEMA.to_frame(), *map(self._read_segment, segments)])
+        reads = (functools.partial(self._read_segment, segment) for segment in segments)
+        return pl.concat([PACKS_SCHEMA.to_frame(), *self._store.call_concurrently(*reads)])
 
     def _read_segment(self, segment: Segment) -> pl.DataFrame:
         try:
@@ -170,12 +222,15 @@ class Ledger:
     def _write_segments(self, rows: pl.DataFrame) -> list[Segment]:
         # Splitting into halves leaves room, so that the next added row does not split again.
         row_limit = SEGMENT_ROWS if rows.height <= SEGMENT_ROWS else SEGMENT_ROWS // 2 + 1
-        return list(map(self._write_segment, rows.iter_slices(row_limit)))
+        parts = rows.iter_slices(row_limit)
+        writes = (functools.partial(self._write_segment, part) for part in parts)
+        return self._store.call_concurrently(*writes)
 
     def _write_segment(self, rows: pl.DataFrame) -> Segment:
         data = rows.write_ipc_stream(None, compression="zstd").getvalue()
         checksum = compute_checksum(data)
         object_key = self._get_key(f"{checksum}.arrow", 1)
+        self._written_keys.add(object_key)
         self._store.put(object_key, data)
         sizes, live_sizes = rows["pack_data_bytes"].to_numpy(), rows["live_bytes"].to_numpy()
         return Segment(

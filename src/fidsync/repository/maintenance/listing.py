@@ -1,18 +1,26 @@
-"""Which prefixes garbage collection lists next. No I/O.
+"""Which prefixes garbage collection lists next, and the listing of all data.
 
 Uncommitted outputs and task results are in no manifest, so only a listing finds them. The prefix of
 a writer is listed when it closes, once more for late uploads, and then by each audit.
 """
 
+import functools
+import itertools
+from collections.abc import Iterator
+
 from pyroaring import BitMap64
 
-from fidsync.repository.format.manifest import Manifest
-from fidsync.repository.maintenance.ledger import ListingState
+from fidsync.repository.format.manifest import DATA_PREFIX, Manifest, is_pack_key
+from fidsync.repository.maintenance.ledger import ListingState, Segment
+from fidsync.repository.store.base import Store
 
 MAX_PREFIXES_PER_PASS = 2000
 INTERVAL_NS = 60 * 10**9
 AUDIT_PREFIXES_PER_INTERVAL = 1000
 MIN_AUDIT_PERIOD_NS = 86400 * 10**9
+
+_CONCURRENT_LISTING_COUNT = 32
+_KEYS_PER_STEP = 5000  # Of one listing.
 
 
 def take_prefix_ids(state: ListingState, newest: Manifest, clock_ns: int) -> BitMap64:
@@ -36,3 +44,22 @@ def take_prefix_ids(state: ListingState, newest: Manifest, clock_ns: int) -> Bit
         state.previous_ids, state.recent_ids = state.recent_ids, BitMap64()
         state.interval_clock_ns, state.audit_end_id = clock_ns, audit_start_id
     return ids - state.queued_ids
+
+
+def scan_all_keys(store: Store, segments: list[Segment]) -> Iterator[str]:
+    """Yield the keys of all data objects. The ledger's `segments` divide them into equal ranges."""
+
+    def scan_range(start_after: str, last_key: str | None) -> Iterator[str]:
+        keys = store.scan_keys(DATA_PREFIX, start_after)
+        return itertools.takewhile(last_key.__ge__, keys) if last_key else keys
+
+    def take_keys(listing: Iterator[str]) -> list[str]:
+        return list(itertools.islice(listing, _KEYS_PER_STEP))
+
+    stride = len(segments) // _CONCURRENT_LISTING_COUNT + 1
+    bounds = list(filter(is_pack_key, (item.first_pack_key for item in segments[stride::stride])))
+    listings = list(map(scan_range, ["", *bounds], [*bounds, None]))
+    while listings:
+        pages = store.call_concurrently(*(functools.partial(take_keys, item) for item in listings))
+        listings = list(itertools.compress(listings, pages))
+        yield from itertools.chain.from_iterable(pages)

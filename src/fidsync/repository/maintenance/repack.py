@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import logging
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Set
@@ -61,11 +62,12 @@ class Repacker:
         live_keys = state.counted_runs.keys() - state.held_run_keys
         if self.goal.run_keys.isdisjoint(live_keys):
             pack_keys = self._select_sparse_packs(ledger)
-            run_keys = frozenset(
-                key
-                for key in live_keys
-                if self._find_used_packs(state.counted_runs[key], pack_keys)
-            )
+
+            def find_run_key(key: str) -> list[str]:
+                return [key] if self._find_used_packs(state.counted_runs[key], pack_keys) else []
+
+            searches = (functools.partial(find_run_key, key) for key in live_keys if pack_keys)
+            run_keys = frozenset[str]().union(*self._store.call_concurrently(*searches))
             self.goal = RepackGoal(frozenset(pack_keys), run_keys)
 
     def repack_rows(
