@@ -12,14 +12,14 @@ from fidsync.receiver import commits
 from fidsync.repository.format import catalog, fid_sets, pages
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import encode_run
-from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES
 from fidsync.repository.maintenance import ledger, listing, repack, scrub
 from fidsync.repository.maintenance.collector import Collector
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
 from fidsync.repository.store.redundancy import get_copy_key, put_redundant
 from tests.faults.simulation.rounds import CountedStore, RoundCounter
-from tests.repository.model import History, Window
+from tests.repository.model import FIDS, NAMES, History, Window, create_maintenance
 from tests.repository.test_commit_requests import create_publication
 
 PAGE_COUNT = 12
@@ -222,3 +222,23 @@ def test_complete_listing_is_divided_by_the_ledger(repository, monkeypatch):
     counts = Collector(repository).delete_unreferenced_data(threading.Event()).ledger
     keys = list(listing.scan_all_keys(store, counts.state.segments))
     assert keys != sorted(keys) == store.list_keys("data/")
+
+
+def test_lookup_in_all_tiers_at_once_has_the_same_result(
+    repository, counted, counter, small_limits
+):
+    history = History(repository)
+    history.publish_windows(20)
+    while create_maintenance(repository).compact_once():
+        pass
+    history.publish_windows(6)
+    manifest, fids = repository.read_manifest(), BitMap64(FIDS)
+    counted.scanner.overlaps_tiers = True
+    view = counted.open_view(manifest, None)
+    assert len(list_rounds(counter, lambda: view.list_versions(INODES, (FIDS[0],)))) == 2
+    assert len(list_rounds(counter, lambda: view.lookup_entry(FIDS[4], NAMES[2]))) == 2
+    assert len(list_rounds(counter, lambda: view.read_inodes(fids[-1:]))) == 2
+    for point_id in range(1, manifest.last_point_id + 1):
+        view, expected = (item.open_view(manifest, point_id) for item in (counted, repository))
+        for table in (INODES, ENTRIES, CHUNKS):
+            assert view.read_rows(table, fids).equals(expected.read_rows(table, fids))

@@ -29,7 +29,9 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """List the versions of PATH, oldest first, with the points in which each is exact."""
-    versions = list_versions(open_repository(config_path, url), os.fsencode(path), print_warning)
+    repository = open_repository(config_path, url)
+    repository.prefer_low_latency()
+    versions = list_versions(repository, os.fsencode(path), print_warning)
     if not versions:
         raise PathNotFoundError(
             f"{path} does not exist in any retained point, except where it is pending"

@@ -43,6 +43,7 @@ def run_command(
 ) -> None:
     """List a directory, or one file, of the newest point in which it is exact."""
     repository, source_path = open_repository(config_path, url), os.fsencode(path)
+    repository.prefer_low_latency()
     with repository.pin_manifest() as manifest:
         selector = PointSelector(point_id, time_text)
         view = selector.open_view(repository, manifest, [source_path], print_warning)

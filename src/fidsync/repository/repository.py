@@ -72,6 +72,10 @@ class Repository:
         repository.chain.read_newest()
         return repository
 
+    def prefer_low_latency(self) -> None:
+        """Spend more requests on each lookup to wait for fewer. For a command that makes few."""
+        self.scanner.overlaps_tiers = self.store.url.startswith("s3://")
+
     def read_manifest(self) -> Manifest:
         """Return the newest manifest. It is durable, so the logs can be cleared up to it."""
         manifest = self.chain.read_newest()

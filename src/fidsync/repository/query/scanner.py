@@ -67,6 +67,10 @@ class Scanner:
         self.blocks = BlockReader(store)
         self.small_runs = SmallRunMerger(store)
         self.store = store
+        # Small lookups read all tiers at once, which saves about 20 requests in sequence each. It
+        # is off because a lookup then cannot stop at the newest version. Turn it on in a process
+        # that makes a few lookups on S3. See journal/decisions/large-repository.md.
+        self.overlaps_tiers = False
         self._readers = RunCache[RunReader](
             _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
         )

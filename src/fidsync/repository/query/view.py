@@ -1,5 +1,8 @@
 """The tables as they were at one point."""
 
+import contextlib
+import functools
+import itertools
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -8,6 +11,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_series
+from fidsync.errors import FidsyncError
 from fidsync.repository.format.arrays import drop_duplicates
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.manifest import Manifest, Point
@@ -26,10 +30,12 @@ from fidsync.repository.format.tables import (
 from fidsync.repository.query.cache import RunCheck, skip_run_check
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.lookup import lookup_versions
+from fidsync.repository.query.run_set import Tier
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
 
 _MAX_LOADED_TIERS = 2
 _JOINED_BATCH_ROWS = 200_000
+_MAX_OVERLAPPED_RANGE_COUNT = 10_000
 
 
 class View:
@@ -128,6 +134,7 @@ class View:
 
     def lookup_entry(self, parent_fid: int, name: bytes) -> int | None:
         """Return the FID that a directory entry names, or None if there is no such entry."""
+        self._prefetch_versions(ENTRIES, (parent_fid, name))
         newest_point_id, newest_fid = -1, None
         for run in self.list_runs(ENTRIES):
             if run.max_point_id <= newest_point_id:
@@ -140,6 +147,7 @@ class View:
 
     def list_versions(self, table: Table, key: Key) -> pl.DataFrame:
         """Return the stored versions of `key` up to this point, oldest first, with tombstones."""
+        self._prefetch_versions(table, key)
         runs = self.list_runs(table)
         frames = [rows for run in runs for rows in self._find_versions(table, run, key)]
         rows = table.concat_rows(frames).filter(pl.col("point_id") <= self.point_id)
@@ -202,6 +210,17 @@ class View:
             ),
         )
 
+    def _prefetch_versions(self, table: Table, key: Key) -> None:
+        def read_versions(run: Run) -> None:
+            with contextlib.suppress(FidsyncError):  # The lookup may not need this run.
+                list(self._find_versions(table, run, key))
+
+        if self.scanner.overlaps_tiers:
+            runs = (r for r in self.list_runs(table) if r.first_row_key <= key <= r.last_row_key)
+            self.scanner.store.call_concurrently(
+                *(functools.partial(read_versions, run) for run in runs)
+            )
+
     def _find_versions(self, table: Table, run: Run, key: Key) -> Iterator[pl.DataFrame]:
         if run.first_row_key <= key <= run.last_row_key:
             self._check_runs([run])
@@ -225,7 +244,20 @@ class View:
 
     def _lookup_versions(self, table: Table, ranges: KeyRanges) -> Iterator[pl.DataFrame]:
         tiers = self._run_set.get_table(self._epoch, table).tiers
-        return lookup_versions(self.scanner, table, tiers, ranges, self.point_id, self._check_runs)
+
+        def search_tiers(tiers: list[Tier]) -> Iterator[pl.DataFrame]:
+            return lookup_versions(
+                self.scanner, table, tiers, ranges, self.point_id, self._check_runs
+            )
+
+        def search_tier(tier: Tier) -> list[pl.DataFrame]:
+            return list(search_tiers([tier]))
+
+        if self.scanner.overlaps_tiers and len(ranges.fids) <= _MAX_OVERLAPPED_RANGE_COUNT:
+            searches = (functools.partial(search_tier, tier) for tier in tiers)
+            with contextlib.suppress(FidsyncError):  # A search in turn may not need the failed run.
+                return itertools.chain(*self.scanner.store.call_concurrently(*searches))
+        return search_tiers(tiers)
 
     def _select_live(self, table: Table, versions: Iterable[pl.DataFrame]) -> pl.DataFrame:
         rows = sort_versions(table, table.concat_rows(list(versions)))
