@@ -34,6 +34,13 @@ INVOCATIONS = [
         "JOB_COUNT = 8",
     ),
     Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation(
+        "benchmarks/large_repository.py",
+        "commands --files 40000000 --delay 0 --repeats 1"
+        " && publish --files 2000000 --read-runs 10 --delay 0 --repeats 1"
+        " && collect --delay 0 --repeats 1",
+        "TREE_FILE_COUNT = 2000; POINT_COUNT = 70; WINDOW_RUN_COUNT = 3; CHANGED_SEGMENT_COUNT = 2",
+    ),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(
         "benchmarks/overwrites.py",
