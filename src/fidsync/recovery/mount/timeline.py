@@ -75,7 +75,7 @@ class _Timeline:
         self.points: dict[bytes, Point] = {}
         self.daily_names: dict[bytes, bytes] = {}  # Of the last point of each local date.
         self.time_ns = 0
-        for point in (points := repository.catalog.list_points(manifest)):
+        for point in (points := repository.catalog.list_points(manifest, omits_fid_sets=True)):
             if point.is_complete:
                 self.time_ns = point.first_cut_time_ns
                 self.points[name := _format_name(self.time_ns)] = point

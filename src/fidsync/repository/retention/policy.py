@@ -98,7 +98,7 @@ def prune_points(
 
     def update(manifest: Manifest) -> Manifest:
         nonlocal expired
-        points = catalog.list_points(manifest)
+        points = catalog.list_points(manifest, omits_fid_sets=True)
         expired = [
             p for p in _list_expired(manifest, points, retention) if p.point_id in allowed_ids
         ]
@@ -108,7 +108,7 @@ def prune_points(
         if not expired or dry_run:
             return manifest
         manifest = catalog.remove_points(manifest, BitMap64(point.point_id for point in expired))
-        points = catalog.list_points(manifest)
+        points = catalog.list_points(manifest, omits_fid_sets=True)
         epochs = list_used_epochs(manifest, points)
         runs = catalog.list_runs(manifest)
         damage = [
@@ -161,7 +161,7 @@ def _list_prunable_ids(
     Those are the paths of the point after the last expired one. Any other path has a version in
     that point or is absent from it, so the many newer points need not be read.
     """
-    points = repository.catalog.list_points(manifest)
+    points = repository.catalog.list_points(manifest, omits_fid_sets=True)
     expired_ids = {point.point_id for point in _list_expired(manifest, points, retention)}
     complete_id = _get_complete_id(manifest)
     partial_ids = {point_id for point_id in expired_ids if point_id > complete_id}
