@@ -65,7 +65,7 @@ class DeletedFiles:
         return keys
 
     def _sample_files(self, manifest: Manifest, cursor: int) -> pl.DataFrame:
-        points = self._repository.catalog.scan_points(manifest)
+        points = self._repository.catalog.scan_points(manifest, omits_fid_sets=True)
         base, deleted_count, row_count = None, 0, 0
         for base in (point for point in points if point.epoch == manifest.epoch):
             if base.point_id <= cursor or not cursor:

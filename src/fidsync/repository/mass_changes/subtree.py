@@ -154,7 +154,7 @@ class SubtreeComparison:
         repository, manifest = self._repository, self._view.manifest
         clean = repository.open_view(manifest, clean_point_id)
         epoch, min_clock_ns = clean.point.epoch, clean.point.clock_ns - MAX_PAUSE_NS
-        points = repository.catalog.list_points(manifest)
+        points = repository.catalog.list_points(manifest, omits_fid_sets=True)
         point_ids = [p.point_id for p in points if p.epoch == epoch and p.clock_ns >= min_clock_ns]
         fids = to_bitmap(clean.read_inodes(to_bitmap(self._files["fid"]))["fid"])
 
@@ -186,7 +186,7 @@ class SubtreeComparison:
         repository, base = self._repository, self._base.point
         # An earlier point would lack the files, or have older versions.
         written_point_id = affected["point_id"].quantile(_REPORTED_LOSS_FRACTION) or 0
-        points = repository.catalog.list_points(self._view.manifest)
+        points = repository.catalog.list_points(self._view.manifest, omits_fid_sets=True)
         points = [point for point in points if point.point_id >= written_point_id]
 
         def open_view(index: int) -> View:
@@ -241,7 +241,7 @@ class SubtreeComparison:
         if excluded_fids := select_excluded_fids(view, fids):
             views = [
                 repository.open_view(view.manifest, point.point_id)
-                for point in repository.catalog.list_points(view.manifest)
+                for point in repository.catalog.list_points(view.manifest, omits_fid_sets=True)
                 if base.point_id <= point.point_id <= view.point_id
             ]
             pages += (
