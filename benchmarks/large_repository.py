@@ -49,7 +49,8 @@ RUNS_PER_BILLION_FILES = 7867
 POINT_COUNT = 3700
 # The level of each tier, oldest first, and the one in so many files that it has.
 TIERS = [(6, 1), *((level, 8) for level in (5, 4, 3, 2)), *[(1, 10)] * 4, *[(0, 40)] * 4]
-WINDOW_RUN_COUNT, PACKS_PER_RUN = 250, 3
+WINDOW_RUN_COUNT = 250
+PACKS_PER_RUN = 3
 CHANGED_SEGMENT_COUNT = 100
 
 app = typer.Typer()
