@@ -15,19 +15,19 @@ The store had no cache of runs. Old and new alternated only for the publication 
 | Step, in seconds | Before | After | What remains |
 |---|---|---|---|
 | Reload of pages, each minute | 6.6, in an earlier study | None | |
-| Open a view in a new process | 9.9 | See below | |
-| What a new leader reads for `status` | 13.1 | See below | |
-| `points` | 412 | 2.9 to 3.5 | 1.3 s of imports |
-| `ls` at depth 3 | 20.7 | 6.7 to 6.9 | 3 s of CPU; about 30 rounds |
-| `history` at depth 4 | 457 | 5.6 to 6.0 | 3 s of CPU |
-| First read from a mount | 19.8 | 6.5 to 7.3 | The same, and tiers in turn |
+| Open a view in a new process | 9.9 | 1.0 to 1.1 | 0.6 s of CPU |
+| What a new leader reads for `status` | 13.1 | 1.1 to 1.2 | |
+| `points` | 412 | 2.7 to 3.5 | 1.3 s of imports |
+| `ls` at depth 3 | 20.7 | 5.4 to 6.9 | 3 s of CPU; about 30 rounds |
+| `history` at depth 4 | 457 | 4.8 to 6.0 | 3 s of CPU |
+| First read from a mount | 19.8 | 5.3 to 7.3 | The same, and tiers in turn |
 | Publication of 250 runs and 750 packs, after reads of 300 runs | 2.7 to 3.4 | 1.1 to 1.4 | 0.6 s of CPU; six rounds |
 | The same, after reads of 3,000 runs, on one receiver | 6.1 to 6.7 | 4.9 to 7.8 | 1 ms of CPU per check |
 | The same, after reads of 500 runs: the leader's share with six receivers | | 1.4 to 2.1 | |
 | Collection after that window | 31 to 36 | 3.4 to 3.9 | 32 runs at a time |
 | One change in each of 100 segments of the ledger | 43 | 4.9 to 6.1 | 50 ms of CPU per segment |
 
-The former commands ran once each.
+The former commands ran once each, and the new ones six times.
 
 ## Pages and FID sets
 
