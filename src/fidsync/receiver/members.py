@@ -13,7 +13,7 @@ from fidsync.rpc.router import Handlers
 class ReceiverMembers:
     def __init__(self, peers: Peers, names: list[str], check_store: Callable[[], None]) -> None:
         self.handlers: Handlers = {
-            ListReceivers: lambda _: self._members,
+            ListReceivers: lambda _: peers.members,
             SendHeartbeat: self._answer_heartbeat,
         }
         self._peers = peers
@@ -21,7 +21,6 @@ class ReceiverMembers:
         self._check = OwnCheck(check_store)
         self._has_checked = False
         self._table = MemberTable()  # Only that of the leader has all receivers.
-        self._members: list[Member] = []
 
     def check_store_if_suspect(self, reports: Iterable[WorkerReport], has_error: bool) -> None:
         """Requests that succeed in time show that the store works, so an idle one gets no check."""
@@ -36,13 +35,13 @@ class ReceiverMembers:
     def send_heartbeat(self, own_member: Member, leader_index: int) -> None:
         request = SendHeartbeat(self._check.create_heartbeat(own_member))
         if leader_index == self._peers.own_index:
-            self._members = self._answer_heartbeat(request)
+            self._peers.members = self._answer_heartbeat(request)
             return
         try:
-            self._members = self._peers.call(leader_index, request, SILENCE_TIMEOUT_SECONDS)
+            self._peers.members = self._peers.call(leader_index, request, SILENCE_TIMEOUT_SECONDS)
         except FidsyncError:
             leader_name = self._names[leader_index]
-            self._members = [member for member in self._members if member.name != leader_name]
+            self._peers.members = [item for item in self._peers.members if item.name != leader_name]
 
     def _answer_heartbeat(self, request: SendHeartbeat) -> list[Member]:
         self._table.record_heartbeat(request.heartbeat)

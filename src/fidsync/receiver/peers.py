@@ -21,12 +21,13 @@ from fidsync.repository.format.fid_ranges import parse_range_tag
 from fidsync.repository.maintenance.compaction import Claim, CompactionResult, MergeRequest
 from fidsync.repository.store.base import ObjectRange
 from fidsync.rpc.client import Client
-from fidsync.rpc.membership import Heartbeat, Member, rank_owner
+from fidsync.rpc.membership import Heartbeat, Lane, Member, rank_owner
 from fidsync.rpc.protocol import BackupSiteRequest, ReplyT, Request
 from fidsync.telemetry import Total
 
 _TIMEOUT_SECONDS = 1.5  # Within one site.
 _FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads.
+_MIN_CHECKED_KEY_COUNT = 64
 _MAX_CHECKED_KEY_COUNT = 512  # By one peer: one round of requests, and about 0.5 s of its CPU.
 _MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further objects from the store.
 
@@ -96,9 +97,8 @@ class Peers:
         self.own_index = config.receivers.index(node)
         addresses = list(map(get_peer_address, config.receivers))
         self._hosts = [parse_address(address)[0] for address in addresses]
-        self._hosts_by_name = {
-            item.name: host for item, host in zip(config.receivers, self._hosts, strict=True)
-        }
+        self._names = [item.name for item in config.receivers]
+        self.members: list[Member] = []  # As the leader has last listed them.
         self.host = self._hosts[self.own_index]
         addresses[self.own_index] = node.listen_address or node.address
         self._clients = [Client(item, config.backup_tls, _TIMEOUT_SECONDS) for item in addresses]
@@ -128,8 +128,8 @@ class Peers:
         """Return the host that caches the object: that of its range's owner, if it has one."""
         if (range_index := parse_range_tag(key)) is None:
             return max(set(self._hosts), key=lambda host: rank_owner(host, key))
-        names = self._hosts_by_name
-        return names[max(names, key=lambda name: rank_owner(name, range_index))]
+        owner_name = max(self._names, key=lambda name: rank_owner(name, range_index))
+        return self._hosts[self._names.index(owner_name)]
 
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_host: dict[str, list[ObjectRange]] = {}
@@ -162,26 +162,39 @@ class Peers:
     def check_objects(
         self, keys: Sequence[str], check_locally: Callable[[Sequence[str]], dict[str, FidsyncError]]
     ) -> dict[str, FidsyncError]:
-        """Share many `keys` with the other receivers. Check again what one does not confirm."""
-        if len(keys) <= _MAX_CHECKED_KEY_COUNT:
+        """Share many `keys` with other processes. Check again what one does not confirm."""
+        processes = self._list_processes(range(len(self._clients)))
+        processes = [item for item in processes if item[1] is not self._clients[self.own_index]]
+        share_count = min(len(keys) // _MIN_CHECKED_KEY_COUNT, len(processes) + 1)
+        if share_count < 2:
             return check_locally(keys)
-        now = time.monotonic()
-        indexes = [i for i, t in enumerate(self._retry_times) if t < now and i != self.own_index]
-        count = min(len(keys) // (len(indexes) + 1), _MAX_CHECKED_KEY_COUNT)
-        requests = [CheckObjects(list(keys[i * count :][:count])) for i in range(len(indexes))]
-        replies = self._threads.map(self._call_receiver, indexes, requests)
-        errors = check_locally(keys[len(indexes) * count :])
+        processes = random.sample(processes, share_count - 1)
+        count = min(len(keys) // share_count, _MAX_CHECKED_KEY_COUNT)
+        requests = [CheckObjects(list(keys[i * count :][:count])) for i in range(len(processes))]
+        replies = self._threads.map(self._call_process, processes, requests)
+        errors = check_locally(keys[len(processes) * count :])
         failed = [request for request, reply in zip(requests, replies, strict=True) if not reply]
         return errors | check_locally([key for request in failed for key in request.keys])
 
-    def _call_host(self, host: str, request: Request[ReplyT]) -> ReplyT | None:
-        now = time.monotonic()
-        indexes = [i for i, h in enumerate(self._hosts) if h == host and self._retry_times[i] < now]
-        return self._call_receiver(random.choice(indexes), request) if indexes else None
+    def _list_processes(self, indexes: Iterable[int]) -> list[tuple[int, Client]]:
+        """Prefer the upload workers: commits and lookups must not wait for a shared GIL."""
+        workers = {member.name: member.workers.get(Lane.UPLOAD, []) for member in self.members}
+        processes = []
+        for index in indexes:
+            if self._retry_times[index] < time.monotonic():
+                main = self._clients[index]
+                clients = list(map(main.get_worker_client, workers.get(self._names[index], [])))
+                processes += [(index, client) for client in clients or [main]]
+        return processes
 
-    def _call_receiver(self, index: int, request: Request[ReplyT]) -> ReplyT | None:
+    def _call_host(self, host: str, request: Request[ReplyT]) -> ReplyT | None:
+        processes = self._list_processes(i for i, item in enumerate(self._hosts) if item == host)
+        return self._call_process(random.choice(processes), request) if processes else None
+
+    def _call_process(self, process: tuple[int, Client], request: Request[ReplyT]) -> ReplyT | None:
+        index, client = process
         try:
-            return self.call(index, request, _TIMEOUT_SECONDS)
+            return client.call(request, _TIMEOUT_SECONDS)
         except FidsyncError as error:
             if not error.is_request_specific:
                 self._retry_times[index] = time.monotonic() + _FAILURE_DELAY_SECONDS

@@ -11,7 +11,7 @@ from fidsync import telemetry, tracing
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
 from fidsync.protocol.receiver import ReduceTask, select_lane
-from fidsync.receiver.caching import open_cached_store
+from fidsync.receiver.caching import create_cache_handlers, open_cached_store
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.peers import Peers
 from fidsync.repository.commits.batching import BatchingChain
@@ -20,7 +20,7 @@ from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.encrypted import EncryptedStore
-from fidsync.rpc.membership import Lane
+from fidsync.rpc.membership import Lane, Member
 from fidsync.rpc.workers import WorkerChannel
 
 logger = logging.getLogger(__name__)
@@ -40,6 +40,7 @@ class ReceiverState(NamedTuple):
 
     initialization_error: str | None
     master_key: bytes | None  # The key slot may have been revoked or lost since the node started.
+    members: list[Member]
 
 
 class RequestServer:
@@ -49,6 +50,7 @@ class RequestServer:
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
         self.initialization_error: str | None = None
         self._keyring = store.keyring if isinstance(store, EncryptedStore) else None
+        self._peers = peers
         self._error: str | None = None
         self._error_time = -math.inf
         self._start_times: list[float] = []  # Of the requests in progress.
@@ -60,12 +62,13 @@ class RequestServer:
 
     def get_state(self) -> ReceiverState:
         master_key = self._keyring.get_loaded_master_key() if self._keyring else None
-        return ReceiverState(self.initialization_error, master_key)
+        return ReceiverState(self.initialization_error, master_key, self._peers.members)
 
     def apply_state(self, state: ReceiverState) -> None:
         if self._keyring:
             self._keyring.adopt_master_key(state.master_key)
         self.initialization_error = state.initialization_error
+        self._peers.members = state.members
 
     def create_report(self) -> WorkerReport:
         now = time.monotonic()
@@ -100,11 +103,13 @@ def serve_requests(
     config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
     server = RequestServer(config, Peers(config, node))
-    handlers = {
+    handlers: dict[type, Callable[[Any], object]] = {
         request_type: functools.partial(server.execute_request, handler)
         for request_type, handler in HANDLERS.items()
         if select_lane(request_type) is not Lane.CONTROL
     }
+    if server.cache:
+        handlers.update(create_cache_handlers(server.cache))
     channel.serve_requests(
         node.address, config.backup_tls, handlers, server.create_report, server.apply_state
     )
