@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.protocol.receiver import (
     ListWindowRanges,
@@ -42,6 +42,7 @@ from fidsync.sender.tasks.context import read_trusted_links
 from fidsync.sender.window.budget import Budget
 from fidsync.sender.window.changes import Changes, find_changes
 from fidsync.sender.window.data import copy_data
+from fidsync.sender.window.listing import compare_changed_directories
 from fidsync.sender.window.moves import find_excluded_pending, find_moved_subtrees
 from fidsync.sender.window.outages import Outage, assess_outage
 from fidsync.sender.window.pending import create_inode_rows
@@ -197,7 +198,7 @@ def _copy_metadata(
         hints, hints.template.fids, early_tasks, run_tasks if may_stream else None
     )
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
-    metadata = _compare_changed_directories(steps, state.position, changes, metadata)
+    metadata = compare_changed_directories(steps, state.position, changes, metadata)
 
     walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
     if budget.get_inode_limit(state.pending_file_count):
@@ -252,53 +253,6 @@ def _follow_moved_directories(
         walk = add_subtrees(walk, BitMap64(), unlisted_fids)
     walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & unwalked_fids), metadata)
     return walk, metadata
-
-
-def _compare_changed_directories(
-    steps: WindowSteps, base: ResumePosition | None, changes: Changes, metadata: Metadata
-) -> Metadata:
-    """List the directories whose records are summarized, missing or not sufficient."""
-    inodes, walk = metadata.inodes, changes.walk
-    directories = changes.listed_directories - (
-        inodes.fids - inodes.directories - inodes.absent_fids - inodes.unread_fids
-    )
-    # A restarted shard can have lost the removal of a name, whose inode another has deleted.
-    deleted_fids = inodes.absent_fids - inodes.unknown_fids
-    if not (steps.plan.lists_changed_inodes or is_comparing_shard(changes)):
-        deleted_fids &= changes.miscounted_fids
-    if deleted_fids:
-        links = steps.lookup_ancestors(deleted_fids).filter(is_in_bitmap(deleted_fids))
-        directories |= to_bitmap(links["parent_fid"])
-    # A client can rename the name of a lost inode before the comparison has omitted that name.
-    moved_fids = changes.dirty.renamed - changes.dirty.removed
-    if is_comparing_shard(changes) and moved_fids.intersect(inodes.absent_fids):
-        directories |= changes.dirty.directories
-    # Such a name can also be renamed in the window that removes the last counted one.
-    if changes.dirty.renamed.intersect(deleted_fids & changes.miscounted_fids):
-        directories |= changes.dirty.directories
-    # A rolled-back shard allocates its FIDs again, which gives an omitted name an inode.
-    if base and (
-        fids := (base.dangling_fids & inodes.fids) - inodes.absent_fids - inodes.unread_fids
-    ):
-        directories |= base.dangling_parent_fids
-        metadata = metadata._replace(reused_fids=fids)
-    while True:
-        inodes = metadata.inodes
-        # The entries of a directory that was deleted without records are still in the base.
-        unrecorded_fids = (
-            metadata.entries.unlinked_fids - changes.dirty.fids
-        ) | changes.rebuild.fids
-        directories |= inodes.directories & inodes.absent_fids & unrecorded_fids
-        # A deleted directory can have entries without a row, if that was lost or never read.
-        if changes.rebuild.has_lost_inodes:
-            directories |= inodes.unknown_fids
-        elif base:
-            directories |= inodes.unknown_fids & base.unreadable_fids
-        directories -= metadata.listed_directories | inodes.found_directories
-        directories -= (walk.pending_directories & walk.missing_fids) | metadata.unlistable_fids
-        if not directories:
-            return metadata
-        metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
 
 
 def _select_link_suspects(plan: Plan, changes: Changes, metadata: Metadata) -> BitMap64:
