@@ -216,6 +216,8 @@ def test_entries_and_links_need_no_storage_server(site, tree):
     entry = (tree.fids["remote"], UNUSUAL_NAME, tree.fids["file"])
     assert pl.concat(snapshot.list_directories(fids)).rows() == [entry]
     assert entry in snapshot.list_links(fids).rows()
+    counts = snapshot.count_links(fids | BitMap64([tree.fids["unlinked"]]))
+    assert dict(counts.rows()) == {tree.fids["file"]: 2, tree.fids["remote"]: 1}
     site.source.destroy_snapshot(name)
 
 

@@ -1,6 +1,7 @@
 """Column schemas that the source and the repository share, and FID set conversions."""
 
 import array
+import stat
 
 import numpy as np
 import polars as pl
@@ -11,6 +12,7 @@ pl.DataFrame({"fid": np.empty(0)})
 
 ENTRY_SCHEMA = pl.Schema({"parent_fid": pl.UInt64, "name": pl.Binary, "fid": pl.UInt64})
 WEIGHT_SCHEMA = pl.Schema({**ENTRY_SCHEMA, "weight": pl.Int32()})
+LINK_COUNT_SCHEMA = pl.Schema({"fid": pl.UInt64, "link_count": pl.UInt32})
 RANGE_SCHEMA = pl.Schema({"fid": pl.UInt64, "offset": pl.Int64, "length": pl.Int64})
 INODE_SCHEMA = pl.Schema(
     {
@@ -64,3 +66,9 @@ def is_in_bitmap(fids: BitMap64, column: str = "fid") -> pl.Expr:
 def has_file_type(file_type: int, mode_column: str = "mode") -> pl.Expr:
     """Match rows whose mode has `file_type`, such as `stat.S_IFDIR`."""
     return (pl.col(mode_column) & 0o170000) == file_type
+
+
+def select_link_counts(inodes: pl.DataFrame) -> pl.DataFrame:
+    """Return `LINK_COUNT_SCHEMA` rows. The `link_count` of a directory does not count its names."""
+    link_count = pl.when(has_file_type(stat.S_IFDIR)).then(1).otherwise("link_count")
+    return inodes.select("fid", link_count=link_count).cast(LINK_COUNT_SCHEMA)

@@ -140,7 +140,14 @@ class Snapshot(Protocol):
         """Return `ENTRY_SCHEMA` rows for all links to `fids`, in any order. The root has none.
 
         No storage server is called. Raises `UnreadableFileError` if the links of an inode are
-        damaged.
+        damaged. If the source cannot store all links of an inode, `count_links` reveals that.
+        """
+
+    def count_links(self, fids: BitMap64) -> pl.DataFrame:
+        """Return `LINK_COUNT_SCHEMA` rows in any order, omitting absent and unlinked inodes.
+
+        A directory has a count of 1. The result does not depend on `list_links`. No storage server
+        is called. Raises `UnreadableFileError` if an inode cannot be read.
         """
 
     def select_unavailable(self, fids: BitMap64) -> BitMap64:

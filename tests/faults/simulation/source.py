@@ -10,7 +10,7 @@ import msgspec
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA
+from fidsync.changelog.columns import ENTRY_SCHEMA, INODE_SCHEMA, RANGE_SCHEMA, select_link_counts
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import CLF_LAST_LINK, CLF_OPEN_WRITE, RecordType, encode_record
 from fidsync.changelog.tails import hash_tail
@@ -105,6 +105,7 @@ class MemorySource:
         self.unlistable_fids = set()
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
         self.lacks_change_list = False  # At the next cut.
+        self.distort_links = lambda links: links  # Applied to the result of `list_links`.
         self.model = Model()
         self.model.inodes["/"] = Inode(ROOT_FID, stat.S_IFDIR | 0o755)
         self._random, self._run_clients = generator, run_clients
@@ -270,7 +271,12 @@ class MemorySnapshot:
 
     def list_links(self, fids):
         rows = [row for row in self._state.entries if row[2] in fids]
-        return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
+        return self._source.distort_links(pl.DataFrame(rows, ENTRY_SCHEMA, orient="row"))
+
+    def count_links(self, fids):
+        rows = self._state.rows
+        inodes = pl.DataFrame([rows[fid] for fid in fids if fid in rows], INODE_SCHEMA)
+        return select_link_counts(inodes)
 
     def resolve_migrations(self, _fids):
         return {}

@@ -356,6 +356,11 @@ class ListLinks(CrossSiteRequest[list[Entry]]):
     fids: BitMap64
 
 
+class CountLinks(Request[dict[int, int]]):
+    snapshot_name: SnapshotName
+    fids: BitMap64
+
+
 class ResolveMigrations(Request[dict[int, int]]):
     snapshot_name: SnapshotName
     fids: BitMap64

@@ -12,6 +12,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import (
     ENTRY_SCHEMA,
     INODE_SCHEMA,
+    LINK_COUNT_SCHEMA,
     OPTIONAL_INODE_SCHEMA,
     RANGE_SCHEMA,
     to_bitmap,
@@ -70,6 +71,12 @@ class LustreSnapshot:
     def list_links(self, fids: BitMap64) -> pl.DataFrame:
         rows = list(chain.from_iterable(self._read_batches(messages.ListLinks, fids)))
         return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
+
+    def count_links(self, fids: BitMap64) -> pl.DataFrame:
+        rows = [
+            row for reply in self._read_batches(messages.CountLinks, fids) for row in reply.items()
+        ]
+        return pl.DataFrame(rows, LINK_COUNT_SCHEMA, orient="row")
 
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
         # If a target stops later, reads raise `SnapshotMissingError`.

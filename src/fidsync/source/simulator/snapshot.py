@@ -14,6 +14,7 @@ from fidsync.changelog.columns import (
     INODE_SCHEMA,
     RANGE_SCHEMA,
     has_file_type,
+    select_link_counts,
     to_bitmap,
 )
 from fidsync.changelog.fid import ROOT_FID, slice_fids, union_bitmaps
@@ -58,13 +59,7 @@ class SimulatorSnapshot:
         return SnapshotPlacement(self._servers, self._name)
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        try:
-            replies = self._servers.execute_calls(
-                (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
-                for server, part in self._placement.split_by_shard(fids)
-            )
-        except MessageTooLargeError as error:
-            raise create_oversize_error(fids, error) from error
+        replies = self._read_inode_rows(fids)
         columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
         columns |= self._read_object_attributes(columns["fid"])
         variable_fields = pl.DataFrame(
@@ -97,6 +92,15 @@ class SimulatorSnapshot:
 
     def list_links(self, fids: BitMap64) -> pl.DataFrame:
         return pl.concat([ENTRY_SCHEMA.to_frame(), *self._list_entries(messages.ListLinks, fids)])
+
+    def count_links(self, fids: BitMap64) -> pl.DataFrame:
+        try:
+            replies = self._read_inode_rows(fids)
+        except BatchTooLargeError:
+            first_half = fids[: len(fids) // 2]
+            return pl.concat(map(self.count_links, (first_half, fids - first_half)))
+        columns = _unpack_columns((reply.rows for reply in replies), messages.INODE_COLUMNS)
+        return select_link_counts(pl.DataFrame(columns))
 
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
         down_names = self._omitted_names.union(self._servers.list_down_names())
@@ -134,6 +138,15 @@ class SimulatorSnapshot:
         return parts.filter(
             self._placement.match_stripes(fids, offsets // STRIPE_BYTES, server_names)
         )
+
+    def _read_inode_rows(self, fids: BitMap64) -> list[messages.InodeRows]:
+        try:
+            return self._servers.execute_calls(
+                (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
+                for server, part in self._placement.split_by_shard(fids)
+            )
+        except MessageTooLargeError as error:
+            raise create_oversize_error(fids, error) from error
 
     def _list_entries(
         self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64

@@ -203,6 +203,13 @@ class MountedFiles:
             value = self._read_xattr(fid, "trusted.link") if has_links else b""
             return [(*link, fid) for link in llapi.parse_links(value)] if value else []
 
+    def count_links(self, fid: int) -> int:
+        """Return 0 for an absent inode or a stripe. `trusted.link` omits the links past 4 KiB."""
+        with _report_unreadable(fid):
+            if not (status := self._stat_metadata(fid)):
+                return 0
+            return 1 if stat.S_ISDIR(status.st_mode) else status.st_nlink
+
     def _read_xattr(self, fid: int, name: str) -> bytes:
         """Return an empty value if the inode or the attribute is absent."""
         try:

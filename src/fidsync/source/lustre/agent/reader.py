@@ -77,6 +77,10 @@ class SnapshotReader:
         # A stripe without a path stands for itself, and `resolve_migrations` reports it as absent.
         return [(visible[parent_fid] or parent_fid, name, fid) for parent_fid, name, fid in links]
 
+    def count_links(self, request: messages.CountLinks) -> dict[int, int]:
+        counts = self._map_fids(MountedFiles.count_links, request.fids)
+        return {fid: count for fid, count in counts.items() if count}
+
     def resolve_migrations(self, request: messages.ResolveMigrations) -> dict[int, int]:
         new_fids = self._map_fids(MountedFiles.resolve_migration, request.fids)
         return {fid: new_fid for fid, new_fid in new_fids.items() if new_fid is not None}

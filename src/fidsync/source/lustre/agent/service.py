@@ -33,6 +33,7 @@ def create_handlers(node: Node, pools: PoolGuard) -> Handlers:
         messages.ListDirectories: SnapshotReader.list_directories,
         messages.ContinueListing: SnapshotReader.continue_listing,
         messages.ListLinks: SnapshotReader.list_links,
+        messages.CountLinks: SnapshotReader.count_links,
         messages.ResolveMigrations: SnapshotReader.resolve_migrations,
         messages.SelectFilesOnTargets: SnapshotReader.select_files_on_targets,
         messages.ReadLayouts: SnapshotReader.read_layouts,
