@@ -182,6 +182,23 @@ class LookupAncestors(Lookup[bytes]):
     fids: BitMap64
 
 
+class BaseLinks(msgspec.Struct, frozen=True):
+    links: bytes
+    link_counts: bytes  # `LINK_COUNT_SCHEMA` rows, from the table `inodes`.
+
+
+class LookupLinks(Lookup[BaseLinks | None]):
+    """Return the links to `fids`, or None if the parent index is missing or unreadable."""
+
+    fids: BitMap64
+
+
+class EstimateEntryCount(Lookup[int | None]):
+    """Return an upper bound for `directories`, or None if the base has no parent index."""
+
+    directories: BitMap64
+
+
 class CheckLinkCounts(Lookup[BitMap64]):
     """Return the `fids` that have too many names once the window's `runs` are added to the base."""
 

@@ -36,6 +36,7 @@ class ScanResult(WeightsResult, frozen=True):
     dirty_sets: list[DirtySet] = []
     flagged_directories: BitMap64 = default_to_empty()  # Some of their records were summarized.
     recheck_fids: BitMap64 = default_to_empty()
+    straddled_fids: BitMap64 = default_to_empty()  # Created in a flag that starts earlier.
 
 
 class ScanTask(Request[ScanResult]):
@@ -48,6 +49,38 @@ class ScanTask(Request[ScanResult]):
     recheck_index: int
     boot_id: str = ""  # Of the shard at the cut, if known.
     may_return_weights: bool = False  # The coordinator can hold those of the whole window.
+
+
+class LocateResult(TaskResult, frozen=True):
+    directories: BitMap64 = default_to_empty()
+
+
+class LocateTask(Request[LocateResult]):
+    """Find at least the directories in which the segment of `scan` changes a name of `fids`."""
+
+    window: WindowId
+    scan: ScanTask
+    fids: BitMap64
+
+
+class LinkResult(WeightsResult, frozen=True):
+    parent_fids: BitMap64 = default_to_empty()  # The directories of the weights.
+    untrusted_fids: BitMap64 = default_to_empty()  # They have no weights.
+
+
+class LinkTask(Request[LinkResult], kw_only=True):
+    """Give +1 to each link of `fids` in the snapshot, and -1 to each in the base.
+
+    All sets are subsets of `fids`.
+    """
+
+    window: WindowId
+    fids: BitMap64
+    absent_fids: BitMap64  # Not in the snapshot.
+    single_link_fids: BitMap64  # See `InodeResult`.
+    created_fids: BitMap64  # Not in the base.
+    straddled_fids: BitMap64  # See `ScanResult`.
+    outdated_fids: BitMap64  # Unread in the base, so their `inodes` row can be outdated.
 
 
 class ListResult(WeightsResult, frozen=True):
@@ -81,6 +114,7 @@ class InodeResult(TaskResult, frozen=True):
     searched_fids: BitMap64 = default_to_empty()  # By name, which found the `predecessors`.
     predecessors: list[tuple[int, Predecessor]] = []
     skipped_count_changes: list[tuple[str, int]] = []  # With their `SkipReason`.
+    single_link_fids: BitMap64 = default_to_empty()  # The snapshot gives them exactly one name.
 
 
 class InodeTask(Request[InodeResult], kw_only=True):

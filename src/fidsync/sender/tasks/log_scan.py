@@ -25,15 +25,15 @@ _MAX_BUFFERED_ROWS = 500_000
 
 
 def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
-    shard = _find_shard(context, task)
-    records, purged_index = read_segment(shard, context.consumer, task.segment)
+    records, flags = read_log(context, task)
     context.counters["record_count"] += task.segment.end - task.segment.start
     dirty_sets = [compute_dirty_set(records)]
     recheck_fids = list_record_fids(records.filter(pl.col("index") > task.recheck_index))
-    flagged_directories = BitMap64()
-    for flag_range, flagged in _read_flags(context, task, purged_index).items():
+    flagged_directories, straddled_fids = BitMap64(), BitMap64()
+    for flag_range, flagged in flags.items():
         # A flag does not say which of its records lie inside the window.
         if flag_range.start < task.window_range.start:
+            straddled_fids |= flagged.created
             flagged = replace(flagged, created=BitMap64())
         if flag_range.end > task.window_range.end:
             flagged = replace(flagged, removed=BitMap64())
@@ -41,9 +41,6 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
             recheck_fids |= flagged.fids
         flagged_directories |= flagged.directories
         dirty_sets.append(flagged)
-    # No snapshot covers the log, and a shard that restarts from a copy reuses the indexes.
-    if task.boot_id and shard.get_log_state(context.consumer).boot_id != task.boot_id:
-        raise SnapshotMissingError(f"{shard.name} has restarted since the cut")
     dirty = union_dirty_sets(dirty_sets)
     weights, frames = compute_weights(records), []
     # Only stored objects pass the admission queue, which enforces the limit.
@@ -59,7 +56,21 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
         dirty_sets=[dirty],
         flagged_directories=flagged_directories,
         recheck_fids=recheck_fids,
+        straddled_fids=straddled_fids,
     )
+
+
+def read_log(
+    context: TaskContext, task: ScanTask
+) -> tuple[pl.DataFrame, dict[IndexRange, DirtySet]]:
+    """Return the remaining records of the task's segment, and the flags of the cleared ones."""
+    shard = _find_shard(context, task)
+    records, purged_index = read_segment(shard, context.consumer, task.segment)
+    flags = _read_flags(context, task, purged_index)
+    # No snapshot covers the log, and a shard that restarts from a copy reuses the indexes.
+    if task.boot_id and shard.get_log_state(context.consumer).boot_id != task.boot_id:
+        raise SnapshotMissingError(f"{shard.name} has restarted since the cut")
+    return records, flags
 
 
 def list_directories(context: TaskContext, task: ListTask) -> ListResult:

@@ -126,8 +126,7 @@ class WindowSteps:
         results = {id(task): result for task, result in self.run_tasks(tasks, len(tasks))}
         return [results[id(task)] for task in tasks]
 
-    def scan_logs(self) -> ScanResult:
-        """Return a result with exactly one dirty set."""
+    def create_scan_tasks(self) -> list[ScanTask]:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
@@ -141,7 +140,11 @@ class WindowSteps:
         ]
         # Read the shards in turn, and the oldest records first, before the cap summarizes them.
         tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
-        scan = ScanResult()
+        return tasks
+
+    def scan_logs(self) -> ScanResult:
+        """Return a result with exactly one dirty set."""
+        tasks, scan = self.create_scan_tasks(), ScanResult()
         for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
             batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
             scan = scan.merge_results(self.collect_results(batch))
