@@ -48,6 +48,15 @@ def compute_weights(records: pl.DataFrame) -> pl.DataFrame:
     return _sum_weights(pl.concat(terms).collect())
 
 
+def subtract_entries(new_entries: pl.DataFrame, old_entries: pl.DataFrame) -> pl.DataFrame:
+    """Return the nonzero weights that turn `old_entries` into `new_entries`."""
+    terms = (
+        entries.select(*ENTRY_SCHEMA, weight=pl.lit(weight, pl.Int32))
+        for entries, weight in ((new_entries, +1), (old_entries, -1))
+    )
+    return _sum_weights(pl.concat(terms))
+
+
 def substitute_fids(weights: pl.DataFrame, substitutions: dict[int, int]) -> pl.DataFrame:
     """Replace the child FIDs that are keys of `substitutions`."""
     return weights.with_columns(pl.col("fid").replace(substitutions)) if substitutions else weights

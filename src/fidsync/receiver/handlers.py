@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from fidsync.protocol import receiver as messages
-from fidsync.receiver import commits, extents, lookups, predecessors
+from fidsync.receiver import commits, extents, links, lookups, predecessors
 from fidsync.receiver.bases import record_lookup, record_task
 from fidsync.receiver.confirmation import find_confirming_point
 from fidsync.receiver.reduce import reduce_weights
@@ -25,6 +25,8 @@ _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.ListKeys: commits.list_keys,
     messages.LookupInodes: lookups.lookup_inodes,
     messages.LookupAncestors: lookups.lookup_ancestors,
+    messages.LookupLinks: links.lookup_links,
+    messages.EstimateEntryCount: links.estimate_entry_count,
     messages.CheckLinkCounts: lookups.check_link_counts,
     messages.CheckLinks: lookups.check_links,
     messages.ListWindowRanges: lookups.list_window_ranges,

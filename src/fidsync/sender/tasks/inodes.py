@@ -174,6 +174,9 @@ def _store_inodes(
         searched_fids=large.searched_fids,
         predecessors=list(large.predecessors.result().items()),
         skipped_count_changes=count_skipped_changes(inodes, base),
+        # The `link_count` of a placeholder is derived from its links.
+        single_link_fids=select_fids(inodes, IS_DIRECTORY | (pl.col("link_count") == 1))
+        - task.excluded_fids,
     )
 
 

@@ -35,6 +35,7 @@ class Changes(NamedTuple):
     audit: FidPage
     hints: InodeHints
     listed_directories: BitMap64  # Compared by listing. It can include other inodes.
+    resolvable_directories: BitMap64  # The subset for which a comparison of links can do instead.
     outage: Outage
     recheck_fids: BitMap64  # For the next window,
     uncleared_fids: BitMap64  # as are these.
@@ -124,6 +125,9 @@ def find_changes(
         max_data_seconds=budget.small_file_seconds,
     )
     miscounted_fids = base.miscounted_fids | base.relinked_fids if base else BitMap64()
+    flagged_directories = migration.add_striped_directories(scan.flagged_directories)
+    unrecorded_directories = migration.add_striped_directories(unrecorded_fids)
+    unrecorded_directories |= rebuild.directories
     return Changes(
         scan=scan,
         dirty=dirty,
@@ -133,10 +137,8 @@ def find_changes(
         included=included,
         audit=audit,
         hints=InodeHints(template, rebuild.has_lost_inodes),
-        listed_directories=migration.add_striped_directories(
-            scan.flagged_directories | unrecorded_fids
-        )
-        | rebuild.directories,
+        listed_directories=flagged_directories | unrecorded_directories,
+        resolvable_directories=flagged_directories - unrecorded_directories,
         outage=outage,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,

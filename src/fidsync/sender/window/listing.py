@@ -1,20 +1,20 @@
 """Selects the directories that a window compares by listing, apart from those of a walk."""
 
 from fidsync.changelog.columns import is_in_bitmap, to_bitmap
-from fidsync.repository.format.position import ResumePosition
+from fidsync.protocol.receiver import ReplicationState
 from fidsync.sender.reconciliation.comparison import is_comparing_shard
 from fidsync.sender.window.changes import Changes
+from fidsync.sender.window.flag_resolution import resolve_flags
 from fidsync.sender.window.steps import Metadata, WindowSteps
 
 
 def compare_changed_directories(
-    steps: WindowSteps, base: ResumePosition | None, changes: Changes, metadata: Metadata
+    steps: WindowSteps, state: ReplicationState, changes: Changes, metadata: Metadata
 ) -> Metadata:
     """List the directories whose records are summarized, missing or not sufficient."""
-    inodes, walk = metadata.inodes, changes.walk
-    directories = changes.listed_directories - (
-        inodes.fids - inodes.directories - inodes.absent_fids - inodes.unread_fids
-    )
+    base, inodes, walk = state.position, metadata.inodes, changes.walk
+    file_fids = inodes.fids - inodes.directories - inodes.absent_fids - inodes.unread_fids
+    directories = changes.listed_directories - changes.resolvable_directories - file_fids
     # A restarted shard can have lost the removal of a name, whose inode another has deleted.
     deleted_fids = inodes.absent_fids - inodes.unknown_fids
     if not (steps.plan.lists_changed_inodes or is_comparing_shard(changes)):
@@ -35,6 +35,9 @@ def compare_changed_directories(
     ):
         directories |= base.dangling_parent_fids
         metadata = metadata._replace(reused_fids=fids)
+    if flagged_directories := changes.resolvable_directories - file_fids - directories:
+        metadata = resolve_flags(steps, state, changes, metadata, flagged_directories)
+        directories |= flagged_directories  # Those that are resolved count as listed.
     while True:
         inodes = metadata.inodes
         # The entries of a directory that was deleted without records are still in the base.

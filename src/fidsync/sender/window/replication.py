@@ -198,7 +198,7 @@ def _copy_metadata(
         hints, hints.template.fids, early_tasks, run_tasks if may_stream else None
     )
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
-    metadata = compare_changed_directories(steps, state.position, changes, metadata)
+    metadata = compare_changed_directories(steps, state, changes, metadata)
 
     walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
     if budget.get_inode_limit(state.pending_file_count):

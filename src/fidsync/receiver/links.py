@@ -1,0 +1,37 @@
+"""The lookups by which a window resolves resync flags without listing directories."""
+
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, select_link_counts
+from fidsync.protocol import receiver as messages
+from fidsync.protocol.frames import encode_frame
+from fidsync.repository.format.tables import ENTRIES, PARENTS
+from fidsync.repository.query.cache import skip_run_check
+from fidsync.repository.repository import Repository
+from fidsync.repository.store.redundancy import LOSS_ERRORS
+
+
+def estimate_entry_count(
+    repository: Repository, request: messages.EstimateEntryCount
+) -> int | None:
+    view = repository.open_plan_view(request.plan_id)
+    if not view.manifest.has_parent_index:
+        return None
+    runs = view.list_runs(ENTRIES)
+    return sum(run.row_count for run in runs if run.overlaps_fids(request.directories))
+
+
+def lookup_links(
+    repository: Repository, request: messages.LookupLinks
+) -> messages.BaseLinks | None:
+    view = repository.open_plan_view(request.plan_id)
+    if not view.manifest.has_parent_index:
+        return None
+    # A restore does not need the parent index, so its loss must not fail the publication.
+    unchecked_view = repository.create_plan_view(view.manifest, skip_run_check)
+    try:
+        hints = unchecked_view.read_rows(PARENTS, request.fids)
+    except LOSS_ERRORS:
+        return None
+    # The index can keep a link whose entry was lost.
+    links = view.lookup_entries(hints).filter(is_in_bitmap(request.fids))
+    link_counts = select_link_counts(view.read_inodes(request.fids))
+    return messages.BaseLinks(encode_frame(links[ENTRY_SCHEMA.names()]), encode_frame(link_counts))

@@ -1,0 +1,97 @@
+"""The tasks that resolve resync flags: they derive entry weights from the links of inodes."""
+
+import polars as pl
+from pyroaring import BitMap64
+
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    LINK_COUNT_SCHEMA,
+    is_in_bitmap,
+    select_fids,
+    to_bitmap,
+    to_series,
+)
+from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.merge import compute_weights, subtract_entries
+from fidsync.protocol.frames import decode_frame
+from fidsync.protocol.receiver import LookupLinks
+from fidsync.protocol.tasks import LinkResult, LinkTask, LocateResult, LocateTask
+from fidsync.repository.format.tables import WEIGHTS
+from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE, read_log
+from fidsync.source.interface import Snapshot
+
+
+def compare_links(context: TaskContext, task: LinkTask) -> LinkResult:
+    base_call = context.start_call(_read_base_links, context, task)
+    present_fids = task.fids - task.absent_fids
+    links, untrusted_fids = _read_snapshot_links(context.snapshot, task, present_fids)
+    if not (base := base_call.result()):
+        return LinkResult(untrusted_fids=task.fids)
+    base_links, suspect_fids = base
+    weights = subtract_entries(links, base_links)
+    untrusted_fids |= suspect_fids & present_fids & to_bitmap(weights["fid"])
+    untrusted_fids |= _select_unresolved(context.snapshot, weights.filter(pl.col("weight") > 0))
+    if untrusted_fids:
+        weights = weights.remove(is_in_bitmap(untrusted_fids))
+    context.write_rows(WEIGHTS, weights)
+    # With a fixed offset, the weights of many tasks with few differences would have no sample.
+    samples = weights[task.fids.min() % ROWS_PER_SAMPLE :: ROWS_PER_SAMPLE, WEIGHTS.key_columns]
+    return LinkResult(
+        runs=context.runs,
+        stats=context.stats,
+        sample_keys=samples.rows(),
+        parent_fids=to_bitmap(weights["parent_fid"]),
+        untrusted_fids=untrusted_fids,
+    )
+
+
+def locate_directories(context: TaskContext, task: LocateTask) -> LocateResult:
+    records, flags = read_log(context, task.scan)
+    weights = compute_weights(records).filter(is_in_bitmap(task.fids))
+    flagged_directories = union_bitmaps(
+        flag.directories for flag in flags.values() if flag.fids.intersect(task.fids)
+    )
+    return LocateResult(directories=flagged_directories | to_bitmap(weights["parent_fid"]))
+
+
+def _read_snapshot_links(
+    snapshot: Snapshot, task: LinkTask, fids: BitMap64
+) -> tuple[pl.DataFrame, BitMap64]:
+    """Return the links to `fids`, and the FIDs of which those may not be all names."""
+    links, unreadable_fids = read_readable_files(fids, snapshot.list_links)
+    links = links.unique()
+    counts = to_series(task.single_link_fids).to_frame().with_columns(link_count=1)
+    counts = counts.cast(LINK_COUNT_SCHEMA)
+    if uncounted_fids := fids - task.single_link_fids:
+        other_counts, failed_fids = read_readable_files(uncounted_fids, snapshot.count_links)
+        counts, unreadable_fids = counts.vstack(other_counts), unreadable_fids | failed_fids
+    return links, unreadable_fids | _select_miscounted(links, counts)
+
+
+def _read_base_links(context: TaskContext, task: LinkTask) -> tuple[pl.DataFrame, BitMap64] | None:
+    """Return the links in the base, and the FIDs whose links in the source may have no entry.
+
+    A shard that loses a transaction can leave a link without its entry on another shard. The base
+    has the entries, so such an inode has fewer names there than its link count, or no row at all.
+    """
+    if not (fids := task.fids - task.created_fids):
+        return ENTRY_SCHEMA.to_frame(), BitMap64()
+    if not (reply := context.lookup(LookupLinks(fids))):
+        return None
+    links, counts = decode_frame(reply.links), decode_frame(reply.link_counts)
+    unknown_fids = fids - to_bitmap(counts["fid"]) - task.straddled_fids
+    return links, _select_miscounted(links, counts) | unknown_fids | task.outdated_fids
+
+
+def _select_miscounted(links: pl.DataFrame, counts: pl.DataFrame) -> BitMap64:
+    rows = links["fid"].value_counts().join(counts, on="fid", how="full", coalesce=True)
+    return select_fids(rows, pl.col("count").ne_missing(pl.col("link_count")))
+
+
+def _select_unresolved(snapshot: Snapshot, links: pl.DataFrame) -> BitMap64:
+    """Return the FIDs with a link whose parent is no inode, such as a stripe without a path."""
+    if not (parent_fids := to_bitmap(links["parent_fid"])):
+        return BitMap64()
+    counts, _ = read_readable_files(parent_fids, snapshot.count_links)
+    return select_fids(links, is_in_bitmap(parent_fids - to_bitmap(counts["fid"]), "parent_fid"))
