@@ -1,15 +1,18 @@
 """The property test of windows, walks and backfill, and the bugs that it must detect."""
 
+from collections import Counter
+
 import pytest
 
 from tests.faults import history
 from tests.faults.report import create_report
+from tests.faults.simulation import flag_scenarios as flags
 from tests.faults.simulation import planted_bugs as bugs
 from tests.faults.simulation import scenarios
 from tests.faults.simulation.client import WORKLOADS
 from tests.faults.simulation.leader import LeaderSimulation
 from tests.faults.simulation.run import choose_small_tasks, create_simulation, run_simulation
-from tests.faults.simulation.steps import ADDED_FAULTS, DIRECTED_FAULTS, FAULTS
+from tests.faults.simulation.steps import ADDED_FAULTS, DIRECTED_FAULTS, FAULTS, FLAG_FAULTS
 
 # Each scenario with the bugs that it exposes, and the promises that those violate.
 PLANTED_BUGS = {
@@ -55,6 +58,22 @@ PLANTED_BUGS = {
         bugs.commit_before_the_checks_end: "damage",
         bugs.omit_runs_that_tasks_have_read: "damage",
     },
+    flags.change_names_in_flags_and_records: {
+        flags.resolve_only_created_removed_and_renamed_fids: "consistency",
+        flags.resolve_only_the_fids_of_flags: "consistency",
+    },
+    flags.fold_records_during_the_scan: {
+        flags.apply_the_records_of_resolved_directories: "consistency"
+    },
+    flags.change_overflowed_links_in_a_flag: {
+        flags.trust_overflowed_links: "consistency",
+        flags.omit_the_directories_of_flags: "consistency",
+    },
+    flags.change_overflowed_links_in_a_record: {
+        flags.omit_the_directories_of_records: "consistency"
+    },
+    flags.fold_records_of_two_windows: {flags.skip_the_base_for_straddled_fids: "consistency"},
+    flags.fold_records_of_an_unlisted_directory: {flags.resolve_flags_beside_a_walk: "consistency"},
 }
 EXPECTED_MESSAGES = {
     bugs.ignore_unlogged_writes: "has stripe_hashes",
@@ -71,6 +90,7 @@ SLOW_WALK_SCENARIOS = {
     scenarios.unlink_in_an_unlisted_directory,
     scenarios.rename_out_of_an_unlisted_directory,
     scenarios.request_resync,
+    flags.fold_records_of_an_unlisted_directory,
 }
 LEADER_SCENARIOS = {
     scenarios.lose_an_unconfirmed_manifest,
@@ -111,6 +131,23 @@ def test_directed_faults_keep_the_promises():
     violations, events = run_simulation(1, 80, fault_names=["change_path_rules", *DIRECTED_FAULTS])
     assert not violations
     assert create_report(events).totals["points checked"] > 5
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_folded_changes_keep_the_promises(seed):
+    coverage = Counter()
+    violations, _ = run_simulation(
+        seed,
+        80,
+        coverage,
+        fault_names=["replace_coordinator", "toggle_storage_server"],
+        added_fault_names=list(FLAG_FAULTS),
+        actions=WORKLOADS[3],
+        walk_inodes_per_window=1000,
+        backlog_cap_records=4,
+    )
+    assert not violations
+    assert coverage["link tasks"]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])  # These have all, some or no stored weights.

@@ -77,6 +77,10 @@ INVOCATIONS = [
     ),
     Invocation("benchmarks/encryption.py", "--mebibytes 8 --repeats 1"),
     Invocation("benchmarks/failback_copy.py", "--files 200 --runs 1"),
+    Invocation(
+        "benchmarks/flagged_directories.py",
+        "--files 4000 --directories 2 --changes 400 --cap 50 --outages 1 --rate 100 --duration 1",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",

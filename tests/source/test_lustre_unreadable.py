@@ -115,6 +115,23 @@ def test_entries_links_and_paths_need_no_ost(mounted_files, inode_path, monkeypa
         assert llapi.resolve_path(inode_path.parent, os.fsencode(inode_path.name)) == FIRST_FID
 
 
+def test_link_count_reveals_an_overflowed_link_attribute(
+    mounted_files, inode_path, start_agents, captured_node, monkeypatch
+):
+    inode_path.touch()
+    for name in ("second", "third"):
+        os.link(inode_path, inode_path.with_name(name))
+    mock_xattr(monkeypatch, "trusted.link", (CAPTURE_DIRECTORY / "node/link.bin").read_bytes())
+    handlers = {messages.CountLinks: SnapshotReader(mounted_files).count_links}
+    with open_source(start_agents(captured_node.handlers | handlers)) as source:
+        snapshot, fids = source.open_snapshot("name"), BitMap64([FIRST_FID, FIRST_FID + 1])
+        assert len(mounted_files.read_links(FIRST_FID)) == 2
+        assert snapshot.count_links(fids).rows() == [(FIRST_FID, 3)]
+        inode_path.unlink()
+        (inode_path / "child").mkdir(parents=True)
+        assert snapshot.count_links(fids).rows() == [(FIRST_FID, 1)]
+
+
 def test_only_a_foreign_directory_is_empty_if_its_listing_fails(
     mounted_files, inode_path, monkeypatch
 ):

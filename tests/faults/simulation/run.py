@@ -35,6 +35,8 @@ THRESHOLDS = {
     "fidsync.sender.window.pending._SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.window.pending._SMALL_FILE_SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.window.steps._INODES_PER_TASK": (8, 8),
+    "fidsync.sender.window.flag_resolution._LINKS_PER_TASK": (3, 3),
+    "fidsync.sender.window.flag_resolution._ENTRIES_PER_FID": 0,
     "fidsync.sender.coordinator.sync_requests._POLL_SECONDS": 0,
     "fidsync.repository.maintenance.levels.FANOUT": 2,
     "fidsync.repository.format.catalog.POINTS_PER_PAGE": 4,
@@ -52,6 +54,7 @@ def choose_small_tasks(seed):
         "window.pending._EAGERLY_SORTED_SPAN_COUNT": generator.choice([0, 50_000]),
         "backfill.job._COMMIT_INTERVAL_SECONDS": generator.choice([0, 0, 1]),
         "window.steps._MAX_FORWARDED_RECORD_COUNT": [0, 10, 1000][seed % 3],
+        "window.flag_resolution._ENTRIES_PER_FID": 0 if seed % 5 else 1000,
     }
     burst = {"actions": BURST_ACTIONS, "pack_bytes": 1, "walk_inodes_per_window": 1000}
     return generator.choice([{}, burst, burst]) | {

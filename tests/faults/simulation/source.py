@@ -105,7 +105,7 @@ class MemorySource:
         self.unlistable_fids = set()
         self.idle_fids, self.unreadable_fids, self.unavailable_servers = BitMap64(), set(), []
         self.lacks_change_list = False  # At the next cut.
-        self.distort_links = lambda links: links  # Applied to the result of `list_links`.
+        self.max_link_count = None  # Per inode in `list_links`, as in Lustre's link attribute.
         self.model = Model()
         self.model.inodes["/"] = Inode(ROOT_FID, stat.S_IFDIR | 0o755)
         self._random, self._run_clients = generator, run_clients
@@ -271,7 +271,11 @@ class MemorySnapshot:
 
     def list_links(self, fids):
         rows = [row for row in self._state.entries if row[2] in fids]
-        return self._source.distort_links(pl.DataFrame(rows, ENTRY_SCHEMA, orient="row"))
+        links, max_count = (
+            pl.DataFrame(rows, ENTRY_SCHEMA, orient="row"),
+            self._source.max_link_count,
+        )
+        return links.filter(pl.int_range(pl.len()).over("fid") < max_count) if max_count else links
 
     def count_links(self, fids):
         rows = self._state.rows

@@ -64,11 +64,13 @@ DIRECTED_FAULTS = {
     "stop_server_after_cut": 1,
     "repeat_log_writes": 5,
 }
+FLAG_FAULTS = {"exceed_cap": 8, "toggle_link_overflow": 1}
 # These do not change the directed runs either.
 ADDED_FAULTS = {
     "toggle_unlistable_directories": 2,
     "resync_deep_directory": 1,
     "toggle_unreadable_directories": 2,
+    **FLAG_FAULTS,
 }
 
 
@@ -320,6 +322,14 @@ class Simulation:
     def enforce_cap(self):
         for shard in self.source.shards:
             BacklogLimiter(shard, self._config.replication, True).enforce_cap()
+
+    def exceed_cap(self):
+        for _ in range(self._random.choice([4, 12])):
+            self._perform_action()
+        self.enforce_cap()
+
+    def toggle_link_overflow(self):
+        self.source.max_link_count = None if self.source.max_link_count else 1
 
     def move_excluded_directory(self):
         if not set(SHARED_DIRECTORIES).intersection(patterns := self._config.paths.exclude):
