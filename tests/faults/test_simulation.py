@@ -147,7 +147,7 @@ def test_folded_changes_keep_the_promises(seed):
         backlog_cap_records=4,
     )
     assert not violations
-    assert coverage["link tasks"]
+    assert coverage["resolve tasks"]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])  # These have all, some or no stored weights.

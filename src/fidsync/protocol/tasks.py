@@ -63,12 +63,12 @@ class LocateTask(Request[LocateResult]):
     fids: BitMap64
 
 
-class LinkResult(WeightsResult, frozen=True):
+class ResolveResult(WeightsResult, frozen=True):
     parent_fids: BitMap64 = default_to_empty()  # The directories of the weights.
     untrusted_fids: BitMap64 = default_to_empty()  # They have no weights.
 
 
-class LinkTask(Request[LinkResult], kw_only=True):
+class ResolveTask(Request[ResolveResult], kw_only=True):
     """Give +1 to each link of `fids` in the snapshot, and -1 to each in the base.
 
     All sets are subsets of `fids`.

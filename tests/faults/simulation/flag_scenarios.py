@@ -8,7 +8,8 @@ from pyroaring import BitMap64
 from fidsync.changelog.indexes import IndexRange
 from fidsync.control.flags import SummaryStore, summarize_records
 from fidsync.control.segments import read_segment
-from fidsync.sender.tasks import links, log_scan
+from fidsync.sender.tasks import flags as flag_tasks
+from fidsync.sender.tasks import log_scan
 from fidsync.sender.window import flag_resolution, listing
 from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.wrapping import patch_function
@@ -146,14 +147,14 @@ def apply_the_records_of_resolved_directories():
 
 
 def trust_overflowed_links():
-    return patch_function(links, "_select_miscounted", lambda *_: BitMap64())
+    return patch_function(flag_tasks, "_select_miscounted", lambda *_: BitMap64())
 
 
 def omit_the_directories_of_flags():
     def read_log(original, *arguments):
         return original(*arguments)[0], {}
 
-    return patch_function(links, "read_log", read_log)
+    return patch_function(flag_tasks, "read_log", read_log)
 
 
 def omit_the_directories_of_records():
@@ -161,14 +162,14 @@ def omit_the_directories_of_records():
         records, flags = original(*arguments)
         return records.clear(), flags
 
-    return patch_function(links, "read_log", read_log)
+    return patch_function(flag_tasks, "read_log", read_log)
 
 
 def skip_the_base_for_straddled_fids():
     def read_base_links(original, context, task):
         return original(context, replace(task, created_fids=task.straddled_fids))
 
-    return patch_function(links, "_read_base_links", read_base_links)
+    return patch_function(flag_tasks, "_read_base_links", read_base_links)
 
 
 def resolve_flags_beside_a_walk():

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import Future
 
 from fidsync.protocol.receiver import PutObject
-from fidsync.protocol.tasks import ChunkTask, InodeTask, LinkTask, LocateTask
+from fidsync.protocol.tasks import ChunkTask, InodeTask, LocateTask, ResolveTask
 from fidsync.receiver.handlers import HANDLERS as RECEIVER_HANDLERS
 from fidsync.repository.store.base import compute_checksum
 from fidsync.sender.tasks.context import TaskContext, call_inline
@@ -215,7 +215,7 @@ class LocalExecutor:
             task = running.pop(self._random.randrange(len(running)))
             if isinstance(task, ChunkTask) and InodeTask in map(type, running):
                 self.coverage["chunk tasks beside an inode task"] += 1
-            self.coverage["link tasks"] += isinstance(task, LinkTask)
+            self.coverage["resolve tasks"] += isinstance(task, ResolveTask)
             self.coverage["locate tasks"] += isinstance(task, LocateTask)
             result = self._execute_task(task)
             if self.fills_slots_early:

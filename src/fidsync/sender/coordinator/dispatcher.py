@@ -17,9 +17,9 @@ from fidsync.protocol.results import TaskResult
 from fidsync.protocol.tasks import (
     ChunkTask,
     InodeTask,
-    LinkTask,
     ListTask,
     LocateTask,
+    ResolveTask,
     ScanResult,
     ScanTask,
 )
@@ -41,7 +41,7 @@ _UNSAVED_TASK_TYPES: set[type] = {ChunkTask}
 _ACTIVITIES: dict[type, str] = {
     ScanTask: "reading change logs",
     ListTask: "listing directories",
-    LinkTask: "resolving resync flags",
+    ResolveTask: "resolving resync flags",
     LocateTask: "resolving resync flags",
     ReduceTask: "updating directories",
     InodeTask: "copying attributes and small files",

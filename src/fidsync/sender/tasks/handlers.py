@@ -9,14 +9,14 @@ from fidsync.protocol import tasks as messages
 from fidsync.protocol.results import TaskResult
 from fidsync.sender.tasks.chunks import copy_chunks
 from fidsync.sender.tasks.context import TaskContext
+from fidsync.sender.tasks.flags import compare_links, locate_directories
 from fidsync.sender.tasks.inodes import copy_inodes
-from fidsync.sender.tasks.links import compare_links, locate_directories
 from fidsync.sender.tasks.log_scan import list_directories, scan_segment
 
 HANDLERS: dict[type, Callable[[TaskContext, Any], TaskResult]] = {
     messages.ScanTask: scan_segment,
     messages.ListTask: list_directories,
-    messages.LinkTask: compare_links,
+    messages.ResolveTask: compare_links,
     messages.LocateTask: locate_directories,
     messages.InodeTask: copy_inodes,
     messages.ChunkTask: copy_chunks,

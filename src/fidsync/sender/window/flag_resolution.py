@@ -10,7 +10,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.protocol.receiver import EstimateEntryCount, ReduceResult, ReplicationState
-from fidsync.protocol.tasks import InodeResult, LinkResult, LinkTask, LocateTask
+from fidsync.protocol.tasks import InodeResult, LocateTask, ResolveResult, ResolveTask
 from fidsync.repository.format.position import ResumePosition
 from fidsync.sender.reconciliation.walk import is_active
 from fidsync.sender.window.changes import Changes
@@ -86,9 +86,9 @@ def _select_inconsistent(base: ResumePosition, changes: Changes, fids: BitMap64)
 
 def _compare_links(
     steps: WindowSteps, base: ResumePosition, changes: Changes, inodes: InodeResult, fids: BitMap64
-) -> LinkResult:
+) -> ResolveResult:
     tasks = [
-        LinkTask(
+        ResolveTask(
             window=steps.window,
             fids=part,
             absent_fids=part & inodes.absent_fids,
@@ -99,7 +99,7 @@ def _compare_links(
         )
         for part in steps._partition_fids(fids, _LINKS_PER_TASK)
     ]
-    return LinkResult().merge_results(steps.collect_results(tasks))
+    return ResolveResult().merge_results(steps.collect_results(tasks))
 
 
 def _locate_directories(steps: WindowSteps, changes: Changes, fids: BitMap64) -> BitMap64:

@@ -15,19 +15,19 @@ from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import compute_weights, subtract_entries
 from fidsync.protocol.frames import decode_frame
 from fidsync.protocol.receiver import LookupLinks
-from fidsync.protocol.tasks import LinkResult, LinkTask, LocateResult, LocateTask
+from fidsync.protocol.tasks import LocateResult, LocateTask, ResolveResult, ResolveTask
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE, read_log
 from fidsync.source.interface import Snapshot
 
 
-def compare_links(context: TaskContext, task: LinkTask) -> LinkResult:
+def compare_links(context: TaskContext, task: ResolveTask) -> ResolveResult:
     base_call = context.start_call(_read_base_links, context, task)
     present_fids = task.fids - task.absent_fids
     links, untrusted_fids = _read_snapshot_links(context.snapshot, task, present_fids)
     if not (base := base_call.result()):
-        return LinkResult(untrusted_fids=task.fids)
+        return ResolveResult(untrusted_fids=task.fids)
     base_links, suspect_fids = base
     weights = subtract_entries(links, base_links)
     untrusted_fids |= suspect_fids & present_fids & to_bitmap(weights["fid"])
@@ -37,7 +37,7 @@ def compare_links(context: TaskContext, task: LinkTask) -> LinkResult:
     context.write_rows(WEIGHTS, weights)
     # With a fixed offset, the weights of many tasks with few differences would have no sample.
     samples = weights[task.fids.min() % ROWS_PER_SAMPLE :: ROWS_PER_SAMPLE, WEIGHTS.key_columns]
-    return LinkResult(
+    return ResolveResult(
         runs=context.runs,
         stats=context.stats,
         sample_keys=samples.rows(),
@@ -56,7 +56,7 @@ def locate_directories(context: TaskContext, task: LocateTask) -> LocateResult:
 
 
 def _read_snapshot_links(
-    snapshot: Snapshot, task: LinkTask, fids: BitMap64
+    snapshot: Snapshot, task: ResolveTask, fids: BitMap64
 ) -> tuple[pl.DataFrame, BitMap64]:
     """Return the links to `fids`, and the FIDs of which those may not be all names."""
     links, unreadable_fids = read_readable_files(fids, snapshot.list_links)
@@ -69,7 +69,9 @@ def _read_snapshot_links(
     return links, unreadable_fids | _select_miscounted(links, counts)
 
 
-def _read_base_links(context: TaskContext, task: LinkTask) -> tuple[pl.DataFrame, BitMap64] | None:
+def _read_base_links(
+    context: TaskContext, task: ResolveTask
+) -> tuple[pl.DataFrame, BitMap64] | None:
     """Return the links in the base, and the FIDs whose links in the source may have no entry.
 
     A shard that loses a transaction can leave a link without its entry on another shard. The base
