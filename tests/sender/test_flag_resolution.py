@@ -10,6 +10,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA
 from fidsync.changelog.records import CLF_OPEN_WRITE, RecordType
 from fidsync.protocol.results import TaskOutput, WindowId
+from fidsync.protocol.tasks import ListTask
 from fidsync.repository.commits.publication import add_runs
 from fidsync.repository.format.rollback import RollbackProgress
 from fidsync.repository.format.tables import ENTRIES, PARENTS
@@ -108,6 +109,24 @@ def test_directories_with_few_entries_are_listed(simulation):
     fold_operations(simulation, "rename a/x b/new")
     with mock.patch.object(flag_resolution, "_ENTRIES_PER_FID", 100):
         assert run_window(simulation) == "ab"
+
+
+@pytest.mark.parametrize(("min_row_count", "expected_count"), [(1, 3), (100, 1)])
+def test_each_large_directory_is_listed_by_its_own_task(simulation, min_row_count, expected_count):
+    def count_task(original, task):
+        tasks.append(task)
+        return original(task)
+
+    create_tree(simulation)
+    fold_operations(simulation, *(f"rename {name}/x {name}/renamed" for name in "abc"))
+    tasks = []
+    with (
+        mock.patch.object(flag_resolution, "_ENTRIES_PER_FID", 100),
+        mock.patch("fidsync.receiver.links._MIN_LARGE_DIRECTORY_ROWS", min_row_count),
+        patch_function(simulation._executor, "_execute_task", count_task),
+    ):
+        assert run_window(simulation) == "abc"
+    assert sum(isinstance(task, ListTask) for task in tasks) == expected_count
 
 
 def test_unavailable_storage_server_causes_no_listing(simulation):

@@ -199,6 +199,12 @@ class EstimateEntryCount(Lookup[int | None]):
     directories: BitMap64
 
 
+class SelectLargeDirectories(Lookup[BitMap64]):
+    """Return those of `directories` whose listing is worth a task of its own. Only a hint."""
+
+    directories: BitMap64
+
+
 class CheckLinkCounts(Lookup[BitMap64]):
     """Return the `fids` that have too many names once the window's `runs` are added to the base."""
 

@@ -27,6 +27,7 @@ _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.LookupAncestors: lookups.lookup_ancestors,
     messages.LookupLinks: links.lookup_links,
     messages.EstimateEntryCount: links.estimate_entry_count,
+    messages.SelectLargeDirectories: links.select_large_directories,
     messages.CheckLinkCounts: lookups.check_link_counts,
     messages.CheckLinks: lookups.check_links,
     messages.ListWindowRanges: lookups.list_window_ranges,

@@ -1,12 +1,17 @@
-"""The lookups by which a window resolves resync flags without listing directories."""
+"""The lookups by which a window chooses between listings and links, and compares the links."""
+
+from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, select_link_counts
+from fidsync.changelog.fid import union_bitmaps
 from fidsync.protocol import receiver as messages
 from fidsync.protocol.frames import encode_frame
 from fidsync.repository.format.tables import ENTRIES, PARENTS
 from fidsync.repository.query.cache import skip_run_check
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
+
+_MIN_LARGE_DIRECTORY_ROWS = 16_384  # The mean of the directories in one run.
 
 
 def estimate_entry_count(
@@ -17,6 +22,17 @@ def estimate_entry_count(
         return None
     runs = view.list_runs(ENTRIES)
     return sum(run.row_count for run in runs if run.overlaps_fids(request.directories))
+
+
+def select_large_directories(
+    repository: Repository, request: messages.SelectLargeDirectories
+) -> BitMap64:
+    return request.directories & union_bitmaps(
+        run.fids
+        for run in repository.open_plan_view(request.plan_id).list_runs(ENTRIES)
+        if run.row_count >= _MIN_LARGE_DIRECTORY_ROWS and run.overlaps_fids(request.directories)
+        if run.fids and run.row_count >= _MIN_LARGE_DIRECTORY_ROWS * len(run.fids)
+    )
 
 
 def lookup_links(

@@ -36,6 +36,7 @@ from fidsync.protocol.receiver import (
     ReduceResult,
     ReduceTask,
     SelectInodes,
+    SelectLargeDirectories,
 )
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.protocol.tasks import (
@@ -303,9 +304,13 @@ class WindowSteps:
 
     def list_directories(self, directories: BitMap64, dangling_fids: BitMap64) -> ListResult:
         """Return the listing of the listable `directories`. It changes no entry."""
-        unlistable_fids = BitMap64()
+        unlistable_fids, large_fids = BitMap64(), BitMap64()
+        if len(directories) > 1:
+            large_fids = self.lookup(SelectLargeDirectories(directories))
         while True:
-            parts = self._partition_fids(directories - unlistable_fids, _DIRECTORIES_PER_TASK)
+            fids = directories - unlistable_fids
+            parts = self._partition_fids(fids & large_fids, (1, 1))
+            parts += self._partition_fids(fids - large_fids, _DIRECTORIES_PER_TASK)
             list_tasks = [ListTask(self.window, part, dangling_fids) for part in parts]
             listing = ListResult().merge_results(self.collect_results(list_tasks))
             if not listing.unlistable_fids:
