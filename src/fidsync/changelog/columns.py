@@ -72,3 +72,9 @@ def select_link_counts(inodes: pl.DataFrame) -> pl.DataFrame:
     """Return `LINK_COUNT_SCHEMA` rows. The `link_count` of a directory does not count its names."""
     link_count = pl.when(has_file_type(stat.S_IFDIR)).then(1).otherwise("link_count")
     return inodes.select("fid", link_count=link_count).cast(LINK_COUNT_SCHEMA)
+
+
+def select_miscounted_links(links: pl.DataFrame, link_counts: pl.DataFrame) -> BitMap64:
+    """Return the FIDs of either frame whose number of `links` differs from their link count."""
+    rows = links["fid"].value_counts().join(link_counts, on="fid", how="full", coalesce=True)
+    return select_fids(rows, pl.col("count").ne_missing(pl.col("link_count")))

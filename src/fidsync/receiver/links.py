@@ -2,7 +2,12 @@
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, select_link_counts
+from fidsync.changelog.columns import (
+    ENTRY_SCHEMA,
+    is_in_bitmap,
+    select_link_counts,
+    select_miscounted_links,
+)
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.protocol import receiver as messages
 from fidsync.protocol.frames import encode_frame
@@ -47,7 +52,14 @@ def lookup_links(
         hints = unchecked_view.read_rows(PARENTS, request.fids)
     except LOSS_ERRORS:
         return None
-    # The index can keep a link whose entry was lost.
-    links = view.lookup_entries(hints).filter(is_in_bitmap(request.fids))
+    links = hints[ENTRY_SCHEMA.names()]
     link_counts = select_link_counts(view.read_inodes(request.fids))
-    return messages.BaseLinks(encode_frame(links[ENTRY_SCHEMA.names()]), encode_frame(link_counts))
+    # The index can keep a link whose entry was lost. Looking up every entry would cost the most,
+    # because adjacent FIDs need not have adjacent names.
+    doubtful_fids = select_miscounted_links(links, link_counts)
+    if any(item.table == ENTRIES.name and not item.is_final for item in view.manifest.damage):
+        doubtful_fids = request.fids
+    if len(doubtful := links.filter(is_doubtful := is_in_bitmap(doubtful_fids))):
+        entries = doubtful.join(view.lookup_entries(doubtful), ENTRY_SCHEMA.names(), "semi")
+        links = links.remove(is_doubtful).vstack(entries)
+    return messages.BaseLinks(encode_frame(links), encode_frame(link_counts))

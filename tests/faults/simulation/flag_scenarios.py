@@ -147,7 +147,7 @@ def apply_the_records_of_resolved_directories():
 
 
 def trust_overflowed_links():
-    return patch_function(flag_tasks, "_select_miscounted", lambda *_: BitMap64())
+    return patch_function(flag_tasks, "select_miscounted_links", lambda *_: BitMap64())
 
 
 def omit_the_directories_of_flags():

@@ -8,6 +8,7 @@ from fidsync.changelog.columns import (
     LINK_COUNT_SCHEMA,
     is_in_bitmap,
     select_fids,
+    select_miscounted_links,
     to_bitmap,
     to_series,
 )
@@ -66,7 +67,7 @@ def _read_snapshot_links(
     if uncounted_fids := fids - task.single_link_fids:
         other_counts, failed_fids = read_readable_files(uncounted_fids, snapshot.count_links)
         counts, unreadable_fids = counts.vstack(other_counts), unreadable_fids | failed_fids
-    return links, unreadable_fids | _select_miscounted(links, counts)
+    return links, unreadable_fids | select_miscounted_links(links, counts)
 
 
 def _read_base_links(
@@ -83,12 +84,7 @@ def _read_base_links(
         return None
     links, counts = decode_frame(reply.links), decode_frame(reply.link_counts)
     unknown_fids = fids - to_bitmap(counts["fid"]) - task.straddled_fids
-    return links, _select_miscounted(links, counts) | unknown_fids | task.outdated_fids
-
-
-def _select_miscounted(links: pl.DataFrame, counts: pl.DataFrame) -> BitMap64:
-    rows = links["fid"].value_counts().join(counts, on="fid", how="full", coalesce=True)
-    return select_fids(rows, pl.col("count").ne_missing(pl.col("link_count")))
+    return links, select_miscounted_links(links, counts) | unknown_fids | task.outdated_fids
 
 
 def _select_unresolved(snapshot: Snapshot, links: pl.DataFrame) -> BitMap64:
