@@ -136,7 +136,7 @@ def find_changes(
         walk=walk,
         included=included,
         audit=audit,
-        hints=InodeHints(template, rebuild.has_lost_inodes),
+        hints=InodeHints(template, rebuild.has_lost_inodes, snapshot.split_by_server),
         listed_directories=flagged_directories | unrecorded_directories,
         resolvable_directories=flagged_directories - unrecorded_directories,
         outage=outage,
