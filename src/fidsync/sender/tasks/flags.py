@@ -80,9 +80,11 @@ def _read_base_links(
     """
     if not (fids := task.fids - task.created_fids):
         return ENTRY_SCHEMA.to_frame(), BitMap64()
-    if not (reply := context.lookup(LookupLinks(fids))):
+    replies = context.lookup_by_owner(fids, LookupLinks)
+    if None in replies:
         return None
-    links, counts = decode_frame(reply.links), decode_frame(reply.link_counts)
+    links = pl.concat(decode_frame(reply.links) for reply in replies if reply)
+    counts = pl.concat(decode_frame(reply.link_counts) for reply in replies if reply)
     unknown_fids = fids - to_bitmap(counts["fid"]) - task.straddled_fids
     return links, select_miscounted_links(links, counts) | unknown_fids | task.outdated_fids
 
