@@ -261,6 +261,7 @@ STATE_CHANGES = {
     "alias": lambda state, _: replace_position(state, directory_aliases={1: 2}),
     "unwalked": lambda state, fids: replace_position(state, unwalked_fids=fids),
     "unreadable": lambda state, fids: replace_position(state, unreadable_fids=fids),
+    "pending": lambda state, fids: replace_position(state, unread_fids=fids),
     "dangling": lambda state, fids: replace_position(state, dangling_parent_fids=fids),
 }
 
@@ -268,7 +269,7 @@ STATE_CHANGES = {
 @pytest.mark.parametrize("name", STATE_CHANGES)
 def test_base_that_can_differ_without_a_record_causes_a_listing(simulation, name):
     def resolve_flags(original, steps, state, *arguments):
-        fids = BitMap64([get_fid(simulation, "a")])
+        fids = BitMap64([get_fid(simulation, "a/renamed" if name == "pending" else "a")])
         return original(steps, STATE_CHANGES[name](state, fids), *arguments)
 
     create_tree(simulation)
