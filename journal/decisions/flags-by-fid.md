@@ -52,7 +52,8 @@ before each round. Every run passed `verify --against-source`.
 
 For creations, ten times the files take 1.2 times as long. A separate script, with a longer outage and one run each, took 1.2 s for
 20,000 creations in a directory of 300,000 entries and 1.3 s in one of 3 million. There, the median age at 4,000 creations per second was
-3.8 s without an outage and 2.8 s after one.
+3.8 s without an outage and 2.8 s after one. 150,000 new files that were each renamed took 3.1 s among 3 million files, and 3.6 s among
+300,000, where the window chose the listing.
 
 With renames of random old files, ten times the files take twice as long. The resolve step grows from 0.9 to 2.1 s to 3.3 to 5.2 s, and the
 inode step from 1.7 to 2.6 s to 2.0 to 3.7 s. Both look up one FID in 60, so they presumably decode most blocks of `parents` and `inodes`.
