@@ -174,6 +174,12 @@ class Snapshot(Protocol):
         not depend on records, and is None if unknown. It has all inodes of shards added since.
         """
 
+    def list_past_changes(self, cursor: bytes) -> BitMap64 | None:
+        """Like `list_changed_inodes`, with the files whose data changed, for a released `cursor`.
+
+        Return None if the source no longer has the tracking state of `cursor`.
+        """
+
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         """Return `RANGE_SCHEMA` rows that cover all data of regular files; the rest is holes."""
 

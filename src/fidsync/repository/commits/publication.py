@@ -9,6 +9,7 @@ import time
 from collections.abc import Sequence
 from typing import Protocol
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
@@ -29,6 +30,7 @@ MERGED_RUN_INFIX = "merged."
 
 _MIN_CLOCK_STEP_NS = 2 * 10**9
 _MAX_ABANDONED_POINT_COUNT = 1 << 28
+_MAX_CHANGE_CURSOR_BYTES = 64  # Lustre's has kilobytes, and expires with the next point.
 
 
 class StalePlanError(FidsyncError):
@@ -233,7 +235,7 @@ def _add_point(
     max_step_ns = max(2 * step_ns, manifest.max_clock_step_ns * 7 // 8)
     manifest = replace(manifest, max_clock_step_ns=max_step_ns)
 
-    unread_fids = position.unread_fids
+    unread_fids, cursor = position.unread_fids, plan.cut.unlogged_cursor
     damage_count = sum(d.affects_point(manifest.epoch, position.point_id) for d in manifest.damage)
     point = Point(
         point_id=position.point_id,
@@ -258,6 +260,7 @@ def _add_point(
         later_file_count=len(pending.later.fids | unread_fids) + damage_count,
         later_bytes=pending.later.byte_count,
         unread_file_count=len(unread_fids) + damage_count,
+        change_cursor=cursor if 0 < len(cursor) <= _MAX_CHANGE_CURSOR_BYTES else UNSET,
     )
     if previous and previous.point_id == point.point_id:
         names = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns", "entry_count")

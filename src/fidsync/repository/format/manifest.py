@@ -65,6 +65,8 @@ class Point(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     later_file_count: int = 0
     later_bytes: int = 0
     unread_file_count: int = 0  # and after a job on this point, which copies only data.
+    # The `unlogged_cursor` of its first cut, if that is short. `verify --changed-since` uses it.
+    change_cursor: bytes | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_complete(self) -> bool:

@@ -110,6 +110,9 @@ class LustreSnapshot:
     def list_changed_inodes(self, cursor: bytes, *omitted_shards: str) -> BitMap64 | None:
         return self._changes.list_metadata_changes(cursor, self._name, *omitted_shards)
 
+    def list_past_changes(self, cursor: bytes) -> BitMap64 | None:
+        return None  # The bookmarks of a released cursor are destroyed.
+
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         rows = list(chain.from_iterable(self._read_batches(messages.ListExtents, fids)))
         return pl.DataFrame(rows, RANGE_SCHEMA, orient="row")

@@ -163,6 +163,14 @@ class SimulatorSnapshot:
         }
         return self._servers.list_changed_fids(self._name, generations)
 
+    def list_past_changes(self, cursor: bytes) -> BitMap64 | None:
+        previous = self._servers.decode_cursor(cursor, self._name)
+        names = self._servers.storage_names
+        generations = {server: previous.get_generation(name) for server, name in names.items()}
+        inode_fids = self.list_changed_inodes(cursor)
+        written_fids = self._servers.list_changed_fids(self._name, generations)
+        return None if inode_fids is None or written_fids is None else inode_fids | written_fids
+
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         values = np.frombuffer(fids.to_array(), np.int64)
         return self._list_ranges(values, np.full_like(values, -1))
